@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.bilbrook</groupId>
+    <artifactId>bilbrook</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>bilbrook-bench</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The bilbrook command. */
+package org.bilbrook.cli;

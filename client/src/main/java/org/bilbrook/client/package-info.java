@@ -1,0 +1,2 @@
+/** The client library for gateways, publishers and participants. */
+package org.bilbrook.client;

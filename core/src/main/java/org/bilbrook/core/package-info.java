@@ -1,0 +1,2 @@
+/** Clock estimation and ordering, without I/O. */
+package org.bilbrook.core;

@@ -1,0 +1,2 @@
+/** Wire and log formats. */
+package org.bilbrook.protocol;

@@ -1,0 +1,2 @@
+/** The service nodes: replicas, ingresses and relays. */
+package org.bilbrook.server;

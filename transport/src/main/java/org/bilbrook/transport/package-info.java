@@ -1,0 +1,2 @@
+/** Non-blocking, message-framed TCP and TLS. */
+package org.bilbrook.transport;
