@@ -1,0 +1,46 @@
+package org.bilbrook.bench.scenario;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * A SplitMix64 generator whose stream depends only on the scenario's seed, a purpose and an index.
+ * Every draw is therefore independent of how clients are divided among threads and processes.
+ */
+public final class SeededRandom implements RandomGenerator {
+  static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
+
+  private long state;
+
+  /** Creates the stream for {@code purpose} of the client, event or fault at {@code index}. */
+  public SeededRandom(long seed, String purpose, long index) {
+    state = mixBits(mixBits(mixBits(seed + GOLDEN_GAMMA) + purpose.hashCode()) + index);
+  }
+
+  @Override
+  public long nextLong() {
+    state += GOLDEN_GAMMA;
+    return mixBits(state);
+  }
+
+  /** Draws uniformly from {@code [low, high]} with one multiplication and no division. */
+  public int drawInt(int low, int high) {
+    return low + (int) (((nextLong() >>> 32) * (high - low + 1L)) >>> 32);
+  }
+
+  /** Returns the integers in {@code [0, count)} in random order. */
+  public int[] drawPermutation(int count) {
+    int[] values = new int[count];
+    for (int index = 0; index < count; index++) {
+      int otherIndex = drawInt(0, index);
+      values[index] = values[otherIndex];
+      values[otherIndex] = index;
+    }
+    return values;
+  }
+
+  static long mixBits(long value) {
+    long bits = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return bits ^ (bits >>> 31);
+  }
+}
