@@ -1,0 +1,2 @@
+/** Sources of order stamps and of the error bound that a gateway reports. */
+package org.bilbrook.client.clock;

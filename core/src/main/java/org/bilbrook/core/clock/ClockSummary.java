@@ -1,0 +1,75 @@
+package org.bilbrook.core.clock;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * What an ingress has learned about one gateway's clock. The leader builds models from it, and
+ * another ingress resumes from it. The residual {@code stamp - correction - true time} is the sum
+ * of the jitter and an independent, slowly varying error of the correction.
+ *
+ * @param jitterKnotsNs {@link #KNOT_COUNT} strictly increasing quantiles of the zero-mean jitter,
+ *     at probabilities i/32; callers must not modify the array
+ * @param offsetDeviationNs standard deviation of the correction's error
+ * @param ordersPerSecond recent order rate
+ * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
+ *     the status is {@link ClockStatus#BACKDATING}. The correction does not include it
+ * @param path the evidence about the path's asymmetry
+ */
+@SuppressWarnings("ArrayRecordComponent") // Read in numeric loops; summaries are never compared.
+public record ClockSummary(
+    int gatewayId,
+    ClockStatus status,
+    int[] jitterKnotsNs,
+    int offsetDeviationNs,
+    double ordersPerSecond,
+    int backdatingExcessNs,
+    PathEvidence path) {
+  public static final int KNOT_COUNT = 33;
+  public static final int ENCODED_LENGTH =
+      22 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
+  private static final byte VERSION = 1;
+
+  public ClockSummary {
+    if (jitterKnotsNs.length != KNOT_COUNT) {
+      throw new IllegalArgumentException(
+          "jitterKnotsNs has length " + jitterKnotsNs.length + ", expected " + KNOT_COUNT);
+    }
+  }
+
+  /** Returns {@link #ENCODED_LENGTH} bytes. */
+  public byte[] encode() {
+    ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(VERSION).put((byte) status.getCode()).putInt(gatewayId);
+    output.putInt(offsetDeviationNs).putDouble(ordersPerSecond).putInt(backdatingExcessNs);
+    for (int knotNs : jitterKnotsNs) {
+      output.putInt(knotNs);
+    }
+    path.encode(output);
+    return output.array();
+  }
+
+  /** Decodes the result of {@link #encode()}; throws IllegalArgumentException for other input. */
+  public static ClockSummary decode(DirectBuffer buffer, int offset, int length) {
+    ByteBuffer input =
+        Encodings.readVersioned("clock summary", buffer, offset, length, ENCODED_LENGTH, VERSION);
+    ClockStatus status = ClockStatus.fromCode(input.get());
+    int gatewayId = input.getInt();
+    int offsetDeviationNs = input.getInt();
+    double ordersPerSecond = input.getDouble();
+    int backdatingExcessNs = input.getInt();
+    int[] knotsNs = new int[KNOT_COUNT];
+    for (int index = 0; index < KNOT_COUNT; index++) {
+      knotsNs[index] = input.getInt();
+    }
+    return new ClockSummary(
+        gatewayId,
+        status,
+        knotsNs,
+        offsetDeviationNs,
+        ordersPerSecond,
+        backdatingExcessNs,
+        PathEvidence.decode(input));
+  }
+}

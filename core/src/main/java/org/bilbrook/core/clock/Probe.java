@@ -1,0 +1,98 @@
+package org.bilbrook.core.clock;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One reading of a remote clock, bracketed by causality: it was taken at least {@code heldNs} after
+ * the service sent {@code echoNs}, and before the service received the probe. Mutable and reused.
+ *
+ * <p>The encoding is embedded in versioned messages: five little-endian 64-bit integers (reading,
+ * monotonic reading, echo, held time, reported bound) and the 32-bit step count.
+ */
+public final class Probe {
+  public static final int ENCODED_LENGTH = 44;
+
+  /** Value of {@code echoNs} before the sender has received a service timestamp. */
+  public static final long NO_ECHO = Long.MIN_VALUE;
+
+  /** Value of {@code reportedBoundNs} for a clock that reports no error bound. */
+  public static final long NO_BOUND = -1;
+
+  private long readingNs;
+  private long monotonicNs;
+  private long echoNs = NO_ECHO;
+  private long heldNs;
+  private long reportedBoundNs = NO_BOUND;
+  private int stepCount;
+
+  /** Replaces every field and returns this probe. The getters describe the parameters. */
+  public Probe set(
+      long readingNs,
+      long monotonicNs,
+      long echoNs,
+      long heldNs,
+      long reportedBoundNs,
+      int stepCount) {
+    this.readingNs = readingNs;
+    this.monotonicNs = monotonicNs;
+    this.echoNs = echoNs;
+    this.heldNs = heldNs;
+    this.reportedBoundNs = reportedBoundNs;
+    this.stepCount = stepCount;
+    return this;
+  }
+
+  /** Writes {@link #ENCODED_LENGTH} bytes at {@code offset}. */
+  public void encode(MutableDirectBuffer buffer, int offset) {
+    buffer.putLong(offset, readingNs, LITTLE_ENDIAN);
+    buffer.putLong(offset + 8, monotonicNs, LITTLE_ENDIAN);
+    buffer.putLong(offset + 16, echoNs, LITTLE_ENDIAN);
+    buffer.putLong(offset + 24, heldNs, LITTLE_ENDIAN);
+    buffer.putLong(offset + 32, reportedBoundNs, LITTLE_ENDIAN);
+    buffer.putInt(offset + 40, stepCount, LITTLE_ENDIAN);
+  }
+
+  /** Reads {@link #ENCODED_LENGTH} bytes at {@code offset} and returns this probe. */
+  public Probe decode(DirectBuffer buffer, int offset) {
+    return set(
+        buffer.getLong(offset, LITTLE_ENDIAN),
+        buffer.getLong(offset + 8, LITTLE_ENDIAN),
+        buffer.getLong(offset + 16, LITTLE_ENDIAN),
+        buffer.getLong(offset + 24, LITTLE_ENDIAN),
+        buffer.getLong(offset + 32, LITTLE_ENDIAN),
+        buffer.getInt(offset + 40, LITTLE_ENDIAN));
+  }
+
+  /** Returns the reading of the clock that stamps orders, in epoch nanoseconds. */
+  public long getReadingNs() {
+    return readingNs;
+  }
+
+  /** Returns the sender's monotonic time at the reading. Its origin is arbitrary. */
+  public long getMonotonicNs() {
+    return monotonicNs;
+  }
+
+  /** Returns the last service timestamp that the sender received, or {@link #NO_ECHO}. */
+  public long getEchoNs() {
+    return echoNs;
+  }
+
+  /** Returns the monotonic time between the receipt of the echo and the reading. */
+  public long getHeldNs() {
+    return heldNs;
+  }
+
+  /** Returns the largest bound reported since the previous probe, or {@link #NO_BOUND}. */
+  public long getReportedBoundNs() {
+    return reportedBoundNs;
+  }
+
+  /** Returns a counter that changes whenever the clock is stepped. */
+  public int getStepCount() {
+    return stepCount;
+  }
+}
