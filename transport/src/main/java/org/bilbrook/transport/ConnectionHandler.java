@@ -1,0 +1,25 @@
+package org.bilbrook.transport;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * Receives the events of a connection on its network's thread. A {@link RuntimeException} thrown by
+ * a handler closes that connection only, with the exception as the reason.
+ */
+public interface ConnectionHandler {
+  /** The connection is established and, with TLS, the peer is authenticated. */
+  default void onConnected(Connection connection) {}
+
+  /**
+   * Delivers one whole message.
+   *
+   * @param buffer valid only during this call; bytes outside the given range are unrelated data
+   * @param receiveTimeNs {@link Network#getClock()} just after the socket read that completed the
+   *     message
+   */
+  void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs);
+
+  /** The last event, delivered once: also after a local close and after a failed connect. */
+  default void onClosed(Connection connection, String reason) {}
+}

@@ -1,0 +1,120 @@
+package org.bilbrook.transport;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.agrona.CloseHelper;
+import org.agrona.ErrorHandler;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.AgentTerminationException;
+import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
+
+/**
+ * A thread that repeats a duty cycle: poll the network, run submitted tasks, run each agent, flush.
+ *
+ * <p>An exception that escapes an agent or a task means that its state can no longer be trusted, so
+ * it is passed to the error handler and the loop stops. An {@link AgentTerminationException} stops
+ * the loop without an error. On stopping, the loop closes its agents and then its network.
+ */
+public final class EventLoop implements Executor, AutoCloseable {
+  private static final int TASK_QUEUE_CAPACITY = 4096;
+
+  private final Network network;
+  private final Agent[] agents;
+  private final ErrorHandler errorHandler;
+  private final IdlePolicy idlePolicy;
+  private final Thread thread;
+  private final ManyToOneConcurrentArrayQueue<Runnable> tasks =
+      new ManyToOneConcurrentArrayQueue<>(TASK_QUEUE_CAPACITY);
+  private volatile boolean isRunning = true;
+
+  private EventLoop(
+      String name,
+      Network network,
+      IdlePolicy idlePolicy,
+      ErrorHandler errorHandler,
+      List<? extends Agent> agents) {
+    this.network = network;
+    this.agents = agents.toArray(new Agent[0]);
+    this.errorHandler = errorHandler;
+    this.idlePolicy = idlePolicy;
+    this.thread = new Thread(this::runLoop, name);
+  }
+
+  /** Starts the thread, which takes ownership of {@code network} and {@code agents}. */
+  public static EventLoop start(
+      String name,
+      Network network,
+      IdlePolicy idlePolicy,
+      ErrorHandler errorHandler,
+      List<? extends Agent> agents) {
+    var loop = new EventLoop(name, network, idlePolicy, errorHandler, agents);
+    loop.thread.start();
+    return loop;
+  }
+
+  /**
+   * Runs {@code task} on the loop's thread. Thread-safe.
+   *
+   * @throws RejectedExecutionException if the loop has stopped or its task queue is full
+   */
+  @Override
+  public void execute(Runnable task) {
+    if (!isRunning || !tasks.offer(task)) {
+      throw new RejectedExecutionException(
+          "event loop " + thread.getName() + (isRunning ? " has a full task queue" : " stopped"));
+    }
+    network.wakeup();
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Stops the loop and, unless called from it, waits for its thread to end. */
+  @Override
+  public void close() {
+    isRunning = false;
+    network.wakeup();
+    if (!Thread.currentThread().equals(thread)) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void runLoop() {
+    try {
+      for (Agent agent : agents) {
+        agent.onStart();
+      }
+      var idleController = new IdleController(idlePolicy, network.getClock());
+      long timeoutNs = 0;
+      while (isRunning) {
+        timeoutNs = idleController.selectTimeoutNs(runDutyCycle(timeoutNs));
+      }
+    } catch (AgentTerminationException e) {
+      isRunning = false;
+    } catch (Throwable e) {
+      isRunning = false;
+      errorHandler.onError(e);
+    } finally {
+      for (Agent agent : agents) {
+        CloseHelper.close(errorHandler, agent::onClose);
+      }
+      CloseHelper.closeAll(errorHandler, network::flush, network);
+    }
+  }
+
+  private int runDutyCycle(long timeoutNs) throws Exception {
+    int workCount = timeoutNs == 0 ? network.poll() : network.awaitAndPoll(timeoutNs);
+    workCount += tasks.drain(Runnable::run);
+    for (Agent agent : agents) {
+      workCount += agent.doWork();
+    }
+    network.flush();
+    return workCount;
+  }
+}

@@ -1,0 +1,16 @@
+package org.bilbrook.transport;
+
+/** What an {@link EventLoop} does when a duty cycle finds no work. */
+public enum IdlePolicy {
+  /**
+   * For threads on the order path. Busy-polls while there is traffic and the thread has a core to
+   * itself, and otherwise blocks briefly.
+   */
+  LOW_LATENCY,
+
+  /**
+   * For all other threads. Blocks until a socket is ready or {@link Network#wakeup()} is called,
+   * for at most one millisecond, which is therefore the resolution of the agents' timers.
+   */
+  BLOCKING
+}

@@ -1,0 +1,12 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+
+/** A bound server socket. Closing it leaves accepted connections open. */
+public interface Listener extends AutoCloseable {
+  /** Returns the bound address, with the actual port if port 0 was requested. */
+  InetSocketAddress getLocalAddress();
+
+  @Override
+  void close();
+}

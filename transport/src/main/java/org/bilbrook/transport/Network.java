@@ -1,0 +1,49 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Non-blocking, message-framed connections that belong to one thread.
+ *
+ * <p>Only {@link #wakeup()} may be called from another thread. Handlers run only inside {@link
+ * #poll()} and {@link #awaitAndPoll(long)}, never inside {@code connect}, {@code send} or {@code
+ * close}, so a caller is never re-entered.
+ */
+public interface Network extends AutoCloseable {
+  /**
+   * Accepts connections on {@code address}; port 0 selects an ephemeral port.
+   *
+   * @throws java.io.UncheckedIOException if the address cannot be bound
+   */
+  Listener listen(InetSocketAddress address, Security security, Acceptor acceptor);
+
+  /**
+   * Starts to connect. A failure is reported by {@link ConnectionHandler#onClosed} without a
+   * preceding {@code onConnected}. Messages sent before the connection is established are queued.
+   * An unresolved {@code address} is resolved without blocking the caller.
+   */
+  Connection connect(InetSocketAddress address, Security security, ConnectionHandler handler);
+
+  /** Reads every ready connection, runs handlers, flushes, and returns the work count. */
+  int poll();
+
+  /**
+   * Like {@link #poll()}, but first blocks until a connection is ready, {@link #wakeup()} is called
+   * or about {@code timeoutNs} has elapsed.
+   */
+  int awaitAndPoll(long timeoutNs);
+
+  /** Writes the queued messages of all connections as far as their sockets accept them. */
+  void flush();
+
+  /** Ends the current or next {@link #awaitAndPoll(long)} early. Thread-safe. */
+  void wakeup();
+
+  /** Returns the monotonic clock from which {@code receiveTimeNs} is read. */
+  NanoClock getClock();
+
+  /** Closes all listeners and connections without running their handlers. */
+  @Override
+  void close();
+}

@@ -1,0 +1,199 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one outbound connection open, with exponential backoff between attempts. The owner calls
+ * {@link #doWork()} in its duty cycle.
+ *
+ * <p>The handler sees established connections only, one at a time: each {@code onConnected}, where
+ * it sets the connection's limits and logs on, is followed by one {@code onClosed}. It must not
+ * call {@link Connection#setHandler}.
+ */
+public final class ReconnectingLink implements Agent, AutoCloseable {
+  private static final long DEFAULT_MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long DEFAULT_MAX_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Network network;
+  private final ConnectionHandler handler;
+  private final ConnectionHandler eventForwarder = new EventForwarder();
+  private InetSocketAddress address;
+  private Security security;
+  private long minRetryDelayNs = DEFAULT_MIN_RETRY_DELAY_NS;
+  private long maxRetryDelayNs = DEFAULT_MAX_RETRY_DELAY_NS;
+  private long idleTimeoutNs = Long.MAX_VALUE;
+  private long connectTimeoutNs = Long.MAX_VALUE;
+
+  private @Nullable Connection connection;
+  private boolean isEstablished;
+  private boolean isIdleTimeoutSuspected;
+  private boolean isClosed;
+  private long lastEventTimeNs;
+  private long connectedTimeNs;
+  private long retryDelayNs;
+  private int failureCount;
+  private String lastCloseReason = "not connected yet";
+
+  /** The first attempt starts in the first {@link #doWork()}. */
+  public ReconnectingLink(
+      Network network, InetSocketAddress address, Security security, ConnectionHandler handler) {
+    this.network = network;
+    this.address = address;
+    this.security = security;
+    this.handler = handler;
+    this.lastEventTimeNs = network.getClock().nanoTime();
+  }
+
+  /** Reconnects when no message arrives for {@code idleTimeoutNs}. By default there is no limit. */
+  public void setIdleTimeoutNs(long idleTimeoutNs) {
+    this.idleTimeoutNs = idleTimeoutNs;
+  }
+
+  /** Abandons an attempt after {@code connectTimeoutNs}, instead of the network's own timeout. */
+  public void setConnectTimeoutNs(long connectTimeoutNs) {
+    this.connectTimeoutNs = connectTimeoutNs;
+  }
+
+  /** Sets the range of the backoff; the default is 2 ms to 100 ms. */
+  public void setRetryDelayNs(long minRetryDelayNs, long maxRetryDelayNs) {
+    this.minRetryDelayNs = minRetryDelayNs;
+    this.maxRetryDelayNs = maxRetryDelayNs;
+  }
+
+  /** Changes the target of later attempts, for failover. The current connection stays open. */
+  public void setEndpoint(InetSocketAddress address, Security security) {
+    this.address = address;
+    this.security = security;
+  }
+
+  /** Closes the current connection or attempt; the next attempt follows after the backoff. */
+  public void reconnect(String reason) {
+    if (connection != null) {
+      connection.close(reason);
+    }
+  }
+
+  /** Returns the established connection, or null. */
+  public @Nullable Connection getConnection() {
+    return isConnected() ? connection : null;
+  }
+
+  public boolean isConnected() {
+    return isEstablished && connection != null && !connection.isClosed();
+  }
+
+  /** Sends on the established connection; returns false if there is none or its queue is full. */
+  public boolean send(DirectBuffer buffer, int offset, int length) {
+    Connection established = getConnection();
+    return established != null && established.send(buffer, offset, length);
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Returns the number of attempts that failed since a connection was last established. */
+  public int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Returns why the last connection or attempt ended. */
+  public String getLastCloseReason() {
+    return lastCloseReason;
+  }
+
+  @Override
+  public int doWork() {
+    if (isClosed || (isEstablished && idleTimeoutNs == Long.MAX_VALUE)) {
+      return 0;
+    }
+    long nowNs = network.getClock().nanoTime();
+    long elapsedNs = nowNs - lastEventTimeNs;
+    if (connection == null) {
+      if (elapsedNs < retryDelayNs) {
+        return 0;
+      }
+      lastEventTimeNs = nowNs;
+      connection = network.connect(address, security, eventForwarder);
+      return 1;
+    }
+    long timeoutNs = isEstablished ? idleTimeoutNs : connectTimeoutNs;
+    if (elapsedNs < timeoutNs || connection.isClosed()) {
+      return 0;
+    }
+    // This thread may have been paused since its last poll, so confirm after one more poll.
+    if (!isIdleTimeoutSuspected) {
+      isIdleTimeoutSuspected = true;
+      return 1;
+    }
+    connection.close(
+        (isEstablished ? "no message from " : "no connection to ")
+            + address
+            + " for "
+            + TimeUnit.NANOSECONDS.toMillis(timeoutNs)
+            + " ms");
+    return 1;
+  }
+
+  @Override
+  public String roleName() {
+    return "link-" + address;
+  }
+
+  @Override
+  public void onClose() {
+    close();
+  }
+
+  /** Closes the connection and stops reconnecting. */
+  @Override
+  public void close() {
+    isClosed = true;
+    reconnect("link closed");
+  }
+
+  private void recordEvent(long timeNs) {
+    lastEventTimeNs = timeNs;
+    isIdleTimeoutSuspected = false;
+  }
+
+  private final class EventForwarder implements ConnectionHandler {
+    @Override
+    public void onConnected(Connection established) {
+      isEstablished = true;
+      failureCount = 0;
+      connectedTimeNs = network.getClock().nanoTime();
+      recordEvent(connectedTimeNs);
+      handler.onConnected(established);
+    }
+
+    @Override
+    public void onMessage(
+        Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      recordEvent(receiveTimeNs);
+      handler.onMessage(source, buffer, offset, length, receiveTimeNs);
+    }
+
+    @Override
+    public void onClosed(Connection closed, String reason) {
+      boolean wasEstablished = isEstablished;
+      recordEvent(network.getClock().nanoTime());
+      connection = null;
+      isEstablished = false;
+      lastCloseReason = reason;
+      // A peer that accepts and then closes at once must not reset the backoff.
+      boolean wasStable = wasEstablished && lastEventTimeNs - connectedTimeNs > maxRetryDelayNs;
+      retryDelayNs =
+          wasStable ? 0 : Math.min(maxRetryDelayNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
+      if (wasEstablished) {
+        handler.onClosed(closed, reason);
+      } else {
+        failureCount++;
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package org.bilbrook.transport;
+
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** How one side of a connection is protected: not at all, or by TLS 1.3 under the cluster CA. */
+public final class Security {
+  /** Plain TCP, for data that is already encrypted and authenticated. */
+  public static final Security PLAIN = new Security(null, null, false);
+
+  // AES-128 first: it needs 10 rounds where AES-256 needs 14.
+  private static final String[] CIPHER_SUITES = {
+    "TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"
+  };
+  private static final String[] PROTOCOLS = {"TLSv1.3"};
+
+  private final @Nullable TlsMaterial material;
+  private final @Nullable String expectedPeerName;
+  private final boolean isClientCertificateRequired;
+
+  private Security(
+      @Nullable TlsMaterial material,
+      @Nullable String expectedPeerName,
+      boolean isClientCertificateRequired) {
+    this.material = material;
+    this.expectedPeerName = expectedPeerName;
+    this.isClientCertificateRequired = isClientCertificateRequired;
+  }
+
+  /** For a listener whose clients present no certificate. */
+  public static Security forServer(TlsMaterial material) {
+    return new Security(requireIdentity(material), null, false);
+  }
+
+  /**
+   * For a listener whose clients must present a certificate of the cluster CA. The acceptor
+   * authorizes them by {@link Connection#getPeerName()}.
+   */
+  public static Security forMutualServer(TlsMaterial material) {
+    return new Security(requireIdentity(material), null, true);
+  }
+
+  /**
+   * For an outbound connection whose server must present a certificate of the cluster CA with the
+   * common name {@code expectedPeerName}. The client presents its certificate if it has one.
+   */
+  public static Security forClient(TlsMaterial material, String expectedPeerName) {
+    return new Security(material, expectedPeerName, false);
+  }
+
+  @Nullable String getExpectedPeerName() {
+    return expectedPeerName;
+  }
+
+  /** Returns null for plain TCP. */
+  @Nullable SSLEngine createEngine(boolean isClient) {
+    if (material == null) {
+      return null;
+    }
+    if (isClient != (expectedPeerName != null)) {
+      throw new IllegalArgumentException(
+          "connect requires Security.forClient, and listen forServer or forMutualServer");
+    }
+    SSLEngine engine = material.getContext().createSSLEngine();
+    engine.setUseClientMode(isClient);
+    engine.setEnabledProtocols(PROTOCOLS);
+    engine.setEnabledCipherSuites(CIPHER_SUITES);
+    engine.setNeedClientAuth(isClientCertificateRequired);
+    return engine;
+  }
+
+  private static TlsMaterial requireIdentity(TlsMaterial material) {
+    if (material.getName() == null) {
+      throw new IllegalArgumentException("a TLS listener requires a certificate and a private key");
+    }
+    return material;
+  }
+}
