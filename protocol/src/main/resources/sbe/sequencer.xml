@@ -1,6 +1,114 @@
 <?xml version="1.0" encoding="UTF-8"?>
+<!--
+  Messages between a source (an ingress worker) and the replicas, over mutual TLS, and the control
+  records of log entries. A message to a source is at most 1 MiB.
+
+  The log holds each gateway's session. The leader waits for exactly the sources that hold a
+  session. Evicting a source closes its sessions in the log, after which its runs are ignored; it
+  returns through new logons, each with a logged time floor.
+-->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
     package="org.bilbrook.protocol.sbe.sequencer" id="1" version="1" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
-  <sbe:message name="Heartbeat" id="1"/>
+  <types>
+    <enum name="RunKind" encodingType="uint8">
+      <validValue name="ORDERS">0</validValue>
+      <validValue name="REFUSALS">1</validValue>
+      <validValue name="RESULTS">2</validValue>
+    </enum>
+    <enum name="CloseReason" encodingType="uint8">
+      <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
+      <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
+      <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
+    </enum>
+    <enum name="Flag" encodingType="uint8">
+      <validValue name="NO">0</validValue>
+      <validValue name="YES">1</validValue>
+    </enum>
+  </types>
+
+  <!-- Source to replica -->
+  <sbe:message name="SourceHeartbeat" id="1" description="To every replica, first on each connection and then at least every 100 ms">
+    <field name="sourceId" id="1" type="int32" description="Unique per worker and stable across restarts"/>
+  </sbe:message>
+  <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
+    <field name="term" id="1" type="int64"/>
+    <field name="incarnation" id="2" type="int64" description="Random per process start; sessions of other incarnations are closed"/>
+  </sbe:message>
+  <sbe:message name="Fragment" id="3" description="At each slot boundary and at least every 10 ms, even if closedThroughNs is unchanged. Runs follow, to the end of the message. Fragments with runs are retained until resolved. The leader may stop reading, so a source sends only while its connection's queue is short">
+    <field name="fragmentNumber" id="1" type="int64" description="Increasing, from 1"/>
+    <field name="closedThroughNs" id="2" type="int64" description="No later fragment has an order whose time is below it"/>
+  </sbe:message>
+  <sbe:message name="LogonRequest" id="4" description="Repeated after each SourceAccepted until LogonAccepted or SessionClosed answers it">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64" description="Random and non-zero; chosen by the source"/>
+    <field name="clientInstanceId" id="3" type="int64" description="Random per client instance"/>
+    <field name="attempt" id="4" type="int64" description="Increases with each logon of the client instance"/>
+    <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
+  </sbe:message>
+  <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about twice a second, and when its flags change">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <data name="summary" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="RunHeader" id="6" description="Inside a Fragment, without a message header: consecutive orders of one session. recordsLength bytes of order records follow">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="kind" id="2" type="RunKind"/>
+    <field name="refusalReason" id="3" type="uint8"/>
+    <field name="count" id="4" type="int32"/>
+    <field name="sessionId" id="5" type="int64"/>
+    <field name="firstGatewaySequence" id="6" type="int64"/>
+    <field name="confirmedGatewaySequence" id="7" type="int64"/>
+    <field name="baseStampNs" id="8" type="int64"/>
+    <field name="correctionNs" id="9" type="int64"/>
+    <field name="boundNs" id="10" type="int32"/>
+    <field name="recordsLength" id="11" type="int32"/>
+  </sbe:message>
+
+  <!-- Replica to source -->
+  <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">
+    <field name="leaderTerm" id="1" type="int64" description="The term in which the sender leads, or 0"/>
+  </sbe:message>
+  <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, and resends its retained fragments in order. The leader resends all unconfirmed outcomes">
+    <field name="term" id="1" type="int64"/>
+    <group name="sessions" id="2">
+      <field name="gatewayId" id="3" type="uint16"/>
+      <field name="sessionId" id="4" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="LogonAccepted" id="22" description="Followed by Outcomes for every order from firstUnconfirmedGatewaySequence up to nextGatewaySequence. A repeat for an established session is ignored">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="nextGatewaySequence" id="3" type="int64" description="The first order without an outcome; sequences start at 1"/>
+    <field name="firstUnconfirmedGatewaySequence" id="4" type="int64"/>
+    <field name="closedThroughNs" id="5" type="int64" description="The session's orders with a time below it must be refused"/>
+    <data name="summary" id="6" type="bytes" description="The gateway's last clock summary, or empty"/>
+  </sbe:message>
+  <sbe:message name="SessionClosed" id="23" description="Ends a session or rejects a logon">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="reason" id="3" type="CloseReason"/>
+  </sbe:message>
+  <sbe:message name="Outcomes" id="24" description="Outcome blocks follow, to the end of the message. They are committed and released. Whole blocks may repeat; those of a gateway without an established session are ignored">
+    <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
+  </sbe:message>
+  <sbe:message name="AsymmetryPriorUpdate" id="25">
+    <data name="prior" id="1" type="bytes"/>
+  </sbe:message>
+
+  <!-- Control records in log entries -->
+  <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sourceId" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="sessionId" id="4" type="int64"/>
+    <field name="clientInstanceId" id="5" type="int64"/>
+    <field name="attempt" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="HaltRecord" id="41">
+    <field name="isHalted" id="1" type="Flag"/>
+  </sbe:message>
+  <sbe:message name="ConfigurationRecord" id="42">
+    <field name="version" id="1" type="int64"/>
+    <data name="document" id="2" type="bytes"/>
+  </sbe:message>
 </sbe:messageSchema>

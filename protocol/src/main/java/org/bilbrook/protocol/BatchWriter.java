@@ -1,0 +1,78 @@
+package org.bilbrook.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the format that {@link BatchView} reads. Reusable, and allocates nothing. */
+public final class BatchWriter {
+  private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private int offset;
+  private int recordOffset;
+  private int payloadOffset;
+  private long baseTimeNs;
+
+  /**
+   * Starts a batch, after which exactly {@code orderCount + resultCount} records must be added.
+   *
+   * @param encodedModel the model that the batch carries, or an empty array
+   */
+  public BatchWriter startBatch(
+      MutableDirectBuffer buffer,
+      int offset,
+      long batchNumber,
+      long firstSequence,
+      long modelVersion,
+      byte[] encodedModel,
+      long baseTimeNs,
+      long tieSeed,
+      int orderCount,
+      int resultCount) {
+    this.buffer = buffer;
+    this.offset = offset;
+    this.baseTimeNs = baseTimeNs;
+    buffer.putInt(offset, BatchView.FORMAT_VERSION, LITTLE_ENDIAN);
+    buffer.putInt(offset + BatchView.ORDER_COUNT_OFFSET, orderCount, LITTLE_ENDIAN);
+    buffer.putInt(offset + BatchView.RESULT_COUNT_OFFSET, resultCount, LITTLE_ENDIAN);
+    buffer.putInt(offset + BatchView.MODEL_LENGTH_OFFSET, encodedModel.length, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.BATCH_NUMBER_OFFSET, batchNumber, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.FIRST_SEQUENCE_OFFSET, firstSequence, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
+    buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
+    recordOffset = offset + BatchView.HEADER_LENGTH + encodedModel.length;
+    payloadOffset = recordOffset + (orderCount + resultCount) * BatchView.RECORD_LENGTH;
+    return this;
+  }
+
+  /** Adds the next record. A result has the batch's base time and a bound of 0. */
+  public void addRecord(
+      int gatewayId,
+      long correctedTimeNs,
+      int declaredBoundNs,
+      DirectBuffer payload,
+      int sourceOffset,
+      int payloadLength) {
+    buffer.putShort(recordOffset, (short) gatewayId, LITTLE_ENDIAN);
+    buffer.putShort(
+        recordOffset + BatchView.RECORD_PAYLOAD_LENGTH_OFFSET,
+        (short) payloadLength,
+        LITTLE_ENDIAN);
+    buffer.putInt(
+        recordOffset + BatchView.RECORD_TIME_OFFSET,
+        Math.toIntExact(correctedTimeNs - baseTimeNs),
+        LITTLE_ENDIAN);
+    buffer.putInt(recordOffset + BatchView.RECORD_BOUND_OFFSET, declaredBoundNs, LITTLE_ENDIAN);
+    buffer.putBytes(payloadOffset, payload, sourceOffset, payloadLength);
+    recordOffset += BatchView.RECORD_LENGTH;
+    payloadOffset += payloadLength;
+  }
+
+  /** Returns the length of the batch once all of its records are added. */
+  public int getLength() {
+    return payloadOffset - offset;
+  }
+}

@@ -1,0 +1,141 @@
+package org.bilbrook.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A flyweight over a log entry: an optional public batch, followed by private sections that never
+ * reach the feed.
+ *
+ * <pre>
+ *  0 i32 format version
+ *  4 i32 batchLength: 0 if the entry has no batch
+ *  8 i64 batchNumber of this entry's batch or, without one, of the next batch
+ * 16 i64 firstSequence of that batch
+ * 24 i64 horizonNs: no later order has a corrected time plus penalty below it
+ * 32 i32 outcomesLength
+ * 36 i32 controlLength
+ * 40 the batch;
+ *    for each of its orders, i32 stamp minus corrected time;
+ *    {@link OutcomeBlock}s;
+ *    control records, each an i32 length and a message of the sequencer schema
+ * </pre>
+ */
+public final class EntryView {
+  public static final int HEADER_LENGTH = 40;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int BATCH_LENGTH_OFFSET = 4;
+  private static final int BATCH_NUMBER_OFFSET = 8;
+  private static final int FIRST_SEQUENCE_OFFSET = 16;
+  private static final int HORIZON_OFFSET = 24;
+  private static final int OUTCOMES_LENGTH_OFFSET = 32;
+  private static final int CONTROL_LENGTH_OFFSET = 36;
+
+  private final BatchView batch = new BatchView();
+  private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private int offset;
+  private int batchLength;
+
+  /** Writes the header of an entry that starts at offset 0 of {@code buffer}. */
+  public static void writeHeader(
+      MutableDirectBuffer buffer,
+      long batchNumber,
+      long firstSequence,
+      long horizonNs,
+      int batchLength,
+      int outcomesLength,
+      int controlLength) {
+    buffer.putInt(0, FORMAT_VERSION, LITTLE_ENDIAN);
+    buffer.putInt(BATCH_LENGTH_OFFSET, batchLength, LITTLE_ENDIAN);
+    buffer.putLong(BATCH_NUMBER_OFFSET, batchNumber, LITTLE_ENDIAN);
+    buffer.putLong(FIRST_SEQUENCE_OFFSET, firstSequence, LITTLE_ENDIAN);
+    buffer.putLong(HORIZON_OFFSET, horizonNs, LITTLE_ENDIAN);
+    buffer.putInt(OUTCOMES_LENGTH_OFFSET, outcomesLength, LITTLE_ENDIAN);
+    buffer.putInt(CONTROL_LENGTH_OFFSET, controlLength, LITTLE_ENDIAN);
+  }
+
+  /** Points this view at an entry, after checking its version and its sections' lengths. */
+  public EntryView wrap(DirectBuffer buffer, int offset, int length) {
+    if (length < HEADER_LENGTH) {
+      throw new FormatException("log entry length " + length + " is shorter than its header");
+    }
+    FormatException.checkVersion("log entry", buffer.getInt(offset, LITTLE_ENDIAN), FORMAT_VERSION);
+    this.buffer = buffer;
+    this.offset = offset;
+    batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
+    if (hasBatch()) {
+      batch.wrap(buffer, offset + HEADER_LENGTH, batchLength);
+    }
+    int expectedLength = getControlOffset() + getControlLength() - offset;
+    if (length != expectedLength) {
+      throw new FormatException(
+          "log entry has length " + length + ", but its sections total " + expectedLength);
+    }
+    return this;
+  }
+
+  public DirectBuffer getBuffer() {
+    return buffer;
+  }
+
+  public boolean hasBatch() {
+    return batchLength > 0;
+  }
+
+  /** Returns the batch; valid only if {@link #hasBatch}, and until the next {@link #wrap}. */
+  public BatchView getBatch() {
+    return batch;
+  }
+
+  public long getBatchNumber() {
+    return buffer.getLong(offset + BATCH_NUMBER_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Returns the number of the first batch after this entry. */
+  public long getNextBatchNumber() {
+    return hasBatch() ? getBatchNumber() + 1 : getBatchNumber();
+  }
+
+  public long getFirstSequence() {
+    return buffer.getLong(offset + FIRST_SEQUENCE_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Returns the first sequence number after this entry. */
+  public long getNextSequence() {
+    return hasBatch() ? batch.getNextSequence() : getFirstSequence();
+  }
+
+  public long getHorizonNs() {
+    return buffer.getLong(offset + HORIZON_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Returns the stamp that the gateway gave the order at {@code index} of the batch. */
+  public long getStampNs(int index) {
+    return batch.getCorrectedTimeNs(index)
+        + buffer.getInt(getStampsOffset() + index * Integer.BYTES, LITTLE_ENDIAN);
+  }
+
+  public int getOutcomesOffset() {
+    return getStampsOffset() + (hasBatch() ? batch.getOrderCount() * Integer.BYTES : 0);
+  }
+
+  public int getOutcomesLength() {
+    return buffer.getInt(offset + OUTCOMES_LENGTH_OFFSET, LITTLE_ENDIAN);
+  }
+
+  public int getControlOffset() {
+    return getOutcomesOffset() + getOutcomesLength();
+  }
+
+  public int getControlLength() {
+    return buffer.getInt(offset + CONTROL_LENGTH_OFFSET, LITTLE_ENDIAN);
+  }
+
+  private int getStampsOffset() {
+    return offset + HEADER_LENGTH + batchLength;
+  }
+}

@@ -1,0 +1,109 @@
+package org.bilbrook.protocol;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.sbe.sequencer.FragmentEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
+
+/**
+ * Encodes a {@code Fragment} message of the sequencer schema, followed by its runs. A session's
+ * runs must be added in gateway sequence without a gap. Reusable, and allocates nothing.
+ */
+public final class FragmentWriter {
+  /** Length of a fragment without runs. */
+  public static final int HEADER_LENGTH =
+      MessageHeaderEncoder.ENCODED_LENGTH + FragmentEncoder.BLOCK_LENGTH;
+
+  /** Length of a run without its records. */
+  public static final int RUN_HEADER_LENGTH = RunHeaderEncoder.BLOCK_LENGTH;
+
+  /** Longest fragment that the leader accepts. A slot with more content takes several. */
+  public static final int MAX_FRAGMENT_LENGTH = 1024 * 1024;
+
+  private final MessageHeaderEncoder messageHeader = new MessageHeaderEncoder();
+  private final FragmentEncoder fragment = new FragmentEncoder();
+  private final RunHeaderEncoder run = new RunHeaderEncoder();
+  private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private int offset;
+  private int limit;
+
+  /** Starts an empty fragment at {@code offset}. */
+  public FragmentWriter startFragment(MutableDirectBuffer buffer, int offset) {
+    this.buffer = buffer;
+    this.offset = offset;
+    limit = offset + HEADER_LENGTH;
+    return this;
+  }
+
+  /** Selects the session of the runs that follow; call it before each run. */
+  public FragmentWriter startRun(
+      int gatewayId, long sessionId, long firstGatewaySequence, long confirmedGatewaySequence) {
+    run.wrap(buffer, limit)
+        .gatewayId(gatewayId)
+        .sessionId(sessionId)
+        .firstGatewaySequence(firstGatewaySequence)
+        .confirmedGatewaySequence(confirmedGatewaySequence);
+    return this;
+  }
+
+  /**
+   * Completes the started run with {@code count} accepted orders. A record's stamp is {@code
+   * baseStampNs} plus its time offset, and its time is that stamp minus {@code correctionNs}.
+   *
+   * @param boundNs the largest distance between any of these orders' time and its true time
+   */
+  public void addOrders(
+      int count,
+      long baseStampNs,
+      long correctionNs,
+      int boundNs,
+      DirectBuffer records,
+      int recordsOffset,
+      int recordsLength) {
+    run.baseStampNs(baseStampNs).correctionNs(correctionNs).boundNs(boundNs);
+    addRecords(RunKind.ORDERS, count, records, recordsOffset, recordsLength);
+  }
+
+  /** Completes the started run with {@code count} results; their time offsets are ignored. */
+  public void addResults(int count, DirectBuffer records, int recordsOffset, int recordsLength) {
+    run.baseStampNs(0).correctionNs(0).boundNs(0);
+    addRecords(RunKind.RESULTS, count, records, recordsOffset, recordsLength);
+  }
+
+  /** Completes the started run with {@code count} refusals. */
+  public void addRefusals(int count, RefusalReason reason) {
+    run.baseStampNs(0).correctionNs(0).boundNs(0);
+    finishRun(RunKind.REFUSALS, reason.getCode(), count, 0);
+  }
+
+  public boolean hasRuns() {
+    return getLength() > HEADER_LENGTH;
+  }
+
+  public int getLength() {
+    return limit - offset;
+  }
+
+  /** Writes the fragment's header and returns the fragment's length. */
+  public int finishFragment(long fragmentNumber, long closedThroughNs) {
+    fragment
+        .wrapAndApplyHeader(buffer, offset, messageHeader)
+        .fragmentNumber(fragmentNumber)
+        .closedThroughNs(closedThroughNs);
+    return getLength();
+  }
+
+  private void addRecords(
+      RunKind kind, int count, DirectBuffer records, int recordsOffset, int recordsLength) {
+    buffer.putBytes(limit + RUN_HEADER_LENGTH, records, recordsOffset, recordsLength);
+    finishRun(kind, 0, count, recordsLength);
+  }
+
+  private void finishRun(RunKind kind, int reasonCode, int count, int recordsLength) {
+    run.kind(kind).refusalReason((short) reasonCode).count(count).recordsLength(recordsLength);
+    limit += RUN_HEADER_LENGTH + recordsLength;
+  }
+}

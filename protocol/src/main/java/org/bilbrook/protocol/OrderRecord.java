@@ -1,0 +1,50 @@
+package org.bilbrook.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * An order on its way to the leader: {@code i32 timeOffsetNs, u16 payloadLength, payload}. Frames
+ * and fragments share this layout and differ only in the base time, so an ingress copies whole runs
+ * of records without rewriting them.
+ */
+public final class OrderRecord {
+  public static final int HEADER_LENGTH = 6;
+
+  private static final int PAYLOAD_LENGTH_OFFSET = 4;
+
+  private OrderRecord() {}
+
+  /** Writes a record at {@code offset} and returns its length. */
+  public static int writeRecord(
+      MutableDirectBuffer buffer,
+      int offset,
+      int timeOffsetNs,
+      DirectBuffer payload,
+      int payloadOffset,
+      int payloadLength) {
+    putTimeOffsetNs(buffer, offset, timeOffsetNs);
+    buffer.putShort(offset + PAYLOAD_LENGTH_OFFSET, (short) payloadLength, LITTLE_ENDIAN);
+    buffer.putBytes(offset + HEADER_LENGTH, payload, payloadOffset, payloadLength);
+    return HEADER_LENGTH + payloadLength;
+  }
+
+  public static void putTimeOffsetNs(MutableDirectBuffer buffer, int offset, int timeOffsetNs) {
+    buffer.putInt(offset, timeOffsetNs, LITTLE_ENDIAN);
+  }
+
+  public static int getTimeOffsetNs(DirectBuffer buffer, int offset) {
+    return buffer.getInt(offset, LITTLE_ENDIAN);
+  }
+
+  public static int getPayloadLength(DirectBuffer buffer, int offset) {
+    return buffer.getShort(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN) & 0xffff;
+  }
+
+  /** Returns the length of the record at {@code offset}, header included. */
+  public static int getRecordLength(DirectBuffer buffer, int offset) {
+    return HEADER_LENGTH + getPayloadLength(buffer, offset);
+  }
+}

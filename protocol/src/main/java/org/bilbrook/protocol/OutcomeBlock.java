@@ -1,0 +1,144 @@
+package org.bilbrook.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A flyweight over the outcomes of consecutive orders of one gateway, which are either all
+ * acknowledged in one batch or all refused for one reason. The same bytes are logged, sent to the
+ * ingress and forwarded to the gateway.
+ *
+ * <pre>
+ *  0 u16 gatewayId
+ *  2 u16 refusal reason code, or 0 for acknowledgements
+ *  4 i32 count
+ *  8 i64 firstGatewaySequence
+ * 16 i64 confirmedGatewaySequence: the gateway has confirmed the outcomes up to and including it
+ * 24 i64 baseSequence: the batch's first sequence number; 0 for refusals
+ * 32 i32 declaredBoundNs; 0 for refusals
+ * 36 u16[count] sequence number minus baseSequence; acknowledgements only
+ * </pre>
+ */
+public final class OutcomeBlock {
+  public static final int HEADER_LENGTH = 36;
+
+  private static final int REASON_OFFSET = 2;
+  private static final int COUNT_OFFSET = 4;
+  private static final int FIRST_GATEWAY_SEQUENCE_OFFSET = 8;
+  private static final int CONFIRMED_OFFSET = 16;
+  private static final int BASE_SEQUENCE_OFFSET = 24;
+  private static final int BOUND_OFFSET = 32;
+
+  private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private int offset;
+
+  /** Writes a block of refusals at {@code offset} and returns its length. */
+  public static int writeRefusals(
+      MutableDirectBuffer buffer,
+      int offset,
+      int gatewayId,
+      long firstGatewaySequence,
+      int count,
+      long confirmedGatewaySequence,
+      RefusalReason reason) {
+    writeHeader(buffer, offset, gatewayId, firstGatewaySequence, count, confirmedGatewaySequence);
+    buffer.putShort(offset + REASON_OFFSET, (short) reason.getCode(), LITTLE_ENDIAN);
+    buffer.putLong(offset + BASE_SEQUENCE_OFFSET, 0);
+    buffer.putInt(offset + BOUND_OFFSET, 0);
+    return HEADER_LENGTH;
+  }
+
+  /**
+   * Writes a block of acknowledgements at {@code offset} and returns its length. The orders'
+   * indexes in their batch are the {@code count} elements of {@code batchIndexes} from {@code
+   * fromIndex}.
+   */
+  public static int writeAcknowledgements(
+      MutableDirectBuffer buffer,
+      int offset,
+      int gatewayId,
+      long firstGatewaySequence,
+      int count,
+      long confirmedGatewaySequence,
+      long baseSequence,
+      int declaredBoundNs,
+      short[] batchIndexes,
+      int fromIndex) {
+    writeHeader(buffer, offset, gatewayId, firstGatewaySequence, count, confirmedGatewaySequence);
+    buffer.putShort(offset + REASON_OFFSET, (short) 0);
+    buffer.putLong(offset + BASE_SEQUENCE_OFFSET, baseSequence, LITTLE_ENDIAN);
+    buffer.putInt(offset + BOUND_OFFSET, declaredBoundNs, LITTLE_ENDIAN);
+    for (int i = 0; i < count; i++) {
+      buffer.putShort(
+          offset + HEADER_LENGTH + i * Short.BYTES, batchIndexes[fromIndex + i], LITTLE_ENDIAN);
+    }
+    return HEADER_LENGTH + count * Short.BYTES;
+  }
+
+  private static void writeHeader(
+      MutableDirectBuffer buffer,
+      int offset,
+      int gatewayId,
+      long firstGatewaySequence,
+      int count,
+      long confirmedGatewaySequence) {
+    buffer.putShort(offset, (short) gatewayId, LITTLE_ENDIAN);
+    buffer.putInt(offset + COUNT_OFFSET, count, LITTLE_ENDIAN);
+    buffer.putLong(offset + FIRST_GATEWAY_SEQUENCE_OFFSET, firstGatewaySequence, LITTLE_ENDIAN);
+    buffer.putLong(offset + CONFIRMED_OFFSET, confirmedGatewaySequence, LITTLE_ENDIAN);
+  }
+
+  public OutcomeBlock wrap(DirectBuffer buffer, int offset) {
+    this.buffer = buffer;
+    this.offset = offset;
+    return this;
+  }
+
+  /** Returns the encoded length of this block, which is the distance to the next. */
+  public int getLength() {
+    return isRefusal() ? HEADER_LENGTH : HEADER_LENGTH + getCount() * Short.BYTES;
+  }
+
+  public int getGatewayId() {
+    return buffer.getShort(offset, LITTLE_ENDIAN) & 0xffff;
+  }
+
+  public boolean isRefusal() {
+    return buffer.getShort(offset + REASON_OFFSET) != 0;
+  }
+
+  /** Returns the reason; valid only if {@link #isRefusal}. */
+  public RefusalReason getRefusalReason() {
+    return RefusalReason.fromCode(buffer.getShort(offset + REASON_OFFSET, LITTLE_ENDIAN));
+  }
+
+  public int getCount() {
+    return buffer.getInt(offset + COUNT_OFFSET, LITTLE_ENDIAN);
+  }
+
+  public long getFirstGatewaySequence() {
+    return buffer.getLong(offset + FIRST_GATEWAY_SEQUENCE_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Returns the gateway sequence number after this block's last. */
+  public long getNextGatewaySequence() {
+    return getFirstGatewaySequence() + getCount();
+  }
+
+  public long getConfirmedGatewaySequence() {
+    return buffer.getLong(offset + CONFIRMED_OFFSET, LITTLE_ENDIAN);
+  }
+
+  public int getDeclaredBoundNs() {
+    return buffer.getInt(offset + BOUND_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Returns the sequence number in the total order of the acknowledged order at {@code index}. */
+  public long getSequence(int index) {
+    return buffer.getLong(offset + BASE_SEQUENCE_OFFSET, LITTLE_ENDIAN)
+        + (buffer.getShort(offset + HEADER_LENGTH + index * Short.BYTES, LITTLE_ENDIAN) & 0xffff);
+  }
+}
