@@ -1,0 +1,15 @@
+package org.bilbrook.server.admin;
+
+import java.util.Map;
+
+/** An operation that an authenticated operator can run on a node through the admin channel. */
+@FunctionalInterface
+public interface AdminCommand {
+  /**
+   * Runs the command on an admin thread, which may block.
+   *
+   * @return a record, map, list or scalar, which the operator receives as JSON
+   * @throws Exception whose message the operator receives
+   */
+  Object execute(Map<String, String> arguments) throws Exception;
+}

@@ -1,0 +1,50 @@
+package org.bilbrook.server.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * One {@code [[nodes]]} entry of the cluster file.
+ *
+ * @param name unique name, which is also the common name of the node's certificate
+ * @param role the service that the node runs
+ * @param host address at which other nodes and firms reach the node
+ * @param bindHost address on which the node listens
+ * @param ports the node's ports
+ * @param zone availability zone
+ * @param threadCount number of ingress or relay workers; 1 for a replica
+ * @param parents names of a relay's parent relays, preferred first; empty for a root relay
+ * @param dataDirectory where a replica keeps its log; other roles may write records there
+ */
+public record NodeConfig(
+    String name,
+    NodeRole role,
+    String host,
+    String bindHost,
+    NodePorts ports,
+    String zone,
+    int threadCount,
+    List<String> parents,
+    Path dataDirectory) {
+
+  /** Copies {@code parents}. */
+  public NodeConfig {
+    parents = List.copyOf(parents);
+  }
+
+  /** Returns the address to which others connect for {@code port}, one of {@link #ports}. */
+  public InetSocketAddress getAddress(int port) {
+    return new InetSocketAddress(host, port);
+  }
+
+  /** Returns the address on which this node listens for {@code port}, one of {@link #ports}. */
+  public InetSocketAddress getBindAddress(int port) {
+    return new InetSocketAddress(bindHost, port);
+  }
+
+  /** Returns the number of consecutive ports that this node uses. */
+  public int getPortCount() {
+    return NodePorts.getPortCount(role, threadCount);
+  }
+}
