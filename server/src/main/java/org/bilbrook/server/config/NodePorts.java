@@ -3,17 +3,17 @@ package org.bilbrook.server.config;
 /**
  * Derives the TCP port of each service from a node's base port.
  *
- * <p>Every node has the admin and HTTP ports. A replica has five more. An ingress or a relay has
- * {@link #PORTS_PER_WORKER} more for each worker.
+ * <p>Every node has the admin, HTTP and replay ports. A replica has five more. An ingress or a
+ * relay has {@link #PORTS_PER_WORKER} more for each worker.
  */
 public record NodePorts(int basePort) {
   /** Number of ports of a replica. */
-  public static final int REPLICA_PORT_COUNT = 7;
+  public static final int REPLICA_PORT_COUNT = 8;
 
   /** Number of consecutive ports of each ingress or relay worker. */
   public static final int PORTS_PER_WORKER = 3;
 
-  private static final int FIRST_WORKER_OFFSET = 2;
+  private static final int FIRST_WORKER_OFFSET = 3;
 
   /** Returns the number of consecutive ports that a node uses, starting at its base port. */
   public static int getPortCount(NodeRole role, int workerCount) {
@@ -34,7 +34,7 @@ public record NodePorts(int basePort) {
 
   /** Clock probes to a replica. */
   public int getTimePort() {
-    return basePort + 2;
+    return basePort + 6;
   }
 
   /** Log replication between replicas. */
@@ -47,14 +47,19 @@ public record NodePorts(int basePort) {
     return basePort + 4;
   }
 
-  /** Batches and keys from a replica to root relays. */
+  /** Keys and control messages from a replica to root relays. */
   public int getDistributionPort() {
     return basePort + 5;
   }
 
-  /** Committed batches from a replica to relays. */
+  /** Encrypted batches from a replica to root relays. */
+  public int getDistributionDataPort() {
+    return basePort + 7;
+  }
+
+  /** Committed batches from a replica to relays, or from a relay to participants. */
   public int getReplayPort() {
-    return basePort + 6;
+    return basePort + 2;
   }
 
   /** The port at which a worker accepts firms; the port in a credentials file. */

@@ -1,0 +1,76 @@
+package org.bilbrook.server.node;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.admin.AdminCommand;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.TlsMaterial;
+
+/** What the node process offers to the wiring class of each service. Thread-safe. */
+public interface NodeContext {
+  ClusterConfig getCluster();
+
+  /** Returns this node's entry in the cluster file. */
+  NodeConfig getNode();
+
+  /** Returns {@code defaults} with the values of its table in the cluster file. */
+  default <T extends Record> T getSettings(T defaults) {
+    return getCluster().getSettings(defaults);
+  }
+
+  /** Returns whether the operator started this replica with {@code --create-cluster}. */
+  boolean isCreatingCluster();
+
+  /** Returns the cluster CA and this node's certificate, whose common name is the node's name. */
+  TlsMaterial getTlsMaterial();
+
+  /** Returns the market clock. The time service creates it, before any other service starts. */
+  MarketClock getMarketClock();
+
+  /** Returns a supplier of the latest registry; a call costs one volatile read. */
+  Supplier<FirmRegistry> getFirmRegistry();
+
+  /**
+   * Creates the network of one thread. Listen on it before {@link #startEventLoop}, so that a port
+   * in use fails the start of the node.
+   */
+  Network createNetwork();
+
+  /** Starts a thread that owns {@code network}. An exception from an agent ends the process. */
+  EventLoop startEventLoop(
+      String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents);
+
+  /** Logs one line and ends the process; for a thread that is not an event loop. */
+  void failNode(String component, Throwable cause);
+
+  /** Closes {@code resource} at shutdown. Resources and event loops close in reverse order. */
+  void closeOnShutdown(AutoCloseable resource);
+
+  NodeMetrics getMetrics();
+
+  /**
+   * Adds a section to this node's status.
+   *
+   * @param status runs on an admin thread, and returns a record, map, list or scalar
+   */
+  void addStatus(String section, Supplier<?> status);
+
+  /**
+   * Adds a condition that must hold for the node to be ready for load.
+   *
+   * @param condition what holds when {@code isReady} is true, such as "clock is synchronized"
+   * @param isReady runs on an admin or HTTP thread
+   */
+  void addReadinessCheck(String condition, BooleanSupplier isReady);
+
+  /** Adds a command, with a name such as {@code log.backup}, that only operators can run. */
+  void addAdminCommand(String name, AdminCommand command);
+}
