@@ -1,0 +1,135 @@
+package org.bilbrook.bench.scenario;
+
+import java.util.List;
+
+/** A validated scenario file. All durations and times are in nanoseconds of scenario time. */
+public record Scenario(
+    String name,
+    long seed,
+    long warmupNs,
+    long durationNs,
+    Load load,
+    List<ClockGroup> clockGroups,
+    List<ClockEvent> clockEvents,
+    Participants participants,
+    List<Fault> faults) {
+
+  /** Returns this scenario with another seed. */
+  public Scenario withSeed(long newSeed) {
+    return new Scenario(
+        name, newSeed, warmupNs, durationNs, load, clockGroups, clockEvents, participants, faults);
+  }
+
+  /** An interval from which a value is drawn uniformly, once per client. */
+  public record Range(double low, double high) {
+    double draw(SeededRandom random) {
+      return low + (high - low) * random.nextDouble();
+    }
+  }
+
+  /** An inclusive interval from which an integer is drawn uniformly. */
+  public record IntRange(int low, int high) {
+    public double getMean() {
+      return (low + high) / 2.0;
+    }
+
+    int draw(SeededRandom random) {
+      return low == high ? low : random.drawInt(low, high);
+    }
+  }
+
+  /** The {@code [load]} table. */
+  public record Load(
+      double ordersPerSecond,
+      int gatewayCount,
+      double zipfExponent,
+      IntRange payloadBytes,
+      IntRange basketOrders,
+      List<Surge> surges,
+      Races races) {}
+
+  /** A period in which the arrival rate is multiplied. Overlapping surges multiply. */
+  public record Surge(long startNs, long durationNs, double multiplier) {}
+
+  /** The {@code [load.races]} table; {@code perSecond} is 0 if it is absent. */
+  public record Races(double perSecond, int gatewayCount, long spreadNs, int amongBusiest) {}
+
+  /** One {@code [[clocks]]} table. */
+  public record ClockGroup(
+      String name,
+      double share,
+      Range offsetNs,
+      Range driftPpm,
+      Range resyncIntervalNs,
+      Range wanderNs,
+      Range wanderTimeNs,
+      JitterShape jitterShape,
+      Range jitterNs,
+      Range boundMargin,
+      Range uplinkDelayNs,
+      Range downlinkDelayNs,
+      Range delayJitterNs) {}
+
+  /**
+   * One {@code [[clock_events]]} table.
+   *
+   * @param gatewayRanks the named gateways; if empty, {@code gatewayCount} are drawn from the seed
+   */
+  public record ClockEvent(
+      Kind kind,
+      long startNs,
+      long rampNs,
+      double targetNs,
+      boolean declared,
+      List<Integer> gatewayRanks,
+      int gatewayCount) {
+
+    /** The term of the clock's error that an event moves. */
+    public enum Kind {
+      OFFSET_RAMP,
+      OFFSET_STEP,
+      JITTER_RAMP,
+      BACKDATE
+    }
+  }
+
+  /** The {@code [participants]} table. */
+  public record Participants(int count, boolean useClockGroups) {}
+
+  /** One {@code [[faults]]} table. */
+  public record Fault(Kind kind, Target target, long startNs, long durationNs, int count) {
+    public long getEndNs() {
+      return startNs + durationNs;
+    }
+
+    /** What happens to the target. */
+    public enum Kind {
+      KILL,
+      PAUSE,
+      PARTITION,
+      WIPE_DISK,
+      RESTORE_OLD_DISK,
+      SLOW_READ,
+      DISCONNECT
+    }
+
+    /** The class of node or client that a fault hits. */
+    public enum Target {
+      LEADER,
+      FOLLOWER,
+      ALL_REPLICAS,
+      ORDER_ENTRY_NODE,
+      FANOUT_NODE,
+      GATEWAY,
+      PARTICIPANT;
+
+      public boolean isReplica() {
+        return this == LEADER || this == FOLLOWER || this == ALL_REPLICAS;
+      }
+
+      public boolean isClient() {
+        return this == GATEWAY || this == PARTICIPANT;
+      }
+    }
+  }
+}
