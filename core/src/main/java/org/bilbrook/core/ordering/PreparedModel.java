@@ -1,0 +1,149 @@
+package org.bilbrook.core.ordering;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.Model;
+
+/**
+ * A {@link Model} with the tables that ordering needs. It is a deterministic function of the model,
+ * so any participant can recompute it. Immutable and thread-safe.
+ *
+ * <p>Preparation is quadratic in the gateway count: keep it off the hot path, and use {@link
+ * #prepareNext} where a previous model is at hand.
+ */
+public final class PreparedModel {
+  /** Standard deviation assumed for a gateway whose clock has not been learned yet. */
+  static final int DEFAULT_DEVIATION_NS = 25_000;
+
+  /** A median that is an integer up to rounding error is an even pair, which is not swapped. */
+  private static final double MARGIN_TOLERANCE_NS = 0.01;
+
+  private final Model model;
+  private final MedianTable medianTable;
+  private final int entryCount;
+
+  /** Index 0 is the default entry, and listed gateways follow by ascending identifier. */
+  private final short[] indexByGateway = new short[Limits.MAX_GATEWAY_COUNT];
+
+  private final int[] shapeOffsetsNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] movementBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
+
+  /** At {@code later * entryCount + earlier}: the key gap below which the later key goes first. */
+  private final int[] marginsNs;
+
+  private final int maxEarlyShiftNs;
+
+  /** {@code previousTable} only saves time: the result does not depend on it. */
+  PreparedModel(Model model, MedianTable previousTable) {
+    this.model = model;
+    List<GatewayModel> entries = new ArrayList<>(List.of(model.getDefaultEntry()));
+    for (Map.Entry<Integer, GatewayModel> entry : model.getEntries().entrySet()) {
+      indexByGateway[entry.getKey()] = (short) entries.size();
+      entries.add(entry.getValue());
+    }
+    entryCount = entries.size();
+    medianTable =
+        previousTable.deriveTable(
+            entries.stream().map(entry -> new Shape(entry.copyKnotsNs())).toArray(Shape[]::new));
+    marginsNs = new int[entryCount * entryCount];
+    int[] boundsNs =
+        fillMargins(entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray());
+    Arrays.setAll(shapeOffsetsNs, gatewayId -> model.getEntry(gatewayId).getShapeOffsetNs());
+    Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
+    Arrays.setAll(movementBoundsNs, gatewayId -> boundsNs[indexByGateway[gatewayId]]);
+    maxEarlyShiftNs =
+        entries.stream()
+            .mapToInt(entry -> entry.getShapeOffsetNs() - entry.getPenaltyNs())
+            .reduce(0, Math::max);
+  }
+
+  /** Returns the model of a new cluster, in which every gateway uses the default entry. */
+  public static PreparedModel createInitial() {
+    int[] knotsNs = ResidualQuantiles.computeNormalQuantiles(DEFAULT_DEVIATION_NS);
+    return prepare(new Model(500_000, new GatewayModel(0, 0, 0, knotsNs), Map.of()));
+  }
+
+  /** Prepares {@code model} from nothing. */
+  public static PreparedModel prepare(Model model) {
+    return new PreparedModel(model, MedianTable.EMPTY);
+  }
+
+  /** Returns the same as {@link #prepare}, but reuses the work for shapes that are unchanged. */
+  public PreparedModel prepareNext(Model nextModel) {
+    return new PreparedModel(nextModel, medianTable);
+  }
+
+  public Model getModel() {
+    return model;
+  }
+
+  public int getShapeOffsetNs(int gatewayId) {
+    return shapeOffsetsNs[gatewayId];
+  }
+
+  public int getPenaltyNs(int gatewayId) {
+    return penaltiesNs[gatewayId];
+  }
+
+  /**
+   * Returns what the neighbour pass adds to the gateway's declared bound. The pass exchanges two
+   * orders only if their keys differ by less than the sum of their gateways' movement bounds.
+   */
+  public int getMovementBoundNs(int gatewayId) {
+    return movementBoundsNs[gatewayId];
+  }
+
+  /** Returns the most by which a key can be earlier than its ingress time; not negative. */
+  public int getMaxEarlyShiftNs() {
+    return maxEarlyShiftNs;
+  }
+
+  /**
+   * Returns whether an order of {@code laterGatewayId} is likelier to be first than an order of
+   * {@code earlierGatewayId} whose key is lower by {@code keyGapNs}, which is not negative.
+   */
+  public boolean isLaterKeyLikelierFirst(int earlierGatewayId, int laterGatewayId, long keyGapNs) {
+    // The movement bounds stay in the L1 cache and decide most pairs; the margins do not.
+    return keyGapNs < (long) movementBoundsNs[earlierGatewayId] + movementBoundsNs[laterGatewayId]
+        && keyGapNs
+            < marginsNs[
+                indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId]];
+  }
+
+  MedianTable getMedianTable() {
+    return medianTable;
+  }
+
+  /**
+   * Fills {@link #marginsNs} and returns each entry's movement bound. A pair's margin is divided in
+   * proportion to the two deviations, so that one wide clock does not loosen precise clocks'
+   * bounds.
+   */
+  private int[] fillMargins(int[] locationsNs) {
+    double[] deviationsNs = new double[entryCount];
+    Arrays.setAll(deviationsNs, index -> medianTable.getShape(index).getDeviationNs());
+    int[] boundsNs = new int[entryCount];
+    for (int later = 0; later < entryCount; later++) {
+      double maxMarginRatio = 0;
+      for (int earlier = 0; earlier < entryCount; earlier++) {
+        double medianNs =
+            (double) medianTable.getMedianNs(later, earlier)
+                + locationsNs[later]
+                - locationsNs[earlier];
+        marginsNs[later * entryCount + earlier] = (int) Math.ceil(medianNs - MARGIN_TOLERANCE_NS);
+        double marginNs = Math.ceil(Math.abs(medianNs) - MARGIN_TOLERANCE_NS);
+        double deviationSumNs = deviationsNs[later] + deviationsNs[earlier];
+        if (marginNs > maxMarginRatio * deviationSumNs) {
+          maxMarginRatio = marginNs / deviationSumNs;
+        }
+      }
+      boundsNs[later] = (int) Math.ceil(maxMarginRatio * deviationsNs[later]);
+    }
+    return boundsNs;
+  }
+}

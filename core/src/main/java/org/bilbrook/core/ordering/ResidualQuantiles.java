@@ -1,0 +1,158 @@
+package org.bilbrook.core.ordering;
+
+import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntToDoubleFunction;
+import org.apache.commons.math3.distribution.NormalDistribution;
+
+/**
+ * Derives the distribution of a gateway's published time minus true time.
+ *
+ * <p>The service hands a gateway's sorted times to its orders in sequence, which narrows the jitter
+ * of a busy gateway. An order's handed time is at most {@code r} after its true time when at least
+ * as many stamps as its own rank are that early. For Poisson arrivals, the number of later orders
+ * stamped before that instant and the number of earlier orders stamped after it are independent
+ * Poisson variables, so the distribution has a closed form. See journal/handed-times.md.
+ */
+final class ResidualQuantiles {
+  /** Outer knots at this tail probability give a normal distribution's outer bins their mean. */
+  private static final double TAIL_PROBABILITY = 1.0 / 256;
+
+  /** Keeps one nanosecond of rounding well below 0.001 of probability per pair. */
+  private static final int MIN_OFFSET_DEVIATION_NS = 300;
+
+  /** With these limits every sum and difference of knots fits an int. */
+  private static final int MAX_JITTER_NS = 200_000_000;
+
+  private static final int MAX_OFFSET_DEVIATION_NS = 50_000_000;
+
+  /** Below this many arrivals per jitter deviation, stamps are almost never exchanged. */
+  private static final double MIN_ARRIVAL_DENSITY = 0.02;
+
+  private static final double MAX_EXACT_POISSON_MEAN = 60;
+  private static final int GRID_SIZE = 96;
+  private static final int BISECTION_COUNT = 12;
+  private static final NormalDistribution NORMAL = new NormalDistribution(null, 0, 1);
+  private static final double[] NORMAL_QUANTILES = new double[Shape.BIN_COUNT + 1];
+
+  static {
+    Arrays.setAll(
+        NORMAL_QUANTILES, i -> NORMAL.inverseCumulativeProbability(getKnotProbability(i)));
+  }
+
+  private ResidualQuantiles() {}
+
+  /** Returns the probability at which the knot at {@code index} is computed. */
+  static double getKnotProbability(int index) {
+    double probability = (double) index / Shape.BIN_COUNT;
+    return Math.max(TAIL_PROBABILITY, Math.min(1 - TAIL_PROBABILITY, probability));
+  }
+
+  static int[] computeNormalQuantiles(double deviationNs) {
+    return roundKnots(i -> NORMAL_QUANTILES[i] * deviationNs);
+  }
+
+  /**
+   * Returns the knots of the handed jitter plus a normal error of the learned offset.
+   *
+   * @param arrivalsPerSecond rate of distinct clock readings; a basket of orders counts once
+   */
+  static int[] computeQuantiles(
+      int[] jitterKnotsNs, double arrivalsPerSecond, int offsetDeviationNs) {
+    int[] jitterNs =
+        roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
+    int[] handedNs = computeHandedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
+    Shape handed = new Shape(handedNs);
+    int deviationNs =
+        Math.max(MIN_OFFSET_DEVIATION_NS, Math.min(MAX_OFFSET_DEVIATION_NS, offsetDeviationNs));
+    Shape offsetError = new Shape(computeNormalQuantiles(deviationNs));
+    return roundKnots(
+        i ->
+            handedNs[Shape.MEDIAN_INDEX]
+                + handed.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
+  }
+
+  /** Rounds quantiles to strictly increasing integers. */
+  static int[] roundKnots(IntToDoubleFunction quantileByIndex) {
+    int[] knotsNs = new int[Shape.BIN_COUNT + 1];
+    for (int i = 0; i < knotsNs.length; i++) {
+      int knotNs = (int) Math.round(quantileByIndex.applyAsDouble(i));
+      knotsNs[i] = i == 0 ? knotNs : Math.max(knotNs, knotsNs[i - 1] + 1);
+    }
+    return knotsNs;
+  }
+
+  private static int[] computeHandedQuantiles(int[] jitterNs, double arrivalsPerNs) {
+    Shape jitter = new Shape(jitterNs);
+    if (!Double.isFinite(arrivalsPerNs)
+        || arrivalsPerNs * jitter.getDeviationNs() < MIN_ARRIVAL_DENSITY) {
+      return jitterNs;
+    }
+    DoubleUnaryOperator distribution = r -> computeHandedProbability(jitter, arrivalsPerNs, r);
+    double lowNs = findQuantileByBisection(distribution, jitter, TAIL_PROBABILITY);
+    double highNs = findQuantileByBisection(distribution, jitter, 1 - TAIL_PROBABILITY);
+    double stepNs = (highNs - lowNs) / GRID_SIZE;
+    double[] probabilities = new double[GRID_SIZE + 1];
+    Arrays.setAll(probabilities, i -> distribution.applyAsDouble(lowNs + i * stepNs));
+    return roundKnots(
+        i ->
+            jitterNs[Shape.MEDIAN_INDEX]
+                + lowNs
+                + stepNs * findGridPosition(probabilities, getKnotProbability(i)));
+  }
+
+  private static double findQuantileByBisection(
+      DoubleUnaryOperator distribution, Shape jitter, double probability) {
+    double lowNs = jitter.getKnotNs(0);
+    double highNs = jitter.getKnotNs(Shape.BIN_COUNT);
+    for (int i = 0; i < BISECTION_COUNT; i++) {
+      double middleNs = (lowNs + highNs) / 2;
+      if (distribution.applyAsDouble(middleNs) < probability) {
+        lowNs = middleNs;
+      } else {
+        highNs = middleNs;
+      }
+    }
+    return (lowNs + highNs) / 2;
+  }
+
+  private static double findGridPosition(double[] probabilities, double probability) {
+    if (probability <= probabilities[0]) {
+      return 0;
+    }
+    for (int i = 1; i < probabilities.length; i++) {
+      if (probabilities[i] >= probability) {
+        return i - (probabilities[i] - probability) / (probabilities[i] - probabilities[i - 1]);
+      }
+    }
+    return probabilities.length - 1;
+  }
+
+  /**
+   * Returns {@code P(A - B >= 1) + F(r) P(A = B)}, where A counts the later orders stamped before
+   * {@code r}, B the earlier orders stamped after it, and F is the jitter's distribution function.
+   */
+  private static double computeHandedProbability(
+      Shape jitter, double arrivalsPerNs, double residualNs) {
+    double shortfallNs = jitter.getExpectedShortfallNs(residualNs);
+    double meanA = arrivalsPerNs * shortfallNs;
+    double meanB = arrivalsPerNs * Math.max(0, shortfallNs - residualNs + jitter.getMeanNs());
+    double ownProbability = jitter.getProbabilityBelow(residualNs);
+    if (meanA + meanB > MAX_EXACT_POISSON_MEAN) {
+      return NORMAL.cumulativeProbability(
+          (meanA - meanB + ownProbability - 0.5) / Math.sqrt(meanA + meanB));
+    }
+    double massA = Math.exp(-meanA);
+    double massB = Math.exp(-meanB);
+    double probabilityBBelow = 0;
+    double probability = 0;
+    int termCount = (int) (meanA + 6 * Math.sqrt(meanA)) + 6;
+    for (int count = 1; count <= termCount; count++) {
+      probability += massA * (probabilityBBelow + ownProbability * massB);
+      probabilityBBelow += massB;
+      massA *= meanA / count;
+      massB *= meanB / count;
+    }
+    return probability;
+  }
+}
