@@ -76,7 +76,7 @@ final class OffsetSolver {
     int[] start = fitLeastSquares(weights);
     int[] lower = start.clone();
     while (!relaxConstraints(lower, false)) {
-      lower = start.clone();
+      System.arraycopy(start, 0, lower, 0, count);
     }
     // Relaxation only lowers locations. The mirrored problem only raises them, and the floored
     // midpoint of two solutions of integer difference constraints is a solution without that bias.
