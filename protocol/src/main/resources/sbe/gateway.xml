@@ -1,6 +1,52 @@
 <?xml version="1.0" encoding="UTF-8"?>
+<!-- Messages between a gateway and an ingress worker. docs/protocol-gateway.md gives the rules. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
     package="org.bilbrook.protocol.sbe.gateway" id="2" version="1" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
-  <sbe:message name="Heartbeat" id="1"/>
+  <types>
+    <type name="probe" primitiveType="uint8" length="44" description="The encoding of core.clock.Probe"/>
+  </types>
+
+  <!-- Gateway to ingress -->
+
+  <sbe:message name="Logon" id="1" description="The first message of a connection">
+    <field name="clientInstanceId" id="1" type="int64" description="Random; constant while the client keeps its memory"/>
+    <field name="attempt" id="3" type="int64" description="Increases with each logon of a client instance"/>
+    <field name="gatewayId" id="4" type="uint16"/>
+    <field name="isReconnect" id="5" type="uint8" description="1 if a logon of this client instance was accepted before"/>
+    <field name="isPublisher" id="6" type="uint8" description="1 to publish results, 0 to submit orders"/>
+    <data name="firm" id="7" type="text"/>
+    <data name="token" id="8" type="text"/>
+  </sbe:message>
+
+  <sbe:message name="Frame" id="2" description="A clock reading. orderCount protocol.OrderRecord entries follow, to the end of the message">
+    <field name="firstGatewaySequence" id="1" type="int64" description="Of the first order, or of the next one if there is none"/>
+    <field name="confirmedGatewaySequence" id="2" type="int64" description="The client has the outcomes up to and including it"/>
+    <field name="baseTimeNs" id="3" type="int64" description="An order's stamp is this plus its time offset"/>
+    <field name="probe" id="4" type="probe"/>
+    <field name="orderCount" id="5" type="uint16"/>
+    <field name="isWatermark" id="6" type="uint16" description="1 if every order stamped before the reading has been sent"/>
+  </sbe:message>
+
+  <!-- Ingress to gateway -->
+
+  <sbe:message name="LogonAccepted" id="10" description="A Status follows, and then any unconfirmed outcomes">
+    <field name="nextGatewaySequence" id="1" type="int64" description="The log has no order from this number on"/>
+    <field name="firstUnconfirmedGatewaySequence" id="2" type="int64" description="Outcomes are sent from this number on"/>
+  </sbe:message>
+
+  <sbe:message name="Status" id="11" description="A timestamp to echo, and the current sending parameters">
+    <field name="marketTimeNs" id="1" type="int64" description="Read immediately before the socket write"/>
+    <field name="frameIntervalNs" id="2" type="int32" description="Longest time between two frames"/>
+    <field name="lingerNs" id="3" type="int32" description="Longest time for which an order may wait for a frame"/>
+    <field name="silenceTimeoutMs" id="4" type="int32" description="Silence after which the ingress counts as failed"/>
+    <field name="clockStatus" id="5" type="uint8" description="Code of core.clock.ClockStatus"/>
+  </sbe:message>
+
+  <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>
+
+  <sbe:message name="Disconnect" id="13" description="The last message of a connection that the ingress closes">
+    <field name="code" id="1" type="uint8" description="Code of protocol.DisconnectCode"/>
+    <data name="reason" id="2" type="text"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.bilbrook.transport.TlsMaterial;
 
 /**
  * The contents of the one file that the exchange gives a firm.
@@ -96,6 +97,12 @@ public record Credentials(
         "relays=" + formatList(relays, Credentials::formatEndpoint),
         "ca_certificate=" + encodeCertificate(),
         "");
+  }
+
+  /** Creates TLS material that trusts only the cluster CA. */
+  public TlsMaterial createTlsMaterial() {
+    return TlsMaterial.fromPem(
+        "-----BEGIN CERTIFICATE-----\n" + encodeCertificate() + "\n-----END CERTIFICATE-----\n");
   }
 
   /** Omits the token, so that credentials can be logged. */

@@ -1,0 +1,146 @@
+package org.bilbrook.client.gateway;
+
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.clock.ProbeSampler;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.FrameEncoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.transport.Connection;
+
+/**
+ * Decides when a gateway's next frame is due, and sends it. Periodic frames keep a random, fixed
+ * phase, so that the gateways of one host do not fall into step after a stall.
+ */
+final class FrameSender {
+  private static final int PROBE_OFFSET =
+      GatewayMessages.HEADER_LENGTH + FrameEncoder.probeEncodingOffset();
+
+  /** While the socket has not accepted this much, further orders stay in the order buffer. */
+  private static final int MAX_QUEUED_BYTES = 256 * 1024;
+
+  /**
+   * Encrypting and copying a longer frame delays its probe measurably, which would bias the clocks
+   * of the busiest gateways. A short frame follows it, to provide an unbiased probe.
+   */
+  private static final int MAX_UNBIASED_LENGTH = 1024;
+
+  private static final long FOLLOW_UP_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(40);
+  private static final long BACKLOG_RETRY_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final FrameEncoder frameEncoder = new FrameEncoder();
+  private final OrderBuffer orders;
+  private final ProbeSampler sampler;
+  private final NanoClock clock;
+  private final RandomGenerator random;
+  private OrderSupplier supplier = () -> {};
+
+  private long intervalNs;
+  private long lingerNs;
+  private long periodicDueNs;
+  private long dueNs;
+
+  FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
+    this.orders = orders;
+    this.sampler = sampler;
+    this.clock = clock;
+    this.random = random;
+  }
+
+  void setOrderSupplier(OrderSupplier supplier) {
+    this.supplier = supplier;
+  }
+
+  /** Returns the monotonic time at which {@link #sendFrames} is due. */
+  long getDueNs() {
+    return dueNs;
+  }
+
+  /** Makes a frame due now, for a new session. */
+  void startSession(long nowNs) {
+    periodicDueNs = nowNs + random.nextLong(intervalNs);
+    dueNs = nowNs;
+  }
+
+  /** Applies the parameters that the ingress announces. */
+  void setIntervals(long newIntervalNs, long newLingerNs, long nowNs) {
+    intervalNs = newIntervalNs;
+    lingerNs = newLingerNs;
+    if (periodicDueNs - nowNs > intervalNs + intervalNs / 4) {
+      periodicDueNs = nowNs + random.nextLong(intervalNs);
+      limitDueTime(periodicDueNs);
+    }
+  }
+
+  /** Starts the linger time of an order that has no unsent predecessor. */
+  void startLinger() {
+    if (lingerNs < intervalNs) {
+      limitDueTime(clock.nanoTime() + lingerNs);
+    }
+  }
+
+  /** Sends a clock reading with the unsent orders, in one socket write. */
+  void sendFrames(Connection connection, long confirmedSequence, long nowNs) {
+    supplier.submitPendingOrders();
+    Probe probe = sampler.sampleProbe();
+    supplier.submitPendingOrders();
+    int sentLength = 0;
+    boolean isComplete = false;
+    while (!isComplete && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      orders.selectRun();
+      int runLength = orders.getRunLength();
+      MutableDirectBuffer frame = connection.claim(GatewayMessages.FRAME_HEADER_LENGTH + runLength);
+      if (frame == null) {
+        break;
+      }
+      isComplete = orders.isLastRun();
+      encodeFrame(frame, probe, confirmedSequence, isComplete);
+      connection.commit(GatewayMessages.FRAME_HEADER_LENGTH + runLength);
+      orders.markRunSent();
+      sentLength += runLength;
+    }
+    connection.flush();
+    scheduleNextFrame(nowNs, sentLength, isComplete);
+  }
+
+  private void encodeFrame(
+      MutableDirectBuffer frame, Probe probe, long confirmedSequence, boolean isWatermark) {
+    frameEncoder
+        .wrapAndApplyHeader(frame, 0, headerEncoder)
+        .firstGatewaySequence(orders.getRunFirstSequence())
+        .confirmedGatewaySequence(confirmedSequence)
+        .baseTimeNs(orders.getRunBaseTimeNs())
+        .orderCount(orders.getRunCount())
+        .isWatermark(isWatermark ? 1 : 0);
+    probe.encode(frame, PROBE_OFFSET);
+    frame.putBytes(
+        GatewayMessages.FRAME_HEADER_LENGTH,
+        orders.getRunBuffer(),
+        orders.getRunOffset(),
+        orders.getRunLength());
+  }
+
+  private void scheduleNextFrame(long nowNs, int sentLength, boolean isComplete) {
+    boolean wasPeriodic = nowNs - periodicDueNs >= 0;
+    if (wasPeriodic) {
+      // After a late frame, skip a period that would follow it immediately.
+      periodicDueNs += ((nowNs - periodicDueNs + intervalNs / 4) / intervalNs + 1) * intervalNs;
+    }
+    dueNs = periodicDueNs;
+    if (!isComplete) {
+      limitDueTime(nowNs + BACKLOG_RETRY_DELAY_NS);
+    } else if (wasPeriodic && sentLength > MAX_UNBIASED_LENGTH) {
+      limitDueTime(nowNs + FOLLOW_UP_DELAY_NS);
+    }
+  }
+
+  private void limitDueTime(long latestNs) {
+    if (latestNs - dueNs < 0) {
+      dueNs = latestNs;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.bilbrook.client.gateway;
+
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.RefusalReason;
+
+/**
+ * Receives a gateway client's events on the thread that polls its network. A method may submit
+ * orders, but must not block: the same thread sends them.
+ *
+ * <p>A client delivers one outcome for each order, in gateway sequence, across any number of
+ * reconnections. An event whose method throws is not delivered again.
+ */
+public interface GatewayListener {
+  /**
+   * The order is saved on a majority of replicas.
+   *
+   * @param sequence the order's permanent position in the total order
+   * @param declaredBoundNs largest distance between the order's corrected time and its true time
+   */
+  void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs);
+
+  /** The order will never be in the total order. */
+  void onRefused(long gatewaySequence, RefusalReason reason);
+
+  /**
+   * The client's first logon was accepted. Outcomes that an earlier process of this gateway has not
+   * confirmed follow; that process may have received some of them.
+   *
+   * @param nextGatewaySequence the number of the next order. An earlier process's orders from this
+   *     number on were discarded
+   */
+  default void onLoggedOn(long nextGatewaySequence) {}
+
+  /** The service flagged the gateway's clock, changed the cause, or cleared the flag. */
+  default void onClockStatus(ClockStatus status) {}
+
+  /** The session's state changed; {@code reason} names the cause or the ingress. */
+  default void onStateChanged(GatewayState state, String reason) {}
+}

@@ -1,0 +1,145 @@
+package org.bilbrook.client.gateway;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.clock.ClockSource;
+import org.bilbrook.client.clock.SystemClockSource;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
+
+/**
+ * Identity and options of one gateway client. Start from {@link #create(Credentials, int)}.
+ *
+ * @param security returns the TLS configuration for an ingress
+ * @param isPublisher whether the client publishes results, which have no window and are never
+ *     refused, instead of orders
+ * @param maxBufferedBytes memory for orders without an outcome, allocated on demand; beyond it,
+ *     {@code submit} signals backpressure
+ * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
+ * @param idlePolicy of the thread of a {@link GatewayClient}. {@code LOW_LATENCY} occupies a core
+ *     on a large host and gives more accurate clock probes than {@code BLOCKING}
+ */
+public record GatewaySettings(
+    String firm,
+    String token,
+    int gatewayId,
+    List<Endpoint> ingresses,
+    Function<Endpoint, Security> security,
+    ClockSource clockSource,
+    boolean isPublisher,
+    long maxBufferedBytes,
+    Duration logonTimeout,
+    IdlePolicy idlePolicy) {
+  private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
+  private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Validates the values. */
+  public GatewaySettings {
+    ingresses = List.copyOf(ingresses);
+    if (ingresses.isEmpty()) {
+      throw new IllegalArgumentException("ingresses must not be empty");
+    }
+    if (gatewayId < 0 || gatewayId >= Limits.MAX_GATEWAY_COUNT) {
+      throw new IllegalArgumentException(
+          "gatewayId must be in [0, " + Limits.MAX_GATEWAY_COUNT + "), but is " + gatewayId);
+    }
+    if (maxBufferedBytes < OrderBuffer.CHUNK_LENGTH) {
+      throw new IllegalArgumentException(
+          "maxBufferedBytes must be at least %d, but is %d"
+              .formatted(OrderBuffer.CHUNK_LENGTH, maxBufferedBytes));
+    }
+    if (logonTimeout.isNegative() || logonTimeout.isZero()) {
+      throw new IllegalArgumentException("logonTimeout must be positive, but is " + logonTimeout);
+    }
+  }
+
+  /** Returns the defaults for the first gateway of {@code credentials}. */
+  public static GatewaySettings create(Credentials credentials) {
+    if (credentials.gatewayIds().isEmpty()) {
+      throw new IllegalArgumentException("firm " + credentials.firm() + " has no gateway");
+    }
+    return create(credentials, credentials.gatewayIds().get(0));
+  }
+
+  /** Returns the defaults: TLS, and the host's clock with no reported bound. */
+  public static GatewaySettings create(Credentials credentials, int gatewayId) {
+    TlsMaterial material = credentials.createTlsMaterial();
+    return create(
+        credentials.firm(),
+        credentials.token(),
+        gatewayId,
+        credentials.ingresses(),
+        endpoint -> Security.forClient(material, endpoint.node()));
+  }
+
+  /** Returns the defaults for an identity that does not come from a credentials file. */
+  public static GatewaySettings create(
+      String firm,
+      String token,
+      int gatewayId,
+      List<Endpoint> ingresses,
+      Function<Endpoint, Security> security) {
+    return new GatewaySettings(
+        firm,
+        token,
+        gatewayId,
+        ingresses,
+        security,
+        SystemClockSource.createWithoutBound(),
+        false,
+        DEFAULT_MAX_BUFFERED_BYTES,
+        DEFAULT_LOGON_TIMEOUT,
+        IdlePolicy.LOW_LATENCY);
+  }
+
+  public GatewaySettings withClockSource(ClockSource value) {
+    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, idlePolicy);
+  }
+
+  /** Returns these settings with {@code isPublisher} set. */
+  public GatewaySettings asPublisher() {
+    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, idlePolicy);
+  }
+
+  public GatewaySettings withMaxBufferedBytes(long value) {
+    return withOptions(clockSource, isPublisher, value, logonTimeout, idlePolicy);
+  }
+
+  public GatewaySettings withLogonTimeout(Duration value) {
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, idlePolicy);
+  }
+
+  public GatewaySettings withIdlePolicy(IdlePolicy value) {
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value);
+  }
+
+  /** Omits the token, so that settings can be logged. */
+  @Override
+  public String toString() {
+    return "GatewaySettings[firm=" + firm + ", gatewayId=" + gatewayId + "]";
+  }
+
+  private GatewaySettings withOptions(
+      ClockSource clockSource,
+      boolean isPublisher,
+      long maxBufferedBytes,
+      Duration logonTimeout,
+      IdlePolicy idlePolicy) {
+    return new GatewaySettings(
+        firm,
+        token,
+        gatewayId,
+        ingresses,
+        security,
+        clockSource,
+        isPublisher,
+        maxBufferedBytes,
+        logonTimeout,
+        idlePolicy);
+  }
+}
