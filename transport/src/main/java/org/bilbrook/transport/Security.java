@@ -1,5 +1,6 @@
 package org.bilbrook.transport;
 
+import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -52,17 +53,20 @@ public final class Security {
     return expectedPeerName;
   }
 
-  /** Returns null for plain TCP. */
-  @Nullable SSLEngine createEngine(boolean isClient) {
-    if (material == null) {
-      return null;
-    }
-    if (isClient != (expectedPeerName != null)) {
+  boolean isTls() {
+    return material != null;
+  }
+
+  void requireMode(boolean isClient) {
+    if (isTls() && isClient != (expectedPeerName != null)) {
       throw new IllegalArgumentException(
           "connect requires Security.forClient, and listen forServer or forMutualServer");
     }
-    SSLEngine engine = material.getContext().createSSLEngine();
-    engine.setUseClientMode(isClient);
+  }
+
+  SSLEngine createEngine() {
+    SSLEngine engine = Objects.requireNonNull(material).getContext().createSSLEngine();
+    engine.setUseClientMode(expectedPeerName != null);
     engine.setEnabledProtocols(PROTOCOLS);
     engine.setEnabledCipherSuites(CIPHER_SUITES);
     engine.setNeedClientAuth(isClientCertificateRequired);

@@ -1,0 +1,314 @@
+package org.bilbrook.transport;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Framing, limits and the handler lifecycle of a connection, over a byte stream that a subclass
+ * supplies. Real and simulated connections share this class, so they behave alike.
+ */
+abstract class FramedConnection implements Connection {
+  private enum State {
+    CONNECTING,
+    CONNECTED,
+    DRAINING,
+    CLOSED
+  }
+
+  /** Framed messages that the subclass has not taken yet. */
+  final ByteQueue outbound = new ByteQueue();
+
+  /** An incomplete frame, or the frames that were read before reading was disabled. */
+  private final ByteQueue inbound = new ByteQueue();
+
+  private final UnsafeBuffer claimBuffer = new UnsafeBuffer();
+  private final ConnectionScheduler scheduler;
+  private final InetSocketAddress remoteAddress;
+  private @Nullable ConnectionHandler handler;
+  private @Nullable String peerName;
+  private State state = State.CONNECTING;
+  private String closeReason = "";
+  private int maxMessageLength = DEFAULT_MAX_MESSAGE_LENGTH;
+  private int maxQueuedBytes = DEFAULT_MAX_QUEUED_BYTES;
+  private int claimedLength = -1;
+  private long lastReceiveTimeNs;
+  private boolean isReadEnabled = true;
+  private boolean isFlushScheduled;
+
+  FramedConnection(ConnectionScheduler scheduler, InetSocketAddress remoteAddress) {
+    this.scheduler = scheduler;
+    this.remoteAddress = remoteAddress;
+  }
+
+  /** Writes as much of {@link #outbound} as the stream accepts. Called only once established. */
+  abstract void writeOutbound();
+
+  /** Closes the stream at once. */
+  abstract void closeStream();
+
+  /** Called when {@link #isReadingAllowed()} may have changed. */
+  abstract void onReadStateChanged();
+
+  @Override
+  public final @Nullable MutableDirectBuffer claim(int maxLength) {
+    claimedLength = -1;
+    if (maxLength < 0) {
+      throw new IllegalArgumentException("message length " + maxLength + " is negative");
+    }
+    int queuedBytes = getQueuedBytes();
+    if (isClosed()
+        || (queuedBytes > 0
+            && (long) queuedBytes + FRAME_HEADER_LENGTH + maxLength > maxQueuedBytes)) {
+      return null;
+    }
+    outbound.reserve(FRAME_HEADER_LENGTH + maxLength);
+    claimBuffer.wrap(outbound.getBuffer(), outbound.getTail() + FRAME_HEADER_LENGTH, maxLength);
+    claimedLength = maxLength;
+    return claimBuffer;
+  }
+
+  @Override
+  public final void commit(int length) {
+    if (isClosed()) {
+      return;
+    }
+    if (length < 0 || length > claimedLength) {
+      throw new IllegalStateException(
+          "commit of " + length + " bytes, but the claimed length is " + claimedLength);
+    }
+    claimedLength = -1;
+    outbound.getBuffer().putInt(outbound.getTail(), length, LITTLE_ENDIAN);
+    outbound.advanceTail(FRAME_HEADER_LENGTH + length);
+    scheduleFlush();
+  }
+
+  @Override
+  public final void flush() {
+    claimedLength = -1;
+    if (state == State.CONNECTED || state == State.DRAINING) {
+      writeOutbound();
+    }
+  }
+
+  @Override
+  public int getQueuedBytes() {
+    return outbound.getSize();
+  }
+
+  @Override
+  public final void setMaxQueuedBytes(int maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  @Override
+  public final void setMaxMessageLength(int maxMessageLength) {
+    this.maxMessageLength = Math.min(maxMessageLength, Integer.MAX_VALUE / 2);
+  }
+
+  @Override
+  public final void setReadEnabled(boolean isEnabled) {
+    if (isReadEnabled == isEnabled || isClosed()) {
+      return;
+    }
+    isReadEnabled = isEnabled;
+    if (isEnabled) {
+      scheduler.scheduleEvents(this);
+    }
+    onReadStateChanged();
+  }
+
+  @Override
+  public final void setHandler(ConnectionHandler handler) {
+    this.handler = handler;
+  }
+
+  @Override
+  public final @Nullable String getPeerName() {
+    return peerName;
+  }
+
+  @Override
+  public final InetSocketAddress getRemoteAddress() {
+    return remoteAddress;
+  }
+
+  @Override
+  public final boolean isConnected() {
+    return state == State.CONNECTED;
+  }
+
+  @Override
+  public final boolean isClosed() {
+    return state == State.DRAINING || state == State.CLOSED;
+  }
+
+  @Override
+  public final void close(String reason) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (state != State.DRAINING) {
+      closeReason = reason;
+    }
+    state = State.CLOSED;
+    outbound.clear();
+    closeStream();
+    scheduler.scheduleEvents(this);
+  }
+
+  @Override
+  public final void closeAfterFlush(String reason) {
+    if (state == State.CONNECTING) {
+      close(reason);
+    } else if (state == State.CONNECTED) {
+      closeReason = reason;
+      state = State.DRAINING;
+      onReadStateChanged();
+      scheduleFlush();
+    }
+  }
+
+  final boolean isDraining() {
+    return state == State.DRAINING;
+  }
+
+  /** A draining connection reads and discards, because unread data would turn FIN into RST. */
+  final boolean isReadingAllowed() {
+    return isReadEnabled || state == State.DRAINING;
+  }
+
+  /** Reports the established stream to the handler; {@code acceptor} is null if it is outbound. */
+  final void establish(@Nullable String verifiedPeerName, @Nullable Acceptor acceptor) {
+    peerName = verifiedPeerName;
+    state = State.CONNECTED;
+    scheduleFlush();
+    try {
+      if (acceptor != null) {
+        handler = acceptor.accept(this);
+      }
+      if (handler != null) {
+        handler.onConnected(this);
+      }
+    } catch (RuntimeException e) {
+      closeOnHandlerError(e);
+    }
+  }
+
+  /** Delivers complete frames in place, and copies only what has to wait. */
+  final void receive(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    deliverInbound();
+    lastReceiveTimeNs = receiveTimeNs;
+    int index = offset;
+    int limit = offset + length;
+    while (!inbound.isEmpty() && index < limit && isDelivering()) {
+      int copyLength = Math.min(limit - index, getMissingLength());
+      inbound.append(buffer, index, copyLength);
+      index += copyLength;
+      deliverInbound();
+    }
+    index = deliverFrames(buffer, index, limit);
+    if (index < limit && !isClosed()) {
+      inbound.append(buffer, index, limit - index);
+    }
+  }
+
+  /** Handles the peer's end of stream, after all of its complete frames. */
+  final void receiveEndOfStream() {
+    deliverInbound();
+    if (isReadingAllowed()) {
+      close(inbound.isEmpty() ? "closed by peer" : "closed by peer in the middle of a frame");
+    }
+  }
+
+  final void runScheduledFlush() {
+    isFlushScheduled = false;
+    flush();
+  }
+
+  final void deliverScheduledEvents() {
+    deliverInbound();
+    ConnectionHandler closedHandler = handler;
+    if (state == State.CLOSED && closedHandler != null) {
+      handler = null;
+      try {
+        closedHandler.onClosed(this, closeReason);
+      } catch (RuntimeException e) {
+        scheduler.reportHandlerError(e);
+      }
+    }
+  }
+
+  final void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      scheduler.scheduleFlush(this);
+    }
+  }
+
+  /** Releases queue storage that a past burst required. */
+  void trimBuffers() {
+    claimedLength = -1;
+    claimBuffer.wrap(0, 0);
+    outbound.trim();
+    inbound.trim();
+  }
+
+  private boolean isDelivering() {
+    return isReadEnabled && state == State.CONNECTED;
+  }
+
+  /** Returns the bytes that complete the header, or else the body, of the incomplete frame. */
+  private int getMissingLength() {
+    int size = inbound.getSize();
+    if (size < FRAME_HEADER_LENGTH) {
+      return FRAME_HEADER_LENGTH - size;
+    }
+    return FRAME_HEADER_LENGTH
+        + inbound.getBuffer().getInt(inbound.getHead(), LITTLE_ENDIAN)
+        - size;
+  }
+
+  private void deliverInbound() {
+    if (!inbound.isEmpty()) {
+      int head = inbound.getHead();
+      inbound.remove(deliverFrames(inbound.getBuffer(), head, inbound.getTail()) - head);
+    }
+  }
+
+  /** Returns the index of the first byte that was not delivered. */
+  private int deliverFrames(DirectBuffer buffer, int offset, int limit) {
+    int index = offset;
+    while (limit - index >= FRAME_HEADER_LENGTH && isDelivering() && handler != null) {
+      int length = buffer.getInt(index, LITTLE_ENDIAN);
+      if (length < 0 || length > maxMessageLength) {
+        close(
+            "frame length "
+                + Integer.toUnsignedString(length)
+                + " exceeds the maximum message length "
+                + maxMessageLength);
+        break;
+      }
+      int bodyIndex = index + FRAME_HEADER_LENGTH;
+      if (limit - bodyIndex < length) {
+        break;
+      }
+      index = bodyIndex + length;
+      try {
+        handler.onMessage(this, buffer, bodyIndex, length, lastReceiveTimeNs);
+      } catch (RuntimeException e) {
+        closeOnHandlerError(e);
+      }
+    }
+    return index;
+  }
+
+  private void closeOnHandlerError(RuntimeException error) {
+    close("handler failed: " + error);
+    scheduler.reportHandlerError(error);
+  }
+}

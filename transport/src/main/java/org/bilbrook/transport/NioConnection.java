@@ -1,0 +1,417 @@
+package org.bilbrook.transport;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import jdk.net.ExtendedSocketOptions;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Connection} on a non-blocking socket, with or without TLS. */
+final class NioConnection extends FramedConnection {
+  static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** From this length on, copying a plain message costs more than the system call it could save. */
+  private static final int MIN_WRITE_THROUGH_LENGTH = 16 * 1024;
+
+  /** Bounds the time that one fast sender can take from the other connections in a poll. */
+  private static final int MAX_READS_PER_POLL = 4;
+
+  private static final int KEEPALIVE_IDLE_S = 10;
+  private static final int KEEPALIVE_INTERVAL_S = 5;
+
+  private final NioNetwork network;
+  private final IoBuffers buffers;
+  private final SocketChannel channel;
+  private final SelectionKey key;
+  private final Security security;
+  private final @Nullable Acceptor acceptor;
+
+  /** TLS records that the socket did not accept. */
+  private final ByteQueue unsentRecords = new ByteQueue();
+
+  private @Nullable TlsHandshake handshake;
+  private @Nullable TlsRecordCodec codec;
+  private boolean isHandshakeStepRunning;
+  private boolean isWriteBlocked;
+  private boolean isOutputShutDown;
+  private boolean hasDeadline = true;
+  private long deadlineNs;
+
+  NioConnection(
+      NioNetwork network,
+      SocketChannel channel,
+      InetSocketAddress remoteAddress,
+      Security security,
+      @Nullable Acceptor acceptor)
+      throws IOException {
+    super(network.getScheduler(), remoteAddress);
+    this.network = network;
+    this.buffers = network.getBuffers();
+    this.channel = channel;
+    this.security = security;
+    this.acceptor = acceptor;
+    this.deadlineNs = network.getClock().nanoTime() + CONNECT_TIMEOUT_NS;
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    // Keepalive frees the connections of a host that lost power and never sends a reset.
+    channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    if (channel.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_S);
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_S);
+    }
+    this.key = network.register(channel);
+    key.attach(this);
+  }
+
+  /** Starts the TCP handshake with a resolved address. */
+  void startConnect(InetSocketAddress address) {
+    if (isClosed()) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      close("cannot resolve host " + address.getHostString());
+      return;
+    }
+    try {
+      if (channel.connect(address)) {
+        network.submitToPoll(this::startSession);
+      } else {
+        key.interestOps(SelectionKey.OP_CONNECT);
+      }
+    } catch (IOException e) {
+      closeOnError(e);
+    }
+  }
+
+  /** Continues once TCP is established. */
+  void startSession() {
+    if (isClosed()) {
+      return;
+    }
+    if (!security.isTls()) {
+      hasDeadline = false;
+      updateInterest();
+      establish(null, acceptor);
+      return;
+    }
+    handshake = new TlsHandshake(security);
+    if (acceptor == null) {
+      startHandshakeStep(handshake);
+    }
+    updateInterest();
+  }
+
+  void processReadiness() {
+    if (!key.isValid()) {
+      return;
+    }
+    int readyOperations = key.readyOps();
+    try {
+      if ((readyOperations & SelectionKey.OP_CONNECT) != 0) {
+        finishConnect();
+        return;
+      }
+      if ((readyOperations & SelectionKey.OP_READ) != 0) {
+        readSocket();
+      }
+      if ((readyOperations & SelectionKey.OP_WRITE) != 0 && key.isValid()) {
+        isWriteBlocked = false;
+        writeQueues();
+        updateInterest();
+      }
+    } catch (IOException e) {
+      closeOnError(e);
+    }
+  }
+
+  void checkDeadline(long nowNs) {
+    if (hasDeadline && nowNs - deadlineNs >= 0) {
+      close(
+          (handshake == null ? "connect" : "TLS handshake")
+              + " timed out after "
+              + TimeUnit.NANOSECONDS.toMillis(CONNECT_TIMEOUT_NS)
+              + " ms");
+    }
+  }
+
+  @Override
+  public boolean send(DirectBuffer buffer, int offset, int length) {
+    return canWriteThrough(length)
+        ? writeThrough(buffer, offset, 0, buffer, offset, length)
+        : super.send(buffer, offset, length);
+  }
+
+  @Override
+  public boolean send(
+      DirectBuffer header,
+      int headerOffset,
+      int headerLength,
+      DirectBuffer body,
+      int bodyOffset,
+      int bodyLength) {
+    return canWriteThrough(bodyLength) && headerLength < MIN_WRITE_THROUGH_LENGTH
+        ? writeThrough(header, headerOffset, headerLength, body, bodyOffset, bodyLength)
+        : super.send(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
+  }
+
+  @Override
+  public int getQueuedBytes() {
+    return outbound.getSize() + unsentRecords.getSize();
+  }
+
+  @Override
+  void writeOutbound() {
+    try {
+      writeQueues();
+    } catch (IOException e) {
+      closeOnError(e);
+    }
+  }
+
+  @Override
+  void closeStream() {
+    hasDeadline = false;
+    unsentRecords.clear();
+    CloseHelper.quietClose(channel);
+  }
+
+  @Override
+  void onReadStateChanged() {
+    if (isDraining()) {
+      hasDeadline = true;
+      deadlineNs = network.getClock().nanoTime() + DRAIN_TIMEOUT_NS;
+    }
+    if (isConnected() || isDraining()) {
+      updateInterest();
+    }
+  }
+
+  @Override
+  void trimBuffers() {
+    super.trimBuffers();
+    unsentRecords.trim();
+  }
+
+  private void finishConnect() throws IOException {
+    if (!channel.finishConnect()) {
+      return;
+    }
+    // A connect to an unused local port can pick that same port as its source, and succeed.
+    if (Objects.equals(channel.getLocalAddress(), channel.getRemoteAddress())) {
+      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      throw new IOException("Connection refused");
+    }
+    startSession();
+  }
+
+  private void readSocket() throws IOException {
+    for (int i = 0; i < MAX_READS_PER_POLL && key.isValid() && shouldRead(); i++) {
+      ByteBuffer input = buffers.socketInput.clear();
+      int length = channel.read(input);
+      long receiveTimeNs = network.getClock().nanoTime();
+      if (length < 0) {
+        receiveEndOfStream();
+      } else if (handshake != null) {
+        handshake.input.append(input.flip());
+        startHandshakeStep(handshake);
+        updateInterest();
+      } else if (codec == null) {
+        receive(buffers.socketInputView, 0, length, receiveTimeNs);
+      } else if (!isDraining()) {
+        receiveRecords(codec, input.flip(), receiveTimeNs);
+      }
+      if (length < IoBuffers.CAPACITY) {
+        return;
+      }
+    }
+  }
+
+  private void receiveRecords(TlsRecordCodec codec, ByteBuffer records, long receiveTimeNs)
+      throws IOException {
+    receive(buffers.plaintextInputView, 0, codec.decrypt(records), receiveTimeNs);
+    if (codec.isClosedByPeer()) {
+      receiveEndOfStream();
+    } else if (codec.hasControlOutput()) {
+      scheduleFlush();
+    }
+  }
+
+  private void startHandshakeStep(TlsHandshake current) {
+    isHandshakeStepRunning = true;
+    network.submitToExecutor(this, current::runStep, () -> finishHandshakeStep(current));
+  }
+
+  private void finishHandshakeStep(TlsHandshake current) {
+    isHandshakeStepRunning = false;
+    if (isClosed()) {
+      return;
+    }
+    String failure = current.getFailure();
+    SSLEngine engine = current.getFinishedEngine();
+    try {
+      unsentRecords.append(current.output.getContent());
+      current.output.clear();
+      writeQueue(unsentRecords);
+      if (failure != null) {
+        close(failure);
+      } else if (engine != null) {
+        handshake = null;
+        hasDeadline = false;
+        var establishedCodec = new TlsRecordCodec(engine, buffers);
+        codec = establishedCodec;
+        establish(current.getPeerName(), acceptor);
+        receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());
+      }
+      updateInterest();
+    } catch (IOException e) {
+      close(failure != null ? failure : describeError(e));
+    }
+  }
+
+  private void writeQueues() throws IOException {
+    writeQueue(unsentRecords);
+    if (handshake != null) {
+      return;
+    }
+    if (codec == null) {
+      writeQueue(outbound);
+    } else {
+      writeRecords(codec);
+    }
+    if (isDraining() && !isWriteBlocked && !isOutputShutDown) {
+      shutDownOutput();
+    }
+  }
+
+  private void shutDownOutput() throws IOException {
+    if (codec != null) {
+      codec.closeOutbound();
+      writeRecords(codec);
+    }
+    if (!isWriteBlocked) {
+      isOutputShutDown = true;
+      channel.shutdownOutput();
+    }
+  }
+
+  private void writeRecords(TlsRecordCodec codec) throws IOException {
+    while (!isWriteBlocked && (!outbound.isEmpty() || codec.hasControlOutput())) {
+      ByteBuffer output = buffers.socketOutput.clear().put(codec.encrypt(outbound)).flip();
+      channel.write(output);
+      if (output.hasRemaining()) {
+        unsentRecords.append(output);
+        blockWrites();
+      }
+    }
+  }
+
+  private void writeQueue(ByteQueue queue) throws IOException {
+    while (!isWriteBlocked && !queue.isEmpty()) {
+      queue.remove(writeCopy(0, queue.getBuffer(), queue.getHead(), queue.getSize()));
+    }
+  }
+
+  /**
+   * Writes the first {@code prefixLength} bytes of the shared output buffer and as much of {@code
+   * source} as fits behind them. Returns the number of bytes written.
+   */
+  private int writeCopy(int prefixLength, DirectBuffer source, int offset, int length)
+      throws IOException {
+    int copyLength = Math.min(length, IoBuffers.CAPACITY - prefixLength);
+    buffers.socketOutputView.putBytes(prefixLength, source, offset, copyLength);
+    int writtenLength =
+        channel.write(buffers.socketOutput.clear().limit(prefixLength + copyLength));
+    if (writtenLength < prefixLength + copyLength) {
+      blockWrites();
+    }
+    return writtenLength;
+  }
+
+  private boolean canWriteThrough(int length) {
+    return length >= MIN_WRITE_THROUGH_LENGTH
+        && codec == null
+        && isConnected()
+        && !isWriteBlocked
+        && outbound.isEmpty();
+  }
+
+  /** Writes a large message at once, so that only what the socket rejects enters the queue. */
+  private boolean writeThrough(
+      DirectBuffer header,
+      int headerOffset,
+      int headerLength,
+      DirectBuffer body,
+      int bodyOffset,
+      int bodyLength) {
+    body.boundsCheck(bodyOffset, bodyLength);
+    int prefixLength = FRAME_HEADER_LENGTH + headerLength;
+    buffers.socketOutputView.putInt(0, headerLength + bodyLength, LITTLE_ENDIAN);
+    buffers.socketOutputView.putBytes(FRAME_HEADER_LENGTH, header, headerOffset, headerLength);
+    int writtenLength;
+    try {
+      ByteBuffer backing = body.byteBuffer();
+      if (backing != null && backing.isDirect()) {
+        int position = body.wrapAdjustment() + bodyOffset;
+        buffers.socketOutput.clear().limit(prefixLength);
+        buffers.gatheredOutput[1] =
+            backing.duplicate().clear().position(position).limit(position + bodyLength);
+        writtenLength = (int) channel.write(buffers.gatheredOutput);
+        buffers.gatheredOutput[1] = buffers.socketOutput;
+      } else {
+        writtenLength = writeCopy(prefixLength, body, bodyOffset, bodyLength);
+      }
+    } catch (IOException e) {
+      closeOnError(e);
+      return false;
+    }
+    if (writtenLength < prefixLength) {
+      outbound.append(buffers.socketOutputView, writtenLength, prefixLength - writtenLength);
+    }
+    int writtenBodyLength = Math.max(0, writtenLength - prefixLength);
+    if (writtenBodyLength < bodyLength) {
+      outbound.append(body, bodyOffset + writtenBodyLength, bodyLength - writtenBodyLength);
+      scheduleFlush();
+    }
+    return true;
+  }
+
+  private void blockWrites() {
+    isWriteBlocked = true;
+    updateInterest();
+  }
+
+  private boolean shouldRead() {
+    return !isHandshakeStepRunning && (handshake != null || isReadingAllowed());
+  }
+
+  private void updateInterest() {
+    if (key.isValid()) {
+      key.interestOps(
+          (shouldRead() ? SelectionKey.OP_READ : 0) | (isWriteBlocked ? SelectionKey.OP_WRITE : 0));
+    }
+  }
+
+  private void closeOnError(IOException error) {
+    close(describeError(error));
+  }
+
+  private String describeError(IOException error) {
+    InetSocketAddress address = getRemoteAddress();
+    return Objects.requireNonNullElse(error.getMessage(), error.toString())
+        + " ("
+        + address.getHostString()
+        + ":"
+        + address.getPort()
+        + ")";
+  }
+}

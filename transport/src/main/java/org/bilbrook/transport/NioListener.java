@@ -1,0 +1,91 @@
+package org.bilbrook.transport;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import org.agrona.CloseHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Listener} on a non-blocking server socket. */
+final class NioListener implements Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NioListener.class);
+
+  /** All clients of a failed node reconnect at once. The kernel caps this at somaxconn. */
+  private static final int BACKLOG = 8192;
+
+  /** Keeps a burst of connects from delaying established connections. */
+  private static final int MAX_ACCEPTS_PER_POLL = 8;
+
+  private final NioNetwork network;
+  private final ServerSocketChannel channel;
+  private final SelectionKey key;
+  private final InetSocketAddress localAddress;
+  private final Security security;
+  private final Acceptor acceptor;
+
+  NioListener(
+      NioNetwork network,
+      ServerSocketChannel channel,
+      InetSocketAddress address,
+      Security security,
+      Acceptor acceptor)
+      throws IOException {
+    this.network = network;
+    this.channel = channel;
+    this.security = security;
+    this.acceptor = acceptor;
+    channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+    channel.bind(address, BACKLOG);
+    this.localAddress = (InetSocketAddress) channel.getLocalAddress();
+    this.key = network.register(channel);
+    key.interestOps(SelectionKey.OP_ACCEPT).attach(this);
+  }
+
+  @Override
+  public InetSocketAddress getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.quietClose(channel);
+  }
+
+  void acceptConnections() {
+    for (int i = 0; i < MAX_ACCEPTS_PER_POLL && key.isValid(); i++) {
+      SocketChannel accepted;
+      try {
+        accepted = channel.accept();
+      } catch (IOException e) {
+        // Without a free file descriptor the socket stays ready, and the thread would spin.
+        LOGGER.warn("accept on {} failed and is suspended: {}", localAddress, e.getMessage());
+        key.interestOps(0);
+        return;
+      }
+      if (accepted == null) {
+        return;
+      }
+      startConnection(accepted);
+    }
+  }
+
+  void resumeAccepting() {
+    if (key.isValid()) {
+      key.interestOps(SelectionKey.OP_ACCEPT);
+    }
+  }
+
+  private void startConnection(SocketChannel accepted) {
+    try {
+      var remoteAddress = (InetSocketAddress) accepted.getRemoteAddress();
+      new NioConnection(network, accepted, remoteAddress, security, acceptor).startSession();
+    } catch (IOException e) {
+      LOGGER.debug("a connection accepted on {} failed: {}", localAddress, e.getMessage());
+      CloseHelper.quietClose(accepted);
+    }
+  }
+}

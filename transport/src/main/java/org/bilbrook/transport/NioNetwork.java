@@ -1,0 +1,298 @@
+package org.bilbrook.transport;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Network} on real sockets: one NIO selector, and {@code SSLEngine} for TLS. */
+public final class NioNetwork implements Network {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NioNetwork.class);
+  private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAINTENANCE_PASSES_PER_TRIM = 20;
+  private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Its queue is bounded by the number of connections, each of which has at most one task. */
+  private static final Executor SHARED_EXECUTOR =
+      Executors.newFixedThreadPool(
+          Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 4)),
+          task -> {
+            var thread = new Thread(task, "tls-handshake");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final NanoClock clock;
+  private final Executor executor;
+  private final Selector selector;
+  private final IoBuffers buffers = new IoBuffers();
+  private final ConnectionScheduler scheduler = new ConnectionScheduler(this::logHandlerError);
+  private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
+  private final List<SelectionKey> readyKeys = new ArrayList<>();
+  private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
+  private long nextMaintenanceTimeNs;
+  private long maintenancePassCount;
+  private boolean isHandlerErrorLogged;
+  private volatile boolean isWakeupRequested;
+  private volatile boolean isSelecting;
+  private volatile @Nullable Thread parkedThread;
+
+  /** Uses the system's monotonic clock and a process-wide pool of daemon threads. */
+  public NioNetwork() {
+    this(SystemNanoClock.INSTANCE);
+  }
+
+  /** Uses a process-wide pool of daemon threads. */
+  public NioNetwork(NanoClock clock) {
+    this(clock, SHARED_EXECUTOR);
+  }
+
+  /** {@code executor} runs TLS handshakes and name resolution, which would stall this thread. */
+  public NioNetwork(NanoClock clock, Executor executor) {
+    this.clock = clock;
+    this.executor = executor;
+    this.nextMaintenanceTimeNs = clock.nanoTime();
+    try {
+      this.selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open a selector: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
+    security.requireMode(false);
+    ServerSocketChannel channel = null;
+    try {
+      InetSocketAddress resolved = resolveAddress(address);
+      if (resolved.isUnresolved()) {
+        throw new IOException("unknown host");
+      }
+      channel = ServerSocketChannel.open();
+      return new NioListener(this, channel, resolved, security, acceptor);
+    } catch (IOException e) {
+      CloseHelper.quietClose(channel);
+      throw new UncheckedIOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
+          e);
+    }
+  }
+
+  @Override
+  public Connection connect(
+      InetSocketAddress address, Security security, ConnectionHandler handler) {
+    security.requireMode(true);
+    SocketChannel channel = null;
+    try {
+      channel = SocketChannel.open();
+      var connection = new NioConnection(this, channel, address, security, null);
+      connection.setHandler(handler);
+      if (address.isUnresolved()) {
+        var resolved = new AtomicReference<>(address);
+        submitToExecutor(
+            connection,
+            () -> resolved.set(resolveAddress(address)),
+            () -> connection.startConnect(resolved.get()));
+      } else {
+        connection.startConnect(address);
+      }
+      return connection;
+    } catch (IOException e) {
+      CloseHelper.quietClose(channel);
+      var connection = new FailedConnection(scheduler, address);
+      connection.setHandler(handler);
+      connection.close("cannot open a socket: " + e.getMessage());
+      return connection;
+    }
+  }
+
+  @Override
+  public int poll() {
+    selectKeys(0);
+    return processEvents();
+  }
+
+  @Override
+  public int awaitAndPoll(long timeoutNs) {
+    flush();
+    if (scheduler.hasEvents()) {
+      selectKeys(0);
+    } else if (timeoutNs >= NANOS_PER_MILLI) {
+      isSelecting = true;
+      selectKeys(isWakeupRequested ? 0 : timeoutNs / NANOS_PER_MILLI);
+      isSelecting = false;
+    } else {
+      // A selector cannot wait for less than a millisecond.
+      parkedThread = Thread.currentThread();
+      if (!isWakeupRequested) {
+        LockSupport.parkNanos(timeoutNs);
+      }
+      parkedThread = null;
+      selectKeys(0);
+    }
+    isWakeupRequested = false;
+    return processEvents();
+  }
+
+  @Override
+  public void flush() {
+    scheduler.flushAll();
+  }
+
+  /** Makes a system call only if the network's thread is blocked. */
+  @Override
+  public void wakeup() {
+    isWakeupRequested = true;
+    if (isSelecting) {
+      selector.wakeup();
+    }
+    Thread thread = parkedThread;
+    if (thread != null) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public NanoClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public void close() {
+    if (!selector.isOpen()) {
+      return;
+    }
+    for (SelectionKey key : selector.keys()) {
+      if (key.attachment() instanceof NioConnection connection) {
+        connection.close("network closed");
+      }
+      CloseHelper.quietClose(key.channel());
+    }
+    CloseHelper.quietClose(selector);
+  }
+
+  ConnectionScheduler getScheduler() {
+    return scheduler;
+  }
+
+  IoBuffers getBuffers() {
+    return buffers;
+  }
+
+  SelectionKey register(SelectableChannel channel) throws IOException {
+    return channel.configureBlocking(false).register(selector, 0);
+  }
+
+  /** Runs {@code completion} in a later poll. Thread-safe. */
+  void submitToPoll(Runnable completion) {
+    completions.add(completion);
+    wakeup();
+  }
+
+  /** Runs {@code task} on the executor, and then {@code completion} in a poll. */
+  void submitToExecutor(Connection connection, Runnable task, Runnable completion) {
+    try {
+      executor.execute(
+          () -> {
+            task.run();
+            submitToPoll(completion);
+          });
+    } catch (RejectedExecutionException e) {
+      connection.close("the handshake executor rejected a task: " + e.getMessage());
+    }
+  }
+
+  private void selectKeys(long timeoutMs) {
+    readyKeys.clear();
+    if (!selector.isOpen()) {
+      return;
+    }
+    try {
+      if (timeoutMs == 0) {
+        selector.selectNow(readyKeyCollector);
+      } else {
+        selector.select(readyKeyCollector, timeoutMs);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("select failed: " + e.getMessage(), e);
+    }
+  }
+
+  private int processEvents() {
+    int workCount = readyKeys.size();
+    for (int i = 0; i < readyKeys.size(); i++) {
+      Object attachment = readyKeys.get(i).attachment();
+      if (attachment instanceof NioConnection connection) {
+        connection.processReadiness();
+      } else {
+        ((NioListener) attachment).acceptConnections();
+      }
+    }
+    for (Runnable task = completions.poll(); task != null; task = completions.poll()) {
+      task.run();
+      workCount++;
+    }
+    if (!selector.isOpen()) {
+      return workCount;
+    }
+    long nowNs = clock.nanoTime();
+    if (nowNs - nextMaintenanceTimeNs >= 0) {
+      runMaintenance(nowNs);
+    }
+    workCount += scheduler.deliverEvents();
+    flush();
+    return workCount;
+  }
+
+  private void runMaintenance(long nowNs) {
+    nextMaintenanceTimeNs = nowNs + MAINTENANCE_INTERVAL_NS;
+    isHandlerErrorLogged = false;
+    boolean isTrimDue = ++maintenancePassCount % MAINTENANCE_PASSES_PER_TRIM == 0;
+    for (SelectionKey key : selector.keys()) {
+      if (key.attachment() instanceof NioConnection connection) {
+        connection.checkDeadline(nowNs);
+        if (isTrimDue) {
+          connection.trimBuffers();
+        }
+      } else {
+        ((NioListener) key.attachment()).resumeAccepting();
+      }
+    }
+  }
+
+  /** Logs one error per maintenance interval, so that a reconnect loop cannot flood the log. */
+  private void logHandlerError(Throwable error) {
+    if (!isHandlerErrorLogged) {
+      isHandlerErrorLogged = true;
+      LOGGER.warn("a connection was closed because its handler failed", error);
+    }
+  }
+
+  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
+    return address.isUnresolved()
+        ? new InetSocketAddress(address.getHostString(), address.getPort())
+        : address;
+  }
+}

@@ -1,0 +1,121 @@
+package org.bilbrook.transport;
+
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS handshake of one connection, as steps from input bytes to output bytes.
+ *
+ * <p>Whole steps run on an executor, not only the engine's delegated tasks, because creating the
+ * engine and its key shares also takes up to milliseconds. The network's thread does not touch this
+ * object while a step runs.
+ */
+final class TlsHandshake {
+  /** Bytes from the peer; after the last step, the start of its application data. */
+  final ByteQueue input = new ByteQueue();
+
+  /** Bytes for the peer, including the alert after a failure. */
+  final ByteQueue output = new ByteQueue();
+
+  private final Security security;
+  private @Nullable SSLEngine engine;
+  private @Nullable String peerName;
+  private @Nullable String failure;
+  private boolean isFinished;
+
+  TlsHandshake(Security security) {
+    this.security = security;
+  }
+
+  /** Returns the engine once the peer is authenticated, and null until then. */
+  @Nullable SSLEngine getFinishedEngine() {
+    return isFinished ? engine : null;
+  }
+
+  @Nullable String getPeerName() {
+    return peerName;
+  }
+
+  @Nullable String getFailure() {
+    return failure;
+  }
+
+  /** Advances until the handshake finishes, fails or requires more input. */
+  void runStep() {
+    ByteBuffer scratch = ByteBuffer.allocate(IoBuffers.MAX_TLS_RECORD_LENGTH);
+    try {
+      if (engine == null) {
+        engine = security.createEngine();
+        engine.beginHandshake();
+      }
+      if (advance(engine, scratch)) {
+        authenticatePeer(engine);
+        isFinished = true;
+      }
+    } catch (SSLException | CertificateException | RuntimeException e) {
+      failure = "TLS handshake failed: " + e.getMessage();
+      if (engine != null) {
+        writeAlert(engine, scratch);
+      }
+    }
+  }
+
+  private boolean advance(SSLEngine engine, ByteBuffer scratch) throws SSLException {
+    while (true) {
+      switch (engine.getHandshakeStatus()) {
+        case NEED_TASK -> engine.getDelegatedTask().run();
+        case NEED_WRAP -> requireOk(wrap(engine, scratch));
+        case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
+          SSLEngineResult result = engine.unwrap(input.getContent(), scratch.clear());
+          if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW) {
+            return false;
+          }
+          requireOk(result);
+          input.remove(result.bytesConsumed());
+        }
+        case FINISHED, NOT_HANDSHAKING -> {
+          return true;
+        }
+      }
+    }
+  }
+
+  private SSLEngineResult wrap(SSLEngine engine, ByteBuffer scratch) throws SSLException {
+    SSLEngineResult result = engine.wrap(ByteBuffer.allocate(0), scratch.clear());
+    output.append(scratch.flip());
+    return result;
+  }
+
+  private void authenticatePeer(SSLEngine engine) throws SSLException, CertificateException {
+    if (!engine.getUseClientMode() && !engine.getNeedClientAuth()) {
+      return;
+    }
+    var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+    peerName = TlsMaterial.getCommonName(certificate);
+    String expectedName = security.getExpectedPeerName();
+    if (expectedName != null && !expectedName.equals(peerName)) {
+      throw new CertificateException(
+          "the peer's certificate names '" + peerName + "', expected '" + expectedName + "'");
+    }
+  }
+
+  private void writeAlert(SSLEngine engine, ByteBuffer scratch) {
+    engine.closeOutbound();
+    try {
+      wrap(engine, scratch);
+    } catch (SSLException e) {
+      failure += " (no alert was sent: " + e.getMessage() + ")";
+    }
+  }
+
+  private static void requireOk(SSLEngineResult result) throws SSLException {
+    if (result.getStatus() != SSLEngineResult.Status.OK) {
+      throw new SSLException("the engine reported " + result.getStatus());
+    }
+  }
+}

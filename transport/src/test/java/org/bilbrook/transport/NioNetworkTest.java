@@ -1,0 +1,292 @@
+package org.bilbrook.transport;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLSocket;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class NioNetworkTest {
+  private static final TestCertificates CA = new TestCertificates();
+  private static final TlsMaterial SERVER_MATERIAL = CA.createMaterial("server");
+  private static final Security SERVER = Security.forServer(SERVER_MATERIAL);
+  private static final Security CLIENT = Security.forClient(CA.createAnonymousMaterial(), "server");
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final UnsafeBuffer MESSAGE = new UnsafeBuffer(new byte[] {1, 2, 3});
+
+  private final CachedNanoClock clock = new CachedNanoClock();
+  private final NioNetwork network = new NioNetwork(clock);
+  private final RecordingHandler server = new RecordingHandler();
+  private final RecordingHandler client = new RecordingHandler();
+
+  @AfterEach
+  void closeNetwork() {
+    network.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversMessagesOfAllLengthsInOrderUnderBackpressure(boolean isTls) {
+    Connection connection = connectPair(isTls);
+    connection.setMaxQueuedBytes(1 << 20);
+    var random = new Random(1);
+    var expectedMessages = new ArrayList<byte[]>();
+    for (int i = 0; i < 600; i++) {
+      var message = new byte[random.nextInt(1 << (1 + random.nextInt(20)))];
+      random.nextBytes(message);
+      expectedMessages.add(message);
+      DirectBuffer source =
+          random.nextBoolean() ? copyToDirect(message) : new UnsafeBuffer(message);
+      int split = Math.min(message.length, random.nextInt(3) * 8);
+      waitUntil(() -> connection.send(source, 0, split, source, split, message.length - split));
+    }
+
+    waitUntil(() -> server.messages.size() == expectedMessages.size());
+
+    assertArrayEquals(expectedMessages.toArray(), server.messages.toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsSendsAtQueueLimitWhilePeerDoesNotRead(boolean isTls) {
+    Connection connection = connectPair(isTls);
+    server.getConnection().setReadEnabled(false);
+    connection.setMaxQueuedBytes(100_000);
+    var message = new UnsafeBuffer(new byte[30_000]);
+    int sentCount = 0;
+    while (connection.send(message, 0, message.capacity())) {
+      sentCount++;
+      network.poll();
+    }
+    assertTrue(connection.getQueuedBytes() <= 101_000);
+    assertEquals(0, server.messages.size());
+
+    server.getConnection().setReadEnabled(true);
+    connection.closeAfterFlush("done");
+    waitUntil(() -> !server.closeReasons.isEmpty() && !client.closeReasons.isEmpty());
+
+    assertEquals(sentCount, server.messages.size());
+    assertEquals(List.of("closed by peer"), server.closeReasons);
+    assertEquals(List.of("done"), client.closeReasons);
+  }
+
+  @Test
+  void queuesMessagesSentBeforeHandshakeAndReportsReceiveTime() {
+    clock.update(42);
+    int port = listen(SERVER).getPort();
+    var unresolved = InetSocketAddress.createUnresolved(ANY_PORT.getHostString(), port);
+
+    assertTrue(network.connect(unresolved, CLIENT, client).send(MESSAGE, 0, 3));
+    waitUntil(() -> !server.messages.isEmpty());
+
+    assertEquals(List.of(42L), server.receiveTimesNs);
+    assertEquals("server", client.getConnection().getPeerName());
+    assertNull(server.getConnection().getPeerName());
+  }
+
+  @Test
+  void reportsClientNameUnderMutualTls() {
+    InetSocketAddress address = listen(Security.forMutualServer(SERVER_MATERIAL));
+
+    network.connect(address, Security.forClient(CA.createMaterial("node-2"), "server"), client);
+    waitUntil(() -> !server.connections.isEmpty());
+
+    assertEquals("node-2", server.getConnection().getPeerName());
+  }
+
+  @Test
+  void rejectsClientsWithoutCertificateOfClusterCa() {
+    InetSocketAddress address = listen(Security.forMutualServer(SERVER_MATERIAL));
+    TlsMaterial foreign = new TestCertificates().createMaterial("node-2", CA);
+
+    network.connect(address, CLIENT, client).send(MESSAGE, 0, 3);
+    network.connect(address, Security.forClient(foreign, "server"), client).send(MESSAGE, 0, 3);
+    waitUntil(() -> client.closeReasons.size() == 2);
+
+    assertEquals(List.of(), server.connections);
+  }
+
+  @Test
+  void rejectsServerWithUnexpectedName() {
+    network.connect(listen(SERVER), Security.forClient(SERVER_MATERIAL, "other"), client);
+
+    assertClosedWith(client, "names 'server', expected 'other'");
+    assertEquals(List.of(), client.connections);
+  }
+
+  @Test
+  void rejectsServerOfForeignCa() {
+    TlsMaterial foreign = new TestCertificates().createMaterial("server");
+
+    network.connect(listen(Security.forServer(foreign)), CLIENT, client);
+
+    assertClosedWith(client, "TLS handshake failed");
+    assertEquals(List.of(), client.connections);
+  }
+
+  @Test
+  void timesOutHandshakeWithSilentPeer() {
+    network.connect(listen(Security.PLAIN), CLIENT, client);
+    waitUntil(() -> !server.connections.isEmpty());
+    server.getConnection().setReadEnabled(false);
+    network.poll();
+
+    clock.advance(NioConnection.CONNECT_TIMEOUT_NS);
+
+    assertClosedWith(client, "timed out after 10000 ms");
+  }
+
+  @Test
+  void closesPlainClientOfTlsListenerAndKeepsServing() {
+    InetSocketAddress address = listen(SERVER);
+    var request = new UnsafeBuffer("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+    var rejected = new RecordingHandler();
+
+    network.connect(address, Security.PLAIN, rejected).send(request, 0, request.capacity());
+    network.connect(address, CLIENT, client);
+    waitUntil(() -> !rejected.closeReasons.isEmpty() && !server.connections.isEmpty());
+
+    assertEquals(1, server.connections.size());
+  }
+
+  @Test
+  void closesOnOversizedFrameWithBothLengths() {
+    Connection connection = connectPair(false);
+    server.getConnection().setMaxMessageLength(2);
+
+    connection.send(MESSAGE, 0, 3);
+
+    assertClosedWith(server, "frame length 3 exceeds the maximum message length 2");
+  }
+
+  @Test
+  void closesOnlyTheConnectionWhoseHandlerThrows() {
+    Connection healthy = connectPair(false);
+    Connection failing = network.connect(healthy.getRemoteAddress(), Security.PLAIN, client);
+    waitUntil(() -> server.connections.size() == 2);
+    var thrower =
+        new RecordingHandler() {
+          @Override
+          public void onMessage(Connection source, DirectBuffer b, int o, int l, long timeNs) {
+            throw new IllegalArgumentException("unknown template");
+          }
+        };
+    server.getConnection().setHandler(thrower);
+
+    failing.send(MESSAGE, 0, 3);
+    assertClosedWith(thrower, "unknown template");
+    healthy.send(MESSAGE, 0, 3);
+
+    waitUntil(() -> server.messages.size() == 1);
+    assertTrue(healthy.isConnected());
+  }
+
+  @Test
+  void reportsRefusedConnectAndBusyPort() {
+    Listener listener = network.listen(ANY_PORT, Security.PLAIN, connection -> server);
+    InetSocketAddress address = listener.getLocalAddress();
+    var error =
+        assertThrows(
+            UncheckedIOException.class,
+            () -> network.listen(address, Security.PLAIN, connection -> server));
+    assertTrue(error.getMessage().contains(":" + address.getPort()));
+    listener.close();
+    network.poll();
+
+    Connection connection = network.connect(address, Security.PLAIN, client);
+
+    assertClosedWith(client, "refused");
+    assertFalse(connection.send(MESSAGE, 0, 3));
+  }
+
+  @Test
+  void servesStandardTlsSocketAcrossKeyUpdate() throws Exception {
+    InetSocketAddress address = listen(SERVER);
+    CompletableFuture<byte[]> reply = CompletableFuture.supplyAsync(() -> exchangeFrames(address));
+
+    waitUntil(() -> server.messages.size() == 2);
+    server.getConnection().send(MESSAGE, 0, 3);
+    server.getConnection().closeAfterFlush("done");
+    waitUntil(reply::isDone);
+
+    assertArrayEquals(new byte[] {3, 0, 0, 0, 1, 2, 3}, reply.get());
+  }
+
+  @Test
+  void wakeupEndsWait() {
+    network.wakeup();
+    assertEquals(0, network.awaitAndPoll(TimeUnit.HOURS.toNanos(1)));
+
+    var unused = CompletableFuture.runAsync(network::wakeup);
+    assertEquals(0, network.awaitAndPoll(TimeUnit.HOURS.toNanos(1)));
+  }
+
+  private static byte[] exchangeFrames(InetSocketAddress address) {
+    var factory = CA.createAnonymousMaterial().getContext().getSocketFactory();
+    try (Socket socket = factory.createSocket(address.getAddress(), address.getPort())) {
+      socket.getOutputStream().write(new byte[] {1, 0, 0, 0, 7});
+      // On an established TLS 1.3 connection this sends a KeyUpdate that requests one in return.
+      ((SSLSocket) socket).startHandshake();
+      socket.getOutputStream().write(new byte[] {1, 0, 0, 0, 8});
+      return socket.getInputStream().readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static DirectBuffer copyToDirect(byte[] message) {
+    var buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(message.length + 5), 5, message.length);
+    buffer.putBytes(0, message);
+    return buffer;
+  }
+
+  private InetSocketAddress listen(Security security) {
+    return network.listen(ANY_PORT, security, connection -> server).getLocalAddress();
+  }
+
+  private Connection connectPair(boolean isTls) {
+    InetSocketAddress address = listen(isTls ? SERVER : Security.PLAIN);
+    network.connect(address, isTls ? CLIENT : Security.PLAIN, client);
+    waitUntil(() -> !client.connections.isEmpty() && !server.connections.isEmpty());
+    return client.getConnection();
+  }
+
+  private void assertClosedWith(RecordingHandler handler, String expectedText) {
+    waitUntil(() -> !handler.closeReasons.isEmpty());
+    assertEquals(1, handler.closeReasons.size());
+    assertTrue(handler.closeReasons.get(0).contains(expectedText), handler.closeReasons.get(0));
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertFalse(Thread.interrupted(), "the test timed out");
+      network.awaitAndPoll(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+}

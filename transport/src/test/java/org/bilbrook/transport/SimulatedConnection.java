@@ -1,0 +1,157 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated TCP connection. */
+final class SimulatedConnection extends FramedConnection {
+  private static final int SPLIT_PROBABILITY_INVERSE = 8;
+
+  /** Bytes in flight; no bytes means the end of the stream. */
+  private record Segment(long arrivalTimeNs, UnsafeBuffer bytes) {}
+
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final long startTimeNs;
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private @Nullable SimulatedConnection peer;
+  private @Nullable Acceptor pendingAcceptor;
+  private long connectTimeNs = -1;
+  private int unreadBytes;
+  private boolean isStreamClosed;
+
+  SimulatedConnection(
+      Simulation simulation, SimulatedNetwork network, InetSocketAddress remoteAddress) {
+    super(network.getScheduler(), remoteAddress);
+    this.simulation = simulation;
+    this.network = network;
+    this.startTimeNs = simulation.getTimeNs();
+  }
+
+  boolean isStreamClosed() {
+    return isStreamClosed;
+  }
+
+  int poll() {
+    if (isStreamClosed) {
+      return 0;
+    }
+    if (peer == null) {
+      return pollConnect();
+    }
+    int workCount = 0;
+    if (pendingAcceptor != null) {
+      Acceptor acceptor = pendingAcceptor;
+      pendingAcceptor = null;
+      establish(peer.network.getCertificateName(), acceptor);
+      workCount++;
+    }
+    while (hasReadableSegment(peer)) {
+      UnsafeBuffer bytes = segments.element().bytes();
+      if (bytes.capacity() == 0) {
+        receiveEndOfStream();
+      } else {
+        segments.remove();
+        unreadBytes -= bytes.capacity();
+        receive(bytes, 0, bytes.capacity(), network.getClock().nanoTime());
+      }
+      workCount++;
+    }
+    if (getQueuedBytes() > 0) {
+      scheduleFlush();
+    }
+    return workCount;
+  }
+
+  void resetIfPeerMatches(String hostPattern) {
+    if (peer != null && Simulation.matchesHost(hostPattern, peer.network.getHost())) {
+      peer.close("Connection reset");
+      close("Connection reset");
+    }
+  }
+
+  @Override
+  void writeOutbound() {
+    if (peer == null) {
+      return;
+    }
+    int length =
+        Math.min(outbound.getSize(), simulation.getSocketBufferLength() - peer.unreadBytes);
+    if (length > 1 && simulation.getRandom().nextInt(SPLIT_PROBABILITY_INVERSE) == 0) {
+      int firstLength = 1 + simulation.getRandom().nextInt(length - 1);
+      sendSegment(peer, firstLength);
+      length -= firstLength;
+    }
+    if (length > 0) {
+      sendSegment(peer, length);
+    }
+    if (isDraining() && outbound.isEmpty()) {
+      close("drained");
+    }
+  }
+
+  @Override
+  void closeStream() {
+    isStreamClosed = true;
+    if (peer != null) {
+      sendSegment(peer, 0);
+    }
+  }
+
+  @Override
+  void onReadStateChanged() {}
+
+  private boolean hasReadableSegment(SimulatedConnection source) {
+    return !segments.isEmpty()
+        && !isStreamClosed
+        && isReadingAllowed()
+        && segments.element().arrivalTimeNs() <= simulation.getTimeNs()
+        && !simulation.isBlocked(source.network.getHost(), network.getHost());
+  }
+
+  private void sendSegment(SimulatedConnection target, int length) {
+    var bytes = new UnsafeBuffer(new byte[length]);
+    bytes.putBytes(0, outbound.getBuffer(), outbound.getHead(), length);
+    outbound.remove(length);
+    long delayNs = simulation.drawDelayNs(network.getHost(), target.network.getHost());
+    target.segments.add(new Segment(simulation.getTimeNs() + delayNs, bytes));
+    target.unreadBytes += length;
+  }
+
+  private int pollConnect() {
+    long nowNs = simulation.getTimeNs();
+    if (nowNs < connectTimeNs) {
+      return 0;
+    }
+    SimulatedListener listener = simulation.findListener(getRemoteAddress());
+    String host = network.getHost();
+    String peerHost =
+        listener == null ? getRemoteAddress().getHostString() : listener.network().getHost();
+    if (connectTimeNs < 0) {
+      connectTimeNs =
+          startTimeNs
+              + simulation.drawDelayNs(host, peerHost)
+              + simulation.drawDelayNs(peerHost, host);
+      return 0;
+    }
+    if (simulation.isBlocked(host, peerHost) || simulation.isBlocked(peerHost, host)) {
+      if (nowNs - startTimeNs >= NioConnection.CONNECT_TIMEOUT_NS) {
+        close("connect timed out");
+      }
+      return 0;
+    }
+    if (listener == null) {
+      close("Connection refused");
+      return 1;
+    }
+    var localAddress = InetSocketAddress.createUnresolved(host, simulation.allocatePort());
+    var accepted = new SimulatedConnection(simulation, listener.network(), localAddress);
+    accepted.peer = this;
+    accepted.pendingAcceptor = listener.acceptor();
+    peer = listener.network().addConnection(accepted);
+    establish(listener.network().getCertificateName(), null);
+    return 1;
+  }
+}

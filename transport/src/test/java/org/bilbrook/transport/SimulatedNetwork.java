@@ -1,0 +1,155 @@
+package org.bilbrook.transport;
+
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's {@link Network} in a {@link Simulation}. {@link #close()} is a process crash: its
+ * agents stop without {@code onClose}, and its peers see their connections end.
+ */
+public final class SimulatedNetwork implements Network {
+  private final Simulation simulation;
+  private final String host;
+  private final @Nullable String certificateName;
+  private final NanoClock clock;
+  private final ConnectionScheduler scheduler;
+  private final List<SimulatedListener> listeners = new ArrayList<>();
+  private final List<SimulatedConnection> connections = new ArrayList<>();
+  private final List<Agent> agents = new ArrayList<>();
+  private boolean isPaused;
+  private boolean isClosed;
+
+  SimulatedNetwork(
+      Simulation simulation, String host, @Nullable String certificateName, NanoClock clock) {
+    this.simulation = simulation;
+    this.host = host;
+    this.certificateName = certificateName;
+    this.clock = clock;
+    this.scheduler = new ConnectionScheduler(simulation.getHandlerErrors()::add);
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  /** Calls {@code agent.onStart()}, and from now on runs it after each poll. */
+  public void addAgent(Agent agent) {
+    agent.onStart();
+    agents.add(agent);
+  }
+
+  /** Stops or resumes polling and agents, like SIGSTOP and SIGCONT. Connections stay open. */
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
+    InetSocketAddress bound =
+        address.getPort() == 0
+            ? InetSocketAddress.createUnresolved(host, simulation.allocatePort())
+            : address;
+    if (simulation.findListener(InetSocketAddress.createUnresolved(host, bound.getPort()))
+        != null) {
+      throw new UncheckedIOException(new BindException("address " + bound + " is in use"));
+    }
+    var listener = new SimulatedListener(this, bound, acceptor);
+    listeners.add(listener);
+    return listener;
+  }
+
+  @Override
+  public Connection connect(
+      InetSocketAddress address, Security security, ConnectionHandler handler) {
+    var connection = new SimulatedConnection(simulation, this, address);
+    connection.setHandler(handler);
+    return addConnection(connection);
+  }
+
+  @Override
+  public int poll() {
+    int workCount = 0;
+    for (int i = 0; i < connections.size() && !isClosed; i++) {
+      workCount += connections.get(i).poll();
+    }
+    if (!isClosed) {
+      connections.removeIf(SimulatedConnection::isStreamClosed);
+      workCount += scheduler.deliverEvents();
+      flush();
+    }
+    return workCount;
+  }
+
+  /** Does not wait, because only the simulation advances the time. */
+  @Override
+  public int awaitAndPoll(long timeoutNs) {
+    return poll();
+  }
+
+  @Override
+  public void flush() {
+    scheduler.flushAll();
+  }
+
+  @Override
+  public void wakeup() {}
+
+  @Override
+  public NanoClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    listeners.clear();
+    connections.forEach(connection -> connection.close("network closed"));
+  }
+
+  @Nullable String getCertificateName() {
+    return certificateName;
+  }
+
+  ConnectionScheduler getScheduler() {
+    return scheduler;
+  }
+
+  SimulatedConnection addConnection(SimulatedConnection connection) {
+    connections.add(connection);
+    return connection;
+  }
+
+  void removeListener(SimulatedListener listener) {
+    listeners.remove(listener);
+  }
+
+  @Nullable SimulatedListener findListener(InetSocketAddress address) {
+    return listeners.stream().filter(each -> each.matches(address)).findFirst().orElse(null);
+  }
+
+  void resetConnections(String peerHostPattern) {
+    connections.forEach(connection -> connection.resetIfPeerMatches(peerHostPattern));
+  }
+
+  int runDutyCycle() throws Exception {
+    if (isPaused || isClosed) {
+      return 0;
+    }
+    int workCount = poll();
+    for (int i = 0; i < agents.size() && !isClosed; i++) {
+      workCount += agents.get(i).doWork();
+    }
+    flush();
+    return workCount;
+  }
+}

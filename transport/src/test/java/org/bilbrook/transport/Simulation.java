@@ -1,0 +1,226 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link SimulatedNetwork}s and their agents on one thread in virtual time. The same seed and
+ * the same calls give the same history.
+ *
+ * <p>Hosts are named by strings. Connections behave like TCP: a partition delays data until it
+ * heals and loses nothing, a slow reader blocks its writer, and streams are cut at random offsets.
+ * {@link Security} is ignored.
+ */
+public final class Simulation {
+  private static final long START_TIME_NS = 1_000_000_000;
+  private static final int BUSY_TICKS_PER_TICK = 5;
+
+  private record Route(String sourceHost, String targetHost) {}
+
+  private record Delay(long fixedNs, long jitterNs) {}
+
+  private final long seed;
+  private final Random random;
+  private final NanoClock clock = this::getTimeNs;
+  private final List<SimulatedNetwork> networks = new ArrayList<>();
+  private final List<Route> blockedRoutes = new ArrayList<>();
+  private final Map<Route, Delay> delayByRoute = new HashMap<>();
+  private final List<Throwable> handlerErrors = new ArrayList<>();
+  private Delay defaultDelay = new Delay(50_000, 20_000);
+  private long tickNs = 50_000;
+  private int socketBufferLength = 256 * 1024;
+  private int nextEphemeralPort = 40_000;
+  private long timeNs = START_TIME_NS;
+
+  public Simulation(long seed) {
+    this.seed = seed;
+    this.random = new Random(seed);
+  }
+
+  /** Creates a network that its peers see with the certificate name {@code host}. */
+  public SimulatedNetwork createNetwork(String host) {
+    return createNetwork(host, host, clock);
+  }
+
+  /** Creates a network that presents no certificate, as a firm's client does. */
+  public SimulatedNetwork createAnonymousNetwork(String host) {
+    return createNetwork(host, null, clock);
+  }
+
+  /** Creates a network with its own monotonic clock, which should derive from {@link #getClock}. */
+  public SimulatedNetwork createNetwork(
+      String host, @Nullable String certificateName, NanoClock hostClock) {
+    var network = new SimulatedNetwork(this, host, certificateName, hostClock);
+    networks.add(network);
+    return network;
+  }
+
+  /** Runs {@code agent} after each poll of {@code network}, until that network is closed. */
+  public void addAgent(SimulatedNetwork network, Agent agent) {
+    network.addAgent(agent);
+  }
+
+  public NanoClock getClock() {
+    return clock;
+  }
+
+  public long getTimeNs() {
+    return timeNs;
+  }
+
+  /** Returns the seeded source, for tests that draw their faults from it. */
+  public Random getRandom() {
+    return random;
+  }
+
+  /** Returns the exceptions that handlers threw, each of which closed its connection. */
+  public List<Throwable> getHandlerErrors() {
+    return handlerErrors;
+  }
+
+  /** Sets the time that an idle step takes (default 50 µs); a busy step takes a fifth of it. */
+  public void setTickNs(long tickNs) {
+    this.tickNs = tickNs;
+  }
+
+  /** Sets the bytes that may be unread in each direction of a connection (default 256 KiB). */
+  public void setSocketBufferLength(int socketBufferLength) {
+    this.socketBufferLength = socketBufferLength;
+  }
+
+  /** Sets the one-way delay of all other routes to {@code fixedNs} plus up to {@code jitterNs}. */
+  public void setDelay(long fixedNs, long jitterNs) {
+    defaultDelay = new Delay(fixedNs, jitterNs);
+  }
+
+  /** Sets the one-way delay from {@code sourceHost} to {@code targetHost}. */
+  public void setDelay(String sourceHost, String targetHost, long fixedNs, long jitterNs) {
+    delayByRoute.put(new Route(sourceHost, targetHost), new Delay(fixedNs, jitterNs));
+  }
+
+  /** Blocks both directions between two hosts until {@link #heal()}. */
+  public void partition(String firstHost, String secondHost) {
+    partitionOneWay(firstHost, secondHost);
+    partitionOneWay(secondHost, firstHost);
+  }
+
+  /** Blocks what {@code sourceHost} sends to {@code targetHost}; "*" matches any other host. */
+  public void partitionOneWay(String sourceHost, String targetHost) {
+    blockedRoutes.add(new Route(sourceHost, targetHost));
+  }
+
+  /** Blocks all traffic between {@code host} and other hosts until {@link #heal()}. */
+  public void isolate(String host) {
+    partition(host, "*");
+  }
+
+  /** Ends all partitions. */
+  public void heal() {
+    blockedRoutes.clear();
+  }
+
+  /** Resets every connection of {@code host}, and loses the data in flight. */
+  public void resetConnections(String host) {
+    resetConnections(host, "*");
+  }
+
+  /** Resets the connections between two hosts, and loses the data in flight. */
+  public void resetConnections(String firstHost, String secondHost) {
+    for (SimulatedNetwork network : networks) {
+      if (network.getHost().equals(firstHost)) {
+        network.resetConnections(secondHost);
+      }
+    }
+  }
+
+  /** Runs one duty cycle of each running network, in random order, and advances the time. */
+  public void runStep() {
+    networks.removeIf(SimulatedNetwork::isClosed);
+    Collections.shuffle(networks, random);
+    int workCount = 0;
+    for (int i = 0; i < networks.size(); i++) {
+      try {
+        workCount += networks.get(i).runDutyCycle();
+      } catch (Exception | AssertionError e) {
+        throw new AssertionError(networks.get(i).getHost() + " failed " + describeState(), e);
+      }
+    }
+    timeNs += workCount > 0 ? Math.max(1, tickNs / BUSY_TICKS_PER_TICK) : tickNs;
+  }
+
+  public void runFor(long durationNs) {
+    long endTimeNs = timeNs + durationNs;
+    while (timeNs < endTimeNs) {
+      runStep();
+    }
+  }
+
+  /** Runs until {@code condition} holds, and fails with the seed after {@code timeoutNs}. */
+  public void runUntil(BooleanSupplier condition, long timeoutNs) {
+    long deadlineNs = timeNs + timeoutNs;
+    while (!condition.getAsBoolean()) {
+      if (timeNs >= deadlineNs) {
+        throw new AssertionError(
+            "condition is false after " + timeoutNs + " ns " + describeState(),
+            handlerErrors.isEmpty() ? null : handlerErrors.get(0));
+      }
+      runStep();
+    }
+  }
+
+  /** Advances the time without running anything, for tests that poll their networks themselves. */
+  public void advanceTime(long durationNs) {
+    timeNs += durationNs;
+  }
+
+  int getSocketBufferLength() {
+    return socketBufferLength;
+  }
+
+  int allocatePort() {
+    return nextEphemeralPort++;
+  }
+
+  long drawDelayNs(String sourceHost, String targetHost) {
+    Delay delay = delayByRoute.getOrDefault(new Route(sourceHost, targetHost), defaultDelay);
+    return delay.fixedNs + random.nextLong(delay.jitterNs + 1);
+  }
+
+  boolean isBlocked(String sourceHost, String targetHost) {
+    for (Route route : blockedRoutes) {
+      if (matchesHost(route.sourceHost, sourceHost)
+          && matchesHost(route.targetHost, targetHost)
+          && !sourceHost.equals(targetHost)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable SimulatedListener findListener(InetSocketAddress address) {
+    for (SimulatedNetwork network : networks) {
+      SimulatedListener listener = network.findListener(address);
+      if (listener != null) {
+        return listener;
+      }
+    }
+    return null;
+  }
+
+  static boolean matchesHost(String pattern, String host) {
+    return pattern.equals("*") || pattern.equals(host);
+  }
+
+  private String describeState() {
+    return "at virtual time " + (timeNs - START_TIME_NS) + " ns with seed " + seed;
+  }
+}
