@@ -30,6 +30,7 @@
   <!-- Source to replica -->
   <sbe:message name="SourceHeartbeat" id="1" description="To every replica, first on each connection and then at least every 100 ms">
     <field name="sourceId" id="1" type="int32" description="Unique per worker and stable across restarts"/>
+    <field name="observedCommitIndex" id="2" type="int64" description="The highest commitIndex of any Outcomes received, or 0"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
@@ -90,6 +91,7 @@
   </sbe:message>
   <sbe:message name="Outcomes" id="24" description="Outcome blocks follow, to the end of the message. They are committed and released. Whole blocks may repeat; those of a gateway without an established session are ignored">
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
+    <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
   </sbe:message>
   <sbe:message name="AsymmetryPriorUpdate" id="25">
     <data name="prior" id="1" type="bytes"/>
