@@ -11,7 +11,7 @@ package org.bilbrook.server.sequencer;
  */
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
-  public static final SequencerSettings DEFAULT =
+  public static final SequencerSettings DEFAULTS =
       new SequencerSettings(200_000_000, 400_000_000, 4);
 
   public SequencerSettings {

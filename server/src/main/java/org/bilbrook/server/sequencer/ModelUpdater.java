@@ -1,0 +1,159 @@
+package org.bilbrook.server.sequencer;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.ordering.ModelBuilder;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.Model;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a model ready for the sequencer's thread, computing one at a time on an executor. A leader
+ * builds models and the asymmetry prior from clock summaries. A follower prepares the logged model,
+ * so that it can take over without waiting for a computation.
+ */
+final class ModelUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(ModelUpdater.class);
+  private static final long URGENT_INTERVAL_NS = 20_000_000;
+  private static final long FOLLOWER_INTERVAL_NS = 1_000_000_000;
+
+  /** Lets every ingress report to a new leader, so that the prior is fitted to the whole market. */
+  private static final long FIRST_FIT_DELAY_NS = 600_000_000;
+
+  private record Result(PublishableModel model, @Nullable AsymmetryPrior prior) {}
+
+  private final Executor executor;
+  private final long intervalNs;
+  private final ModelBuilder builder = new ModelBuilder();
+  private final @Nullable ClockSummary[] summaries = new ClockSummary[Limits.MAX_GATEWAY_COUNT];
+  private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private byte @Nullable [] encodedPrior;
+  private byte[] followedModel = new byte[0];
+  private @Nullable CompletableFuture<Result> computation;
+  private long lastResultNs = Long.MIN_VALUE / 2;
+  private long leadershipStartNs;
+  private boolean hasNewSummary;
+  private boolean hasStatusChange;
+  private boolean hasNewPrior;
+
+  ModelUpdater(Executor executor, long intervalNs) {
+    this.executor = executor;
+    this.intervalNs = intervalNs;
+  }
+
+  void onLeadershipGained(long nowNs) {
+    leadershipStartNs = nowNs;
+    encodedPrior = null;
+    Arrays.fill(summaries, null);
+  }
+
+  void onSummary(ClockSummary summary) {
+    ClockSummary previous = summaries[summary.gatewayId()];
+    hasStatusChange |= previous != null && previous.status() != summary.status();
+    hasNewSummary = true;
+    summaries[summary.gatewayId()] = summary;
+  }
+
+  PublishableModel getModel() {
+    return model;
+  }
+
+  /** Returns a gateway's last summary, or an empty array. */
+  byte[] getEncodedSummary(int gatewayId) {
+    ClockSummary summary = summaries[gatewayId];
+    return summary == null ? new byte[0] : summary.encode();
+  }
+
+  /** Returns the prior, or null until this leadership has fitted one. */
+  byte @Nullable [] getEncodedPrior() {
+    return encodedPrior;
+  }
+
+  /** Returns whether the prior has changed since the last call. */
+  boolean pollPrior() {
+    boolean wasNew = hasNewPrior;
+    hasNewPrior = false;
+    return wasNew;
+  }
+
+  /**
+   * Collects a finished computation and starts the next one that is due.
+   *
+   * @param loggedModel the committed model; the same array for as long as it is unchanged
+   */
+  void updateModel(long nowNs, boolean isLeader, byte[] loggedModel) {
+    if (computation != null) {
+      collectResult(computation, nowNs);
+    } else if (!isLeader) {
+      if (nowNs - lastResultNs >= FOLLOWER_INTERVAL_NS) {
+        prepareLoggedModel(loggedModel);
+      }
+    } else if (hasNewSummary
+        && nowNs - lastResultNs >= (hasStatusChange ? URGENT_INTERVAL_NS : intervalNs)) {
+      buildModel(nowNs - leadershipStartNs >= FIRST_FIT_DELAY_NS);
+    }
+  }
+
+  private void prepareLoggedModel(byte[] loggedModel) {
+    if (loggedModel == followedModel || loggedModel.length == 0) {
+      return;
+    }
+    followedModel = loggedModel;
+    PreparedModel previous = model.prepared();
+    computation =
+        CompletableFuture.supplyAsync(
+            () -> {
+              Model decoded = Model.decode(new UnsafeBuffer(loggedModel), 0, loggedModel.length);
+              return new Result(
+                  new PublishableModel(previous.prepareNext(decoded), loggedModel), null);
+            },
+            executor);
+  }
+
+  private void buildModel(boolean shouldFitPrior) {
+    hasNewSummary = false;
+    hasStatusChange = false;
+    @Nullable ClockSummary[] copy = summaries.clone();
+    PublishableModel current = model;
+    AsymmetryPrior currentPrior = prior;
+    computation =
+        CompletableFuture.supplyAsync(
+            () -> {
+              List<ClockSummary> latest = Arrays.stream(copy).filter(Objects::nonNull).toList();
+              return new Result(
+                  builder.buildModel(current.prepared(), latest).map(PublishableModel::new).orElse(current),
+                  shouldFitPrior ? AsymmetryPrior.fit(currentPrior, latest) : null);
+            },
+            executor);
+  }
+
+  private void collectResult(CompletableFuture<Result> future, long nowNs) {
+    if (!future.isDone()) {
+      return;
+    }
+    computation = null;
+    lastResultNs = nowNs;
+    if (future.isCompletedExceptionally()) {
+      // The model in force keeps every promise, so trading continues under it.
+      LOG.error("Keeping the current clock model: its successor failed", future.exceptionNow());
+      return;
+    }
+    model = future.resultNow().model();
+    AsymmetryPrior fittedPrior = future.resultNow().prior();
+    if (fittedPrior != null) {
+      prior = fittedPrior;
+      encodedPrior = fittedPrior.encode();
+      hasNewPrior = true;
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package org.bilbrook.server.sequencer;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Figures that the sequencer's thread writes and the admin threads read. */
+final class SequencerCounters {
+  final AtomicLong committedSequence = new AtomicLong();
+  final AtomicLong evictionCount = new AtomicLong();
+  final AtomicLong leadershipCount = new AtomicLong();
+  final AtomicLong modelCount = new AtomicLong();
+  final AtomicLong haltState = new AtomicLong();
+}

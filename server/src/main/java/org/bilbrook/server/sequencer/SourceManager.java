@@ -1,0 +1,251 @@
+package org.bilbrook.server.sequencer;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's side of the source protocol: resumption, logons, fragments, flow control and
+ * eviction. A reply that depends on a session change is sent only after the entry that records the
+ * change is committed and released.
+ */
+final class SourceManager {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceManager.class);
+
+  /** A closed connection is evidence of a failure, so it shortens the eviction timeout. */
+  private static final int CLOSED_LINK_TIMEOUT_DIVISOR = 4;
+
+  /** A replica that has just started needs longer to complete its TLS handshakes. */
+  private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
+
+  private final ReplicatedState state;
+  private final SessionTable sessions;
+  private final OrderMerger merger;
+  private final OutcomeDispatcher dispatcher;
+  private final ModelUpdater models;
+  private final Consumer<Runnable> releaseActions;
+  private final SequencerCounters counters;
+  private final RunHeaderDecoder run = new RunHeaderDecoder();
+
+  /**
+   * Creates a manager.
+   *
+   * @param releaseActions runs an action once the next log entry is committed and released
+   */
+  SourceManager(
+      ReplicatedState state,
+      SessionTable sessions,
+      OrderMerger merger,
+      OutcomeDispatcher dispatcher,
+      ModelUpdater models,
+      Consumer<Runnable> releaseActions,
+      SequencerCounters counters) {
+    this.state = state;
+    this.sessions = sessions;
+    this.merger = merger;
+    this.dispatcher = dispatcher;
+    this.models = models;
+    this.releaseActions = releaseActions;
+    this.counters = counters;
+  }
+
+  void onResume(SourceLink link, long term, long incarnation) {
+    Source source = sessions.getSource(link.getSourceId());
+    SourceLink previousLink = source.getOpenLink();
+    source.setPaused(false);
+    if (previousLink != null && !previousLink.equals(link)) {
+      previousLink.getConnection().close("source " + source.sourceId + " connected again");
+    }
+    if (source.incarnation != incarnation) {
+      source.incarnation = incarnation;
+      source.progress = new FragmentProgress();
+      source.closedThroughNs = Long.MIN_VALUE;
+    }
+    source.link = link;
+    source.stalledNs = 0;
+    for (int gatewayId : sessions.findGatewayIds(source)) {
+      Session session = sessions.getSession(gatewayId);
+      if (session.incarnation() == incarnation) {
+        dispatcher.rewindGateway(gatewayId);
+      } else {
+        sessions.setSession(gatewayId, session.toClosed());
+      }
+    }
+    link.sendSourceAccepted(term, sessions.findGatewayIds(source), sessions);
+    byte[] prior = models.getEncodedPrior();
+    if (prior != null) {
+      link.sendPrior(prior);
+    }
+  }
+
+  void onLogonRequest(SourceLink link, LogonRequestDecoder request) {
+    Source source = findResumedSource(link);
+    if (source == null) {
+      return;
+    }
+    int gatewayId = request.gatewayId();
+    long sessionId = request.sessionId();
+    Session previous = sessions.getSession(gatewayId);
+    boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
+    if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect() == Flag.YES) {
+      CloseReason reason = isSameInstance ? CloseReason.STALE : CloseReason.REPLACED;
+      releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
+      return;
+    }
+    if (previous.sessionId() != sessionId) {
+      closeSession(gatewayId, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
+      merger.resetGateway(gatewayId);
+    }
+    sessions.setSession(
+        gatewayId,
+        new Session(
+            source.sourceId,
+            source.incarnation,
+            sessionId,
+            request.clientInstanceId(),
+            request.attempt()));
+    long nextSequence = merger.getNextInputSequence(gatewayId);
+    // The horizon may pass this floor only once the source has closed the same slots.
+    long floorNs = merger.getMinOpenTimeNs();
+    releaseActions.accept(
+        () -> {
+          long firstSequence = state.getHistory(gatewayId).getFirstGatewaySequence();
+          link.sendLogonAccepted(
+              gatewayId,
+              sessionId,
+              nextSequence,
+              Math.min(firstSequence, nextSequence),
+              floorNs,
+              models.getEncodedSummary(gatewayId));
+          dispatcher.rewindGateway(gatewayId);
+        });
+  }
+
+  /** Queues the runs of a fragment, which end at {@code limit}. */
+  void onFragment(SourceLink link, FragmentDecoder fragment, int limit, boolean isHalted) {
+    Source source = findResumedSource(link);
+    if (source == null) {
+      return;
+    }
+    DirectBuffer buffer = fragment.buffer();
+    long fragmentNumber = fragment.fragmentNumber();
+    for (int offset = fragment.limit(); offset < limit; ) {
+      int recordsOffset = offset + FragmentWriter.RUN_HEADER_LENGTH;
+      run.wrap(buffer, offset, RunHeaderDecoder.BLOCK_LENGTH, RunHeaderDecoder.SCHEMA_VERSION);
+      if (recordsOffset > limit
+          || run.recordsLength() < 0
+          || run.recordsLength() > limit - recordsOffset) {
+        throw new FormatException("a run exceeds fragment " + fragmentNumber);
+      }
+      Session session = sessions.getSession(run.gatewayId());
+      if (session.isOpenOn(source.sourceId)
+          && session.sessionId() == run.sessionId()
+          && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
+        LOG.warn(
+            "Closing the session of gateway {}: source {} sent gateway sequence {}, expected {}",
+            run.gatewayId(),
+            source.sourceId,
+            run.firstGatewaySequence(),
+            merger.getNextInputSequence(run.gatewayId()));
+        closeSession(run.gatewayId(), CloseReason.EVICTED);
+      }
+      offset = recordsOffset + run.recordsLength();
+    }
+    source.progress.onFragmentReceived(fragmentNumber);
+    if (fragment.closedThroughNs() > source.closedThroughNs) {
+      source.closedThroughNs = fragment.closedThroughNs();
+      source.stalledNs = 0;
+    }
+    updateFlowControl(source);
+  }
+
+  /** Returns the time through which every source with a session has closed, at most {@code nowNs}. */
+  long getClosedThroughNs(long nowNs) {
+    long closedThroughNs = nowNs;
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      if (source.sessionCount > 0) {
+        closedThroughNs = Math.min(closedThroughNs, Math.max(0, source.closedThroughNs));
+      }
+    }
+    return closedThroughNs;
+  }
+
+  /** Resumes reading from the sources that the backlog no longer excludes. */
+  void updateFlowControl() {
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      updateFlowControl(sources.get(i));
+    }
+  }
+
+  /**
+   * Evicts the sources that have closed no slot for too long.
+   *
+   * @param waitedNs the time since the last call during which the leader was ready for fragments
+   * @param hasConnected tells whether a source has ever connected to this replica
+   */
+  void evictStalledSources(long waitedNs, long timeoutNs, IntPredicate hasConnected) {
+    for (Source source : sessions.getSources()) {
+      source.stalledNs = source.sessionCount == 0 || source.isPaused ? 0 : source.stalledNs + waitedNs;
+      long sourceTimeoutNs = timeoutNs;
+      if (source.link != null && source.getOpenLink() == null) {
+        sourceTimeoutNs /= CLOSED_LINK_TIMEOUT_DIVISOR;
+      } else if (!hasConnected.test(source.sourceId)) {
+        sourceTimeoutNs *= NEVER_CONNECTED_TIMEOUT_FACTOR;
+      }
+      if (source.stalledNs > sourceTimeoutNs) {
+        LOG.warn(
+            "Evicting ingress worker {} with {} sessions: it closed no slot for {} ms",
+            source.sourceId,
+            source.sessionCount,
+            source.stalledNs / 1_000_000);
+        counters.evictionCount.incrementAndGet();
+        sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
+      }
+    }
+  }
+
+  private void updateFlowControl(Source source) {
+    source.setPaused(
+        source.sessionCount > 0
+            && source.getOpenLink() != null
+            && merger.isBacklogged()
+            && source.closedThroughNs > merger.getMinOpenTimeNs());
+  }
+
+  /** Closes a gateway's session, if it has one. Its queued orders remain until its next logon. */
+  private void closeSession(int gatewayId, CloseReason reason) {
+    Source source = sessions.getSourceOf(gatewayId);
+    if (source == null) {
+      return;
+    }
+    Session session = sessions.getSession(gatewayId);
+    sessions.setSession(gatewayId, session.toClosed());
+    releaseActions.accept(
+        () -> {
+          SourceLink link = source.getOpenLink();
+          if (link != null) {
+            link.sendSessionClosed(gatewayId, session.sessionId(), reason);
+          }
+        });
+  }
+
+  /** Returns null for a message that was meant for an earlier leadership of this replica. */
+  private @Nullable Source findResumedSource(SourceLink link) {
+    Source source = sessions.getSource(link.getSourceId());
+    return link.equals(source.link) ? source : null;
+  }
+}
