@@ -43,7 +43,9 @@ final class ControlWriter {
   void writeConfiguration(Document document) {
     var encoder =
         new ConfigurationRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    encoder.version(document.version()).putDocument(document.content(), 0, document.content().length);
+    encoder
+        .version(document.version())
+        .putDocument(document.content(), 0, document.content().length);
     finishRecord(encoder.limit());
   }
 

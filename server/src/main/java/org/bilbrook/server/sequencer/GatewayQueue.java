@@ -102,7 +102,9 @@ final class GatewayQueue {
     nextInputSequence = nextOutcomeSequence;
   }
 
-  /** Prepares for a batch in which the ordering may move this gateway's times by {@code extraNs}. */
+  /**
+   * Prepares for a batch in which the ordering may move this gateway's times by {@code extraNs}.
+   */
   void startBatch(long extraNs) {
     int maxBoundNs = 0;
     for (Run run = firstRun; run != null; run = run.next) {
@@ -159,8 +161,10 @@ final class GatewayQueue {
       if (reason == null) {
         acknowledgedCount += run.undecidedCount - run.queuedCount;
         run.undecidedCount = run.queuedCount;
-      } else if (run.undecidedCount > 0 && (acknowledgedCount < takenCount || limit < refusalLimit)) {
-        limit += writeAcknowledgements(buffer, limit, baseSequence, writtenCount, acknowledgedCount);
+      } else if (run.undecidedCount > 0
+          && (acknowledgedCount < takenCount || limit < refusalLimit)) {
+        limit +=
+            writeAcknowledgements(buffer, limit, baseSequence, writtenCount, acknowledgedCount);
         writtenCount = acknowledgedCount;
         limit +=
             OutcomeBlock.writeRefusals(

@@ -184,7 +184,8 @@ final class Leadership {
     isMergeDue = true;
     if (canPropose()) {
       long timeoutNs = services.settings().evictionTimeoutNs();
-      sources.evictStalledSources(Math.min(elapsedNs, MAX_TICK_DURATION_NS), timeoutNs, hasConnected);
+      sources.evictStalledSources(
+          Math.min(elapsedNs, MAX_TICK_DURATION_NS), timeoutNs, hasConnected);
     }
     if (models.pollPrior()) {
       sendPrior();
@@ -201,7 +202,8 @@ final class Leadership {
     sessions.getSources().forEach(source -> source.setPaused(false));
     if (documentFuture != null) {
       documentFuture.completeExceptionally(
-          new IllegalStateException("leadership ended before the change was known to be committed"));
+          new IllegalStateException(
+              "leadership ended before the change was known to be committed"));
     }
   }
 
@@ -241,7 +243,8 @@ final class Leadership {
       allSources.forEach(source -> source.progress.resolveAll());
       batchLength =
           merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
-      controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
+      controlOffset =
+          merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
       outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
       isMergeDue = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
       sources.updateFlowControl();

@@ -131,7 +131,10 @@ final class ModelUpdater {
             () -> {
               List<ClockSummary> latest = Arrays.stream(copy).filter(Objects::nonNull).toList();
               return new Result(
-                  builder.buildModel(current.prepared(), latest).map(PublishableModel::new).orElse(current),
+                  builder
+                      .buildModel(current.prepared(), latest)
+                      .map(PublishableModel::new)
+                      .orElse(current),
                   shouldFitPrior ? AsymmetryPrior.fit(currentPrior, latest) : null);
             },
             executor);

@@ -96,7 +96,9 @@ final class OrderMerger {
     return !resultGatewayIds.isEmpty();
   }
 
-  /** Returns whether enough is queued that only the sources that hold the horizon should be read. */
+  /**
+   * Returns whether enough is queued that only the sources that hold the horizon should be read.
+   */
   boolean isBacklogged() {
     return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
         || runPool.getUsedCount() > MAX_BACKLOG_RUN_COUNT;
@@ -166,8 +168,8 @@ final class OrderMerger {
   }
 
   /**
-   * Writes the next batch at {@code offset}, unless it would be empty. {@link #writePrivateSections}
-   * must follow.
+   * Writes the next batch at {@code offset}, unless it would be empty. {@link
+   * #writePrivateSections} must follow.
    *
    * @param closedThroughNs no source will send an order whose time is below it
    * @return the batch's length, or 0
@@ -271,7 +273,8 @@ final class OrderMerger {
       long correctedTimeNs =
           baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[i]) - penaltiesNs[gatewayId];
       long stampNs = queues[gatewayId].takeOrder(batch, i, correctedTimeNs);
-      stampOffsetsNs[i] = Math.clamp(stampNs - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      stampOffsetsNs[i] =
+          Math.clamp(stampNs - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
   }
 
@@ -328,7 +331,9 @@ final class OrderMerger {
       maxPayloadLength = Math.max(maxPayloadLength, payloadLength);
       offset += OrderRecord.HEADER_LENGTH + payloadLength;
     }
-    if (offset != limit || index != header.count() || maxPayloadLength > Limits.MAX_PAYLOAD_LENGTH) {
+    if (offset != limit
+        || index != header.count()
+        || maxPayloadLength > Limits.MAX_PAYLOAD_LENGTH) {
       throw new FormatException(
           "run of gateway %d does not hold %d valid records in %d bytes"
               .formatted(header.gatewayId(), header.count(), header.recordsLength()));

@@ -14,7 +14,9 @@ import org.bilbrook.protocol.Limits;
  * horizon, and the distance widens its gateway's declared bound.
  */
 final class PendingTimes {
-  /** Half the format's limit, so that an entry fits even if every order has its own outcome block. */
+  /**
+   * Half the format's limit, so that an entry fits even if every order has its own outcome block.
+   */
   static final int MAX_SELECTED_COUNT = Limits.MAX_BATCH_RECORD_COUNT / 2;
 
   static final int MAX_SELECTED_BYTES = 1024 * 1024;
@@ -147,7 +149,8 @@ final class PendingTimes {
         byteCount += maxPayloadLengths.applyAsInt(gatewayIds[i]);
       }
     }
-    return Math.max((double) keyCount / MAX_SELECTED_COUNT, (double) byteCount / MAX_SELECTED_BYTES);
+    return Math.max(
+        (double) keyCount / MAX_SELECTED_COUNT, (double) byteCount / MAX_SELECTED_BYTES);
   }
 
   private void selectSpan(long spanNs) {

@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A replica's state machine. It applies the committed log, keeps a connection with every source,
- * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore} methods
- * may be called from other threads.
+ * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore}
+ * methods may be called from other threads.
  */
 public final class Sequencer implements Agent, LogListener, ConfigurationStore {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's sessions, including changes that have not committed, and the sources they are on. */
+/**
+ * The leader's sessions, including changes that have not committed, and the sources they are on.
+ */
 final class SessionTable {
   private final Session[] sessions;
   private final @Nullable Source[] sourcesByGateway;

@@ -98,7 +98,9 @@ final class SourceManager {
     long sessionId = request.sessionId();
     Session previous = sessions.getSession(gatewayId);
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
-    if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect() == Flag.YES) {
+    if (isSameInstance
+        ? request.attempt() < previous.attempt()
+        : request.isReconnect() == Flag.YES) {
       CloseReason reason = isSameInstance ? CloseReason.STALE : CloseReason.REPLACED;
       releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
       return;
@@ -170,7 +172,9 @@ final class SourceManager {
     updateFlowControl(source);
   }
 
-  /** Returns the time through which every source with a session has closed, at most {@code nowNs}. */
+  /**
+   * Returns the time through which every source with a session has closed, at most {@code nowNs}.
+   */
   long getClosedThroughNs(long nowNs) {
     long closedThroughNs = nowNs;
     List<Source> sources = sessions.getSources();
@@ -199,7 +203,8 @@ final class SourceManager {
    */
   void evictStalledSources(long waitedNs, long timeoutNs, IntPredicate hasConnected) {
     for (Source source : sessions.getSources()) {
-      source.stalledNs = source.sessionCount == 0 || source.isPaused ? 0 : source.stalledNs + waitedNs;
+      source.stalledNs =
+          source.sessionCount == 0 || source.isPaused ? 0 : source.stalledNs + waitedNs;
       long sourceTimeoutNs = timeoutNs;
       if (source.link != null && source.getOpenLink() == null) {
         sourceTimeoutNs /= CLOSED_LINK_TIMEOUT_DIVISOR;
