@@ -19,6 +19,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ExplainCommand.class,
+      VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class BilbrookCommand {

@@ -36,6 +36,9 @@ public final class PreparedModel {
   /** At {@code later * entryCount + earlier}: the key gap below which the later key goes first. */
   private final int[] marginsNs;
 
+  /** The median of each entry's residual. */
+  private final int[] locationsNs;
+
   private final int maxEarlyShiftNs;
 
   /** {@code previousTable} only saves time: the result does not depend on it. */
@@ -51,8 +54,8 @@ public final class PreparedModel {
         previousTable.deriveTable(
             entries.stream().map(entry -> new Shape(entry.copyKnotsNs())).toArray(Shape[]::new));
     marginsNs = new int[entryCount * entryCount];
-    int[] boundsNs =
-        fillMargins(entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray());
+    locationsNs = entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray();
+    int[] boundsNs = fillMargins();
     Arrays.setAll(shapeOffsetsNs, gatewayId -> model.getEntry(gatewayId).getShapeOffsetNs());
     Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
     Arrays.setAll(movementBoundsNs, gatewayId -> boundsNs[indexByGateway[gatewayId]]);
@@ -115,6 +118,29 @@ public final class PreparedModel {
                 indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId]];
   }
 
+  /**
+   * Returns the highest probability that a sort by key can override, computed from the knots alone.
+   * In a valid model it is at most the published threshold.
+   */
+  public double computeMaxOverriddenProbability() {
+    double maxProbability = 0.5;
+    for (int later = 0; later < entryCount; later++) {
+      Shape laterShape = medianTable.getShape(later);
+      for (int earlier = 0; earlier < entryCount; earlier++) {
+        Shape earlierShape = medianTable.getShape(earlier);
+        // The worst case is an exact tie, and the margin bounds its probability.
+        if (marginsNs[later * entryCount + earlier] + 1.0
+            > (maxProbability - 0.5) * laterShape.getMinDifferenceSlopeNs(earlierShape)) {
+          double probability =
+              earlierShape.getDifferenceProbability(
+                  laterShape, (double) locationsNs[later] - locationsNs[earlier]);
+          maxProbability = Math.max(maxProbability, probability);
+        }
+      }
+    }
+    return maxProbability;
+  }
+
   MedianTable getMedianTable() {
     return medianTable;
   }
@@ -124,7 +150,7 @@ public final class PreparedModel {
    * proportion to the two deviations, so that one wide clock does not loosen precise clocks'
    * bounds.
    */
-  private int[] fillMargins(int[] locationsNs) {
+  private int[] fillMargins() {
     double[] deviationsNs = new double[entryCount];
     Arrays.setAll(deviationsNs, index -> medianTable.getShape(index).getDeviationNs());
     int[] boundsNs = new int[entryCount];

@@ -3,14 +3,15 @@ package org.bilbrook.core.ordering;
 import java.util.Arrays;
 
 /** Sorts non-negative longs by a range of their bits, without allocating. Not thread-safe. */
-final class RadixSorter {
+public final class RadixSorter {
   private static final int MAX_INSERTION_SORT_COUNT = 40;
   private static final int MAX_DIGIT_BITS = 11;
 
   private final long[] scratch;
   private final int[] positions = new int[1 << MAX_DIGIT_BITS];
 
-  RadixSorter(int capacity) {
+  /** Creates a sorter for ranges of up to {@code capacity} values. */
+  public RadixSorter(int capacity) {
     scratch = new long[capacity];
   }
 
@@ -18,7 +19,7 @@ final class RadixSorter {
    * Sorts {@code values[from, from + count)} by {@code value >>> lowBit}. The order of values that
    * are equal in those bits is unspecified.
    */
-  void sortRange(long[] values, int from, int count, int lowBit) {
+  public void sortRange(long[] values, int from, int count, int lowBit) {
     if (count <= MAX_INSERTION_SORT_COUNT) {
       sortByInsertion(values, from, from + count);
       return;

@@ -1,0 +1,111 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.server.audit.Explanation;
+import org.bilbrook.server.audit.Explanation.SequencedRecord;
+import org.bilbrook.server.audit.OrderExplainer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints why one order precedes another. */
+@Command(name = "explain", description = "Say why one order precedes another.")
+final class ExplainCommand implements Callable<Integer> {
+  private static final String ROW_FORMAT = "%-24s %-32s %s%n";
+
+  @Parameters(index = "0", paramLabel = "A", description = "Sequence number of one order.")
+  private long sequenceA;
+
+  @Parameters(index = "1", paramLabel = "B", description = "Sequence number of the other order.")
+  private long sequenceB;
+
+  @Option(
+      names = "--source",
+      required = true,
+      paramLabel = "PATH",
+      description = "A replica's data directory, or a file written by 'tail --record'.")
+  private Path source = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    Explanation explanation = OrderExplainer.explainPair(source, sequenceA, sequenceB);
+    System.out.printf(ROW_FORMAT, "", "first", "second");
+    printRow(explanation, "sequence number", SequencedRecord::sequence);
+    printRow(explanation, "batch", SequencedRecord::batchNumber);
+    printRow(explanation, "gateway", ExplainCommand::describeGateway);
+    printRow(explanation, "model version", SequencedRecord::modelVersion);
+    if (explanation.rule() != Explanation.Rule.RESULT) {
+      printTimes(explanation);
+    }
+    System.out.println();
+    explanation
+        .probabilityFirst()
+        .ifPresent(
+            probability ->
+                System.out.printf(
+                    "Probability that %d came first: %.4f (threshold %.4f)%n",
+                    explanation.first().sequence(), probability, explanation.threshold()));
+    System.out.printf("Rule %s: %s.%n", explanation.rule(), explanation.rule().getDescription());
+    if (!explanation.cycle().isEmpty()) {
+      System.out.printf(
+          "Cycle of likelier pairs: %s -> %d%n",
+          explanation.cycle().stream().map(String::valueOf).collect(Collectors.joining(" -> ")),
+          explanation.first().sequence());
+    }
+    return 0;
+  }
+
+  private static void printTimes(Explanation explanation) {
+    if (explanation.first().stampNs().isPresent()) {
+      printRow(explanation, "stamp", order -> formatTime(order.stampNs().orElseThrow()));
+      printRow(
+          explanation,
+          "correction",
+          order -> formatDuration(order.correctedTimeNs() - order.stampNs().orElseThrow()));
+    }
+    printRow(
+        explanation,
+        "shape offset (included)",
+        order -> formatDuration(-order.entry().getShapeOffsetNs()));
+    printRow(explanation, "corrected time", order -> formatTime(order.correctedTimeNs()));
+    printRow(explanation, "declared bound", order -> formatDuration(order.declaredBoundNs()));
+    printRow(explanation, "race penalty", order -> formatDuration(order.entry().getPenaltyNs()));
+    printRow(explanation, "key", order -> formatTime(order.getKeyNs()));
+    System.out.printf(
+        ROW_FORMAT,
+        "key gap",
+        "",
+        formatDuration(explanation.second().getKeyNs() - explanation.first().getKeyNs()));
+  }
+
+  private static void printRow(
+      Explanation explanation, String label, Function<SequencedRecord, Object> field) {
+    System.out.printf(
+        ROW_FORMAT, label, field.apply(explanation.first()), field.apply(explanation.second()));
+  }
+
+  private static String describeGateway(SequencedRecord record) {
+    int flags = record.entry().getFlags();
+    if (record.isResult()) {
+      return record.gatewayId() + " (publisher)";
+    }
+    if ((flags & GatewayModel.FLAG_BACKDATING) != 0) {
+      return record.gatewayId() + " (backdating)";
+    }
+    return record.gatewayId() + ((flags & GatewayModel.FLAG_DEGRADED) != 0 ? " (degraded)" : "");
+  }
+
+  private static String formatTime(long epochNs) {
+    return Instant.EPOCH.plusNanos(epochNs).toString();
+  }
+
+  private static String formatDuration(long durationNs) {
+    return "%.3f us".formatted(durationNs / 1e3);
+  }
+}
