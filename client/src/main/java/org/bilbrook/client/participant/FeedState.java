@@ -1,0 +1,16 @@
+package org.bilbrook.client.participant;
+
+/** The state of a {@link ParticipantClient}. */
+public enum FeedState {
+  /** Not logged on to a relay. The client keeps trying its relays in turn. */
+  CONNECTING,
+
+  /** Logged on, and reading missed batches from the replay service. They are marked late. */
+  REPLAYING,
+
+  /** Logged on, and receiving batches by timed key. */
+  LIVE,
+
+  /** Closed by the application or by an error. This state is final. */
+  CLOSED
+}
