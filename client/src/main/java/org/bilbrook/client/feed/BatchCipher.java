@@ -1,0 +1,83 @@
+package org.bilbrook.client.feed;
+
+import java.security.GeneralSecurityException;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * AES-128-GCM for batches. Each key encrypts one batch, so the nonce is a constant 12 zero bytes.
+ * It works on heap arrays, where the JDK is five times faster than on direct buffers.
+ */
+public final class BatchCipher {
+  public static final int KEY_LENGTH = 16;
+  public static final int TAG_LENGTH = 16;
+
+  private static final GCMParameterSpec PARAMETERS =
+      new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, new byte[12]);
+  private static final int WARM_UP_CALL_COUNT = 20_000;
+  private static final int WARM_UP_LENGTH = 1024;
+  private static boolean isWarm;
+
+  private final Cipher cipher;
+
+  public BatchCipher() {
+    try {
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no AES-GCM", e);
+    }
+  }
+
+  /**
+   * Makes the JIT compile the cipher, once per process. The JDK uses the AES instructions only from
+   * fully compiled code, which it would otherwise reach after thousands of slow, large batches.
+   */
+  public static synchronized void warmUp() {
+    if (isWarm) {
+      return;
+    }
+    isWarm = true;
+    var cipher = new BatchCipher();
+    byte[] key = new byte[KEY_LENGTH];
+    byte[] plaintext = new byte[WARM_UP_LENGTH];
+    byte[] ciphertext = new byte[WARM_UP_LENGTH + TAG_LENGTH];
+    for (int i = 0; i < WARM_UP_CALL_COUNT; i++) {
+      key[0] = (byte) i;
+      int length = WARM_UP_LENGTH - i * 7 % WARM_UP_LENGTH;
+      cipher.encrypt(key, plaintext, length, ciphertext, 0);
+      cipher.decrypt(key, ciphertext, length + TAG_LENGTH, plaintext);
+    }
+  }
+
+  /** Writes {@code length + TAG_LENGTH} bytes to {@code output}. {@code key} must be new. */
+  public void encrypt(byte[] key, byte[] plaintext, int length, byte[] output, int outputOffset) {
+    try {
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), PARAMETERS);
+      cipher.doFinal(plaintext, 0, length, output, outputOffset);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot encrypt a batch of length " + length, e);
+    }
+  }
+
+  /**
+   * Writes {@code length - TAG_LENGTH} bytes to {@code output}.
+   *
+   * @return false if {@code ciphertext} was altered or belongs to another key
+   */
+  public boolean decrypt(byte[] key, byte[] ciphertext, int length, byte[] output) {
+    if (length < TAG_LENGTH) {
+      return false;
+    }
+    try {
+      cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key, "AES"), PARAMETERS);
+      cipher.doFinal(ciphertext, 0, length, output, 0);
+      return true;
+    } catch (AEADBadTagException e) {
+      return false;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot decrypt a batch of length " + length, e);
+    }
+  }
+}

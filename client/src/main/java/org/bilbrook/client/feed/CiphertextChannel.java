@@ -1,0 +1,73 @@
+package org.bilbrook.client.feed;
+
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.sbe.feed.AttachEncoder;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+
+/**
+ * The receiving end of the plain data connection that belongs to one key connection. When it fails
+ * it closes the key connection, so that the owner has only one connection to watch.
+ */
+public final class CiphertextChannel implements ConnectionHandler {
+  /** Receives ciphertexts; the buffer is valid only during the call. */
+  @FunctionalInterface
+  public interface Receiver {
+    void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length);
+  }
+
+  private final FeedCodec codec = new FeedCodec();
+  private final CiphertextDecoder decoder = new CiphertextDecoder();
+  private final Connection keyConnection;
+  private final Receiver receiver;
+  private final Connection connection;
+
+  /** Connects to the data port in {@code reply}, and presents its ticket. */
+  public CiphertextChannel(
+      Network network, Connection keyConnection, LogonReplyDecoder reply, Receiver receiver) {
+    this.keyConnection = keyConnection;
+    this.receiver = receiver;
+    connection =
+        network.connect(getAddress(keyConnection, reply.dataPort()), Security.PLAIN, this);
+    connection.setMaxMessageLength(FeedCodec.MAX_BATCH_MESSAGE_LENGTH);
+    var attach =
+        new AttachEncoder().wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());
+    for (int i = 0; i < AttachEncoder.ticketLength(); i++) {
+      attach.ticket(i, reply.ticket(i));
+    }
+    codec.send(connection, attach.encodedLength());
+  }
+
+  /** Returns {@code port} on the host at the other end of {@code connection}, without a lookup. */
+  public static InetSocketAddress getAddress(Connection connection, int port) {
+    InetSocketAddress peer = connection.getRemoteAddress();
+    return peer.isUnresolved()
+        ? InetSocketAddress.createUnresolved(peer.getHostString(), port)
+        : new InetSocketAddress(peer.getAddress(), port);
+  }
+
+  @Override
+  public void onMessage(
+      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (codec.readHeader(buffer, offset, length) != CiphertextDecoder.TEMPLATE_ID) {
+      throw codec.createUnexpectedMessageError();
+    }
+    decoder.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+    receiver.onCiphertext(
+        decoder.ciphertextId(), codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+  }
+
+  @Override
+  public void onClosed(Connection closed, String reason) {
+    keyConnection.close("data connection closed: " + reason);
+  }
+
+  public void close() {
+    connection.close("key connection closed");
+  }
+}

@@ -1,0 +1,109 @@
+package org.bilbrook.client.feed;
+
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.feed.RejectEncoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.transport.Connection;
+
+/** The buffers and header handling with which one thread reads and writes feed messages. */
+public final class FeedCodec {
+  /** Length of the header that precedes each message. */
+  public static final int HEADER_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH;
+
+  /** Upper limit for a message that carries no batch. */
+  public static final int MAX_CONTROL_MESSAGE_LENGTH = 1024;
+
+  /** Upper limit for a message that carries a batch. */
+  public static final int MAX_BATCH_MESSAGE_LENGTH =
+      Limits.MAX_BATCH_LENGTH + MAX_CONTROL_MESSAGE_LENGTH;
+
+  /** Value of a released watermark before a leader has published one. */
+  public static final long UNKNOWN_BATCH_NUMBER = -1;
+
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final UnsafeBuffer message = new UnsafeBuffer();
+  private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
+
+  /** Returns whether the message has a header of this schema with another version. */
+  public boolean hasOtherVersion(DirectBuffer buffer, int offset, int length) {
+    return length >= HEADER_LENGTH
+        && headerDecoder.wrap(buffer, offset).schemaId() == MessageHeaderDecoder.SCHEMA_ID
+        && headerDecoder.version() != MessageHeaderDecoder.SCHEMA_VERSION;
+  }
+
+  /**
+   * Checks the header of a received message, and returns its template identifier.
+   *
+   * @throws FormatException if the message is truncated or of another schema or version
+   */
+  public int readHeader(DirectBuffer buffer, int offset, int length) {
+    if (length < HEADER_LENGTH) {
+      throw new FormatException("message length " + length + " is shorter than its header");
+    }
+    message.wrap(buffer, offset, length);
+    headerDecoder.wrap(message, 0);
+    if (headerDecoder.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+      throw new FormatException("schemaId " + headerDecoder.schemaId() + " is not the feed's");
+    }
+    FormatException.checkVersion(
+        "feed message", headerDecoder.version(), MessageHeaderDecoder.SCHEMA_VERSION);
+    if (length < getBodyOffset()) {
+      throw new FormatException(
+          "message length %d cannot hold blockLength %d"
+              .formatted(length, headerDecoder.blockLength()));
+    }
+    return headerDecoder.templateId();
+  }
+
+  /** Returns exactly the bytes of the last message read, so that no decoder can read beyond it. */
+  public DirectBuffer getMessage() {
+    return message;
+  }
+
+  /** Returns the offset in {@link #getMessage} of the bytes after the fixed fields. */
+  public int getBodyOffset() {
+    return HEADER_LENGTH + headerDecoder.blockLength();
+  }
+
+  public int getBodyLength() {
+    return message.capacity() - getBodyOffset();
+  }
+
+  /** Returns the error for a message that is not valid on this connection or in this state. */
+  public FormatException createUnexpectedMessageError() {
+    return new FormatException("unexpected message with templateId " + headerDecoder.templateId());
+  }
+
+  public MessageHeaderDecoder getHeaderDecoder() {
+    return headerDecoder;
+  }
+
+  public MessageHeaderEncoder getHeaderEncoder() {
+    return headerEncoder;
+  }
+
+  /** Returns the buffer into which the next outbound message is encoded, at offset 0. */
+  public MutableDirectBuffer getSendBuffer() {
+    return sendBuffer;
+  }
+
+  /** Sends the message in the send buffer; {@code encodedLength} excludes the header. */
+  public boolean send(Connection connection, int encodedLength) {
+    return connection.send(sendBuffer, 0, HEADER_LENGTH + encodedLength);
+  }
+
+  /** Tells the peer why the connection ends, and closes it. */
+  public void reject(Connection connection, Status status, String reason) {
+    var encoder = new RejectEncoder().wrapAndApplyHeader(sendBuffer, 0, headerEncoder);
+    send(connection, encoder.status(status).reason(reason).encodedLength());
+    connection.closeAfterFlush(reason);
+  }
+}

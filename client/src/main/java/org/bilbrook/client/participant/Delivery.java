@@ -1,0 +1,86 @@
+package org.bilbrook.client.participant;
+
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.Model;
+import org.jspecify.annotations.Nullable;
+
+/** One batch and the circumstances of its delivery. Valid only during the listener's call. */
+public final class Delivery {
+  private final BatchView batch = new BatchView();
+  private @Nullable PublishedModel model;
+  private int startIndex;
+  private boolean isLate;
+  private long releaseTimeNs;
+  private int pathCompensationNs;
+  private int relayClockBoundNs;
+  private long deliveryTimeNs;
+
+  Delivery() {}
+
+  /** Returns the batch, which is byte-identical for every participant. */
+  public BatchView getBatch() {
+    return batch;
+  }
+
+  /** Returns the index of the record with the start sequence number, and 0 in later batches. */
+  public int getStartIndex() {
+    return startIndex;
+  }
+
+  /** Returns whether other participants may have had this batch over the spread target earlier. */
+  public boolean isLate() {
+    return isLate;
+  }
+
+  /** Returns the release time in market time, or 0 for a replayed batch. */
+  public long getReleaseTimeNs() {
+    return releaseTimeNs;
+  }
+
+  /** Returns how much earlier the relay sent the key because of this participant's path. */
+  public int getPathCompensationNs() {
+    return pathCompensationNs;
+  }
+
+  /** Returns how far the relay's clock may have been from market time. */
+  public int getRelayClockBoundNs() {
+    return relayClockBoundNs;
+  }
+
+  /** Returns the monotonic time, read after decryption, to which {@link #isLate} refers. */
+  public long getDeliveryTimeNs() {
+    return deliveryTimeNs;
+  }
+
+  /** Returns false only if the batch that carries the model in force is no longer retained. */
+  public boolean hasModel() {
+    return model != null;
+  }
+
+  /**
+   * Returns the model under which this batch was ordered. It is immutable, and may be kept.
+   *
+   * @throws IllegalStateException unless {@link #hasModel}
+   */
+  public Model getModel() {
+    if (model == null) {
+      throw new IllegalStateException(
+          "model version " + batch.getModelVersion() + " is not retained");
+    }
+    return model.getModel();
+  }
+
+  void setBatch(BatchView source, long startSequence, @Nullable PublishedModel modelInForce) {
+    batch.wrap(source.getBuffer(), source.getOffset(), source.getLength());
+    startIndex = (int) Math.max(0, startSequence - source.getFirstSequence());
+    model = modelInForce;
+  }
+
+  void setTiming(@Nullable ReceivedKey key, boolean late, long nowNs) {
+    isLate = late;
+    releaseTimeNs = key == null ? 0 : key.releaseTimeNs;
+    pathCompensationNs = key == null ? 0 : key.pathCompensationNs;
+    relayClockBoundNs = key == null ? 0 : key.clockBoundNs;
+    deliveryTimeNs = nowNs;
+  }
+}

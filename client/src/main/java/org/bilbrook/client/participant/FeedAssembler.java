@@ -1,0 +1,268 @@
+package org.bilbrook.client.participant;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.feed.Ciphertext;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.client.feed.ReplayClient;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the live stream, which may have gaps, with replay into one gap-free stream, and decides
+ * each late mark. Every kind of loss has the same remedy: replay from the next batch until that
+ * batch is in the live buffer. The relay therefore takes no part in the handover.
+ */
+final class FeedAssembler implements ReplayClient.Receiver {
+  /** Receives the assembler's output. */
+  interface Sink {
+    void onBatch(Delivery delivery);
+
+    void onError(FeedException error);
+  }
+
+  private static final long NOT_STARTED = 0;
+  private static final int REPLAY_CHUNK_LENGTH = 4 << 20;
+  private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long REPLAY_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Further behind than this, live batches would overflow the buffer before they are reached. */
+  private static final long MAX_LIVE_BACKLOG_BATCH_COUNT = 1024;
+
+  private final LiveBuffer liveBuffer = new LiveBuffer();
+  private final Delivery delivery = new Delivery();
+  private final MarketTimeBracket marketTime;
+  private final BatchDecryptor decryptor;
+  private final NanoClock clock;
+  private final Sink sink;
+  private final long startSequence;
+
+  private long nextBatchNumber = NOT_STARTED;
+  private long nextSequence;
+  private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long spreadTargetNs;
+  private long maxLagNs;
+  private long modelVersion;
+  private @Nullable PublishedModel model;
+  private long missingModelVersion;
+  private long requestedBatchNumber;
+  private long replayRetryTimeNs;
+  private volatile boolean isStopped;
+
+  FeedAssembler(
+      long startSequence,
+      MarketTimeBracket marketTime,
+      BatchDecryptor decryptor,
+      NanoClock clock,
+      Sink sink) {
+    this.startSequence = startSequence;
+    this.nextSequence = startSequence;
+    this.marketTime = marketTime;
+    this.decryptor = decryptor;
+    this.clock = clock;
+    this.sink = sink;
+    this.replayRetryTimeNs = clock.nanoTime();
+  }
+
+  /** Starts a session with a relay. */
+  void onLogon(long relaySpreadTargetNs) {
+    spreadTargetNs = relaySpreadTargetNs;
+    releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+    liveBuffer.clear();
+  }
+
+  void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+    liveBuffer.addCiphertext(ciphertextId, buffer, offset, length);
+    deliverLiveBatches();
+  }
+
+  void onKey(KeyDecoder message, long receiveTimeNs) {
+    onReleased(message.batchNumber() - 1);
+    releasedBatchNumber = Math.max(releasedBatchNumber, message.batchNumber());
+    liveBuffer.addKey(message, receiveTimeNs);
+    deliverLiveBatches();
+  }
+
+  /** Records that the relay will send no further key up to {@code batchNumber}. */
+  void onReleased(long batchNumber) {
+    releasedBatchNumber = Math.max(releasedBatchNumber, batchNumber);
+    if (nextBatchNumber == NOT_STARTED && startSequence == ParticipantSettings.LIVE_END) {
+      nextBatchNumber = releasedBatchNumber + 1;
+    }
+  }
+
+  /** Delivers every live batch that is next, complete and due, and returns their number. */
+  int deliverLiveBatches() {
+    int batchCount = 0;
+    while (!isStopped && missingModelVersion == 0) {
+      ReceivedKey key = liveBuffer.findKey(nextBatchNumber);
+      if (key == null || key.batchNumber != nextBatchNumber) {
+        break;
+      }
+      Ciphertext ciphertext = liveBuffer.findCiphertext(key);
+      if (ciphertext == null) {
+        if (clock.nanoTime() - key.receiveTimeNs > CIPHERTEXT_TIMEOUT_NS) {
+          liveBuffer.removeKey();
+        }
+        break;
+      }
+      if (key.isHeld && getRemainingHoldNs(key, clock.nanoTime()) > 0) {
+        break;
+      }
+      BatchView batch = decryptor.decrypt(key.bytes, ciphertext);
+      if (batch == null) {
+        liveBuffer.removeKey();
+      } else if (deliverBatch(batch, key)) {
+        batchCount++;
+      }
+    }
+    return batchCount;
+  }
+
+  /** Returns the time until a batch that is held in this client is due, or {@code maxWaitNs}. */
+  long getWaitNs(long nowNs, long maxWaitNs) {
+    ReceivedKey key = liveBuffer.findKey(nextBatchNumber);
+    return key != null && key.isHeld && key.batchNumber == nextBatchNumber
+        ? Math.max(0, Math.min(maxWaitNs, getRemainingHoldNs(key, nowNs)))
+        : maxWaitNs;
+  }
+
+  /** Returns whether the next delivery depends on replay. */
+  boolean isReplayNeeded() {
+    if (releasedBatchNumber == FeedCodec.UNKNOWN_BATCH_NUMBER) {
+      return false;
+    }
+    if (nextBatchNumber == NOT_STARTED || missingModelVersion != 0) {
+      return true;
+    }
+    ReceivedKey key = liveBuffer.findKey(nextBatchNumber);
+    return key == null ? releasedBatchNumber >= nextBatchNumber : key.batchNumber > nextBatchNumber;
+  }
+
+  /** Requests what the next delivery depends on, if anything. */
+  void requestReplay(ReplayClient replay, long nowNs) {
+    if (!replay.isReady() || nowNs - replayRetryTimeNs < 0 || !isReplayNeeded()) {
+      return;
+    }
+    if (missingModelVersion != 0) {
+      requestedBatchNumber = missingModelVersion;
+      replay.sendRequest(requestedBatchNumber, 0, requestedBatchNumber, REPLAY_CHUNK_LENGTH);
+    } else if (nextBatchNumber == NOT_STARTED) {
+      requestedBatchNumber = NOT_STARTED;
+      replay.sendRequest(0, startSequence, Long.MAX_VALUE, 0);
+    } else {
+      ReceivedKey key = liveBuffer.findKey(nextBatchNumber);
+      long lastBatchNumber = key == null ? Long.MAX_VALUE : key.batchNumber - 1;
+      requestedBatchNumber = nextBatchNumber;
+      replay.sendRequest(requestedBatchNumber, 0, lastBatchNumber, REPLAY_CHUNK_LENGTH);
+    }
+  }
+
+  @Override
+  public void onReplayBatch(BatchView batch) {
+    if (batch.getBatchNumber() == missingModelVersion) {
+      setModel(missingModelVersion, decryptor.internModel(batch));
+    } else if (batch.getBatchNumber() == nextBatchNumber && !isStopped) {
+      deliverBatch(batch, null);
+    }
+    deliverLiveBatches();
+  }
+
+  @Override
+  public void onReplayEnd(Status status, long endBatchNumber, String reason) {
+    boolean isLocating = requestedBatchNumber == NOT_STARTED;
+    if (status == Status.OK) {
+      if (isLocating) {
+        nextBatchNumber = endBatchNumber;
+      }
+    } else if (status == Status.BEFORE_START && !isLocating && endBatchNumber < nextBatchNumber) {
+      // The expired batch precedes the next one, so at most a model is lost.
+      if (endBatchNumber == missingModelVersion) {
+        setModel(missingModelVersion, null);
+      }
+    } else if (status == Status.BEFORE_START) {
+      sink.onError(new FeedException(FeedException.Reason.BEFORE_START, reason));
+    } else if (status == Status.BEYOND_END && isLocating) {
+      sink.onError(new FeedException(FeedException.Reason.BEYOND_END, reason));
+    } else {
+      replayRetryTimeNs = clock.nanoTime() + REPLAY_RETRY_DELAY_NS;
+    }
+    deliverLiveBatches();
+  }
+
+  /** Ends all deliveries. Thread-safe. */
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Returns whether the relay has reported a watermark in this session. */
+  boolean hasWatermark() {
+    return releasedBatchNumber != FeedCodec.UNKNOWN_BATCH_NUMBER;
+  }
+
+  boolean isLiveRequested() {
+    return nextBatchNumber == NOT_STARTED
+        || releasedBatchNumber - nextBatchNumber < MAX_LIVE_BACKLOG_BATCH_COUNT;
+  }
+
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the largest lag of a live delivery since the previous call. */
+  long takeMaxLagNs() {
+    long lagNs = maxLagNs;
+    maxLagNs = 0;
+    return lagNs;
+  }
+
+  /** Returns false, without delivering, if the batch's model must be replayed first. */
+  private boolean deliverBatch(BatchView batch, @Nullable ReceivedKey key) {
+    if (batch.hasModel()) {
+      setModel(batch.getBatchNumber(), decryptor.internModel(batch));
+    } else if (batch.getModelVersion() != modelVersion) {
+      missingModelVersion = batch.getModelVersion();
+      return false;
+    }
+    delivery.setBatch(batch, startSequence, model);
+    nextBatchNumber++;
+    nextSequence = batch.getNextSequence();
+    long nowNs = clock.nanoTime();
+    delivery.setTiming(key, key == null || measureLateness(key, nowNs), nowNs);
+    sink.onBatch(delivery);
+    return true;
+  }
+
+  /**
+   * Records the lag, and returns whether the delivery is late: probably beyond the spread target,
+   * or possibly a quarter beyond it. The margin absorbs the width of the market time bracket.
+   */
+  private boolean measureLateness(ReceivedKey key, long nowNs) {
+    if (!marketTime.isKnown()) {
+      return true;
+    }
+    long lagNs = marketTime.getEstimateNs(nowNs) - key.releaseTimeNs;
+    long lagBoundNs = marketTime.getUpperBoundNs(nowNs) - key.releaseTimeNs;
+    maxLagNs = Math.max(maxLagNs, lagNs);
+    return key.isLate || lagNs > spreadTargetNs || lagBoundNs > spreadTargetNs * 5 / 4;
+  }
+
+  /** The lower bound is used without a bracket, so that a held batch is never delivered early. */
+  private long getRemainingHoldNs(ReceivedKey key, long nowNs) {
+    return key.releaseTimeNs
+        - (marketTime.isKnown() ? marketTime.getEstimateNs(nowNs) : marketTime.getLowerBoundNs(nowNs));
+  }
+
+  private void setModel(long version, @Nullable PublishedModel newModel) {
+    modelVersion = version;
+    model = newModel;
+    missingModelVersion = 0;
+  }
+}

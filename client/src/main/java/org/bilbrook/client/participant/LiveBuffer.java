@@ -1,0 +1,79 @@
+package org.bilbrook.client.participant;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.client.feed.Ciphertext;
+import org.bilbrook.client.feed.PooledQueue;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pairs keys with ciphertexts, which arrive on different connections. It may discard anything, and
+ * does so when full, because replay supplies whatever is missing.
+ */
+final class LiveBuffer {
+  private static final int MAX_ENTRY_COUNT = 4096;
+  private static final int MAX_CIPHERTEXT_BYTES = 16 << 20;
+
+  private final PooledQueue<ReceivedKey> keys = new PooledQueue<>(ReceivedKey::new);
+  private final PooledQueue<Ciphertext> ciphertexts = new PooledQueue<>(Ciphertext::new);
+  private int ciphertextBytes;
+
+  void addKey(KeyDecoder message, long receiveTimeNs) {
+    if (keys.getSize() == MAX_ENTRY_COUNT) {
+      removeKey();
+    }
+    keys.addLast().copyFrom(message, receiveTimeNs);
+  }
+
+  void addCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+    while (ciphertexts.getSize() == MAX_ENTRY_COUNT
+        || ciphertextBytes + length > MAX_CIPHERTEXT_BYTES) {
+      removeCiphertext();
+    }
+    buffer.getBytes(offset, ciphertexts.addLast().reset(ciphertextId, length), 0, length);
+    ciphertextBytes += length;
+  }
+
+  /**
+   * Returns the first key from {@code fromBatchNumber} on whose ciphertext is here or may still
+   * arrive, after discarding everything before it.
+   */
+  @Nullable ReceivedKey findKey(long fromBatchNumber) {
+    for (ReceivedKey key = keys.peekFirst(); key != null; key = keys.peekFirst()) {
+      Ciphertext ciphertext = findCiphertext(key);
+      boolean wasSkipped = ciphertext == null && !ciphertexts.isEmpty();
+      if (key.batchNumber >= fromBatchNumber && !wasSkipped) {
+        return key;
+      }
+      removeKey();
+    }
+    return null;
+  }
+
+  /** Returns the ciphertext of the first key, after discarding those that never got a key. */
+  @Nullable Ciphertext findCiphertext(ReceivedKey firstKey) {
+    Ciphertext first = ciphertexts.peekFirst();
+    while (first != null && first.getId() < firstKey.ciphertextId) {
+      removeCiphertext();
+      first = ciphertexts.peekFirst();
+    }
+    return first != null && first.getId() == firstKey.ciphertextId ? first : null;
+  }
+
+  /** Removes the first key and its ciphertext. */
+  void removeKey() {
+    if (findCiphertext(keys.removeFirst()) != null) {
+      removeCiphertext();
+    }
+  }
+
+  void clear() {
+    keys.clear();
+    ciphertexts.clear();
+    ciphertextBytes = 0;
+  }
+
+  private void removeCiphertext() {
+    ciphertextBytes -= ciphertexts.removeFirst().getLength();
+  }
+}

@@ -1,0 +1,277 @@
+package org.bilbrook.client.participant;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.AgentTerminationException;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives every batch exactly once and in order, each marked on time or late. It moves to another
+ * relay and replays what it missed without help from the application.
+ *
+ * <p>{@link #start} runs the client on its own thread; its getters and {@link #close} are then
+ * thread-safe. A client from the constructor is embedded: the caller polls the network and calls
+ * {@link #doWork} and every other method on that one thread, for any number of clients.
+ */
+public final class ParticipantClient implements Agent, AutoCloseable {
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_LOGON_TIMEOUT_FACTOR = 8;
+
+  /** An own thread polls instead of blocking when a held batch is due within this time. */
+  private static final long POLLING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final Credentials credentials;
+  private final ParticipantSettings settings;
+  private final Network network;
+  private final FeedListener listener;
+  private final TlsMaterial tlsMaterial;
+  private final MarketTimeBracket marketTime = new MarketTimeBracket();
+  private final Events events = new Events();
+  private final FeedAssembler assembler;
+
+  private volatile @Nullable EventLoop eventLoop;
+  private volatile FeedState state = FeedState.CONNECTING;
+  private volatile long nextSequence;
+  private volatile int relayIndex;
+  private @Nullable RelaySession session;
+  private long nextDeadlineNs;
+  private long disconnectTimeNs;
+  private int failureCount;
+  private String lastCloseReason = "no reply";
+
+  /**
+   * Creates an embedded client, which connects in its first {@link #doWork}.
+   *
+   * @param network also supplies the monotonic clock; the client does not close it
+   * @param decryptor shared by the clients of one thread
+   */
+  public ParticipantClient(
+      Credentials credentials,
+      ParticipantSettings settings,
+      Network network,
+      BatchDecryptor decryptor,
+      FeedListener listener) {
+    if (credentials.relays().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the credentials of firm " + credentials.firm() + " list no relay");
+    }
+    this.credentials = credentials;
+    this.settings = settings;
+    this.network = network;
+    this.listener = listener;
+    tlsMaterial = TLS_MATERIAL_EXPRESSION;
+    nextSequence = settings.startSequence();
+    assembler = new FeedAssembler(nextSequence, marketTime, decryptor, network.getClock(), events);
+    nextDeadlineNs = network.getClock().nanoTime();
+    disconnectTimeNs = nextDeadlineNs;
+  }
+
+  /** Starts a client on its own thread, on which {@code listener} is called. */
+  public static ParticipantClient start(
+      Credentials credentials, ParticipantSettings settings, FeedListener listener) {
+    var decryptor = new BatchDecryptor();
+    var network = new NioNetwork();
+    ParticipantClient client;
+    try {
+      client = new ParticipantClient(credentials, settings, network, decryptor, listener);
+    } catch (RuntimeException e) {
+      network.close();
+      throw e;
+    }
+    client.eventLoop =
+        EventLoop.start(
+            client.roleName(), network, IdlePolicy.LOW_LATENCY, client::failWith, List.of(client));
+    return client;
+  }
+
+  public FeedState getState() {
+    return state;
+  }
+
+  /** Returns the sequence number from which a new client would continue this one's feed. */
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the name of the relay in use, or of the one being tried. */
+  public String getRelayName() {
+    return credentials.relays().get(relayIndex).node();
+  }
+
+  /** Returns the time on the network's clock before which {@link #doWork} has nothing to do. */
+  public long getNextDeadlineNs() {
+    return nextDeadlineNs;
+  }
+
+  @Override
+  public int doWork() {
+    if (state == FeedState.CLOSED && eventLoop != null) {
+      throw new AgentTerminationException();
+    }
+    long nowNs = network.getClock().nanoTime();
+    int workCount = doWork(nowNs);
+    boolean isHolding = assembler.getWaitNs(nowNs, POLLING_LEAD_NS) < POLLING_LEAD_NS;
+    return workCount + (isHolding && eventLoop != null ? 1 : 0);
+  }
+
+  /** Runs the timers, given a recent reading of the network's clock. */
+  public int doWork(long nowNs) {
+    if (nowNs - nextDeadlineNs < 0 || state == FeedState.CLOSED) {
+      return 0;
+    }
+    int workCount = assembler.deliverLiveBatches();
+    if (state == FeedState.CLOSED) {
+      return workCount;
+    }
+    long connectTimeoutNs = settings.connectTimeout().toNanos();
+    if (!isLoggedOn() && connectTimeoutNs > 0 && nowNs - disconnectTimeNs > connectTimeoutNs) {
+      events.onError(
+          new FeedException(
+              FeedException.Reason.TIMEOUT,
+              "no relay accepted a logon within %d ms; last error: %s"
+                  .formatted(settings.connectTimeout().toMillis(), lastCloseReason)));
+      return 1;
+    }
+    if (session == null) {
+      session = openSession();
+      workCount++;
+    }
+    nextDeadlineNs = nowNs + assembler.getWaitNs(nowNs, session.runTimers(nowNs));
+    updateState();
+    return workCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "participant-" + credentials.firm();
+  }
+
+  @Override
+  public void onClose() {
+    closeFeed("closed by the application");
+  }
+
+  /** Ends the feed. No batch is delivered after this call returns. */
+  @Override
+  public void close() {
+    EventLoop loop = eventLoop;
+    assembler.stop();
+    if (loop == null) {
+      onClose();
+    } else {
+      loop.close();
+    }
+  }
+
+  private RelaySession openSession() {
+    Endpoint relay = credentials.relays().get(relayIndex);
+    // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
+    int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
+    return new RelaySession(
+        network,
+        credentials,
+        settings,
+        relay,
+        Security.forClient(tlsMaterial, relay.node()),
+        timeoutFactor * settings.idleTimeout().toNanos(),
+        assembler,
+        marketTime,
+        events);
+  }
+
+  private boolean isLoggedOn() {
+    return session != null && session.isLoggedOn();
+  }
+
+  private void updateState() {
+    if (isLoggedOn() && assembler.hasWatermark()) {
+      boolean isReplaying = assembler.isReplayNeeded();
+      FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
+      if (newState != state) {
+        setState(newState, (isReplaying ? "replaying from " : "live on ") + getRelayName());
+      }
+    }
+  }
+
+  private void setState(FeedState newState, String reason) {
+    if (state != newState && state != FeedState.CLOSED) {
+      state = newState;
+      listener.onStateChanged(newState, reason);
+    }
+  }
+
+  private void closeFeed(String reason) {
+    assembler.stop();
+    if (session != null) {
+      session.close(reason);
+    }
+    setState(FeedState.CLOSED, reason);
+  }
+
+  private void failWith(Throwable cause) {
+    var error = new FeedException(FeedException.Reason.LISTENER_FAILED, cause.toString());
+    error.initCause(cause);
+    events.onError(error);
+  }
+
+  private final class Events implements FeedAssembler.Sink, RelaySession.Observer {
+    @Override
+    public void onBatch(Delivery delivery) {
+      try {
+        listener.onBatch(delivery);
+        nextSequence = assembler.getNextSequence();
+      } catch (RuntimeException e) {
+        failWith(e);
+      }
+    }
+
+    @Override
+    public void onError(FeedException error) {
+      if (state != FeedState.CLOSED) {
+        closeFeed(String.valueOf(error.getMessage()));
+        listener.onError(error);
+      }
+    }
+
+    @Override
+    public void onRejected(Status status, String reason) {
+      if (status == Status.UNAUTHORIZED) {
+        onError(new FeedException(FeedException.Reason.UNAUTHORIZED, reason));
+      } else if (status == Status.UNSUPPORTED_VERSION) {
+        onError(new FeedException(FeedException.Reason.UNSUPPORTED_VERSION, reason));
+      }
+    }
+
+    @Override
+    public void onActivity(long nowNs) {
+      boolean isUrgent = state != FeedState.LIVE || assembler.isReplayNeeded();
+      nextDeadlineNs = nowNs + (isUrgent ? 0 : assembler.getWaitNs(nowNs, nextDeadlineNs - nowNs));
+    }
+
+    @Override
+    public void onSessionClosed(String reason) {
+      long nowNs = network.getClock().nanoTime();
+      lastCloseReason = getRelayName() + ": " + reason;
+      if (isLoggedOn()) {
+        disconnectTimeNs = nowNs;
+      }
+      failureCount = state == FeedState.CONNECTING ? failureCount + 1 : 0;
+      session = null;
+      int relayCount = credentials.relays().size();
+      relayIndex = (relayIndex + 1) % relayCount;
+      boolean hasTriedAll = failureCount > 0 && failureCount % relayCount == 0;
+      nextDeadlineNs = nowNs + (hasTriedAll ? RETRY_DELAY_NS : 0);
+      setState(FeedState.CONNECTING, lastCloseReason);
+    }
+  }
+}

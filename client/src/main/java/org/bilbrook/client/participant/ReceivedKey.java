@@ -1,0 +1,29 @@
+package org.bilbrook.client.participant;
+
+import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+
+/** A reusable copy of a {@code Key} message. */
+final class ReceivedKey {
+  final byte[] bytes = new byte[BatchCipher.KEY_LENGTH];
+  long ciphertextId;
+  long batchNumber;
+  long releaseTimeNs;
+  int pathCompensationNs;
+  int clockBoundNs;
+  boolean isLate;
+  boolean isHeld;
+  long receiveTimeNs;
+
+  void copyFrom(KeyDecoder message, long messageReceiveTimeNs) {
+    message.getKey(bytes, 0, bytes.length);
+    ciphertextId = message.ciphertextId();
+    batchNumber = message.batchNumber();
+    releaseTimeNs = message.releaseTimeNs();
+    pathCompensationNs = message.pathCompensationNs();
+    clockBoundNs = message.clockBoundNs();
+    isLate = message.flags().late();
+    isHeld = message.flags().hold();
+    receiveTimeNs = messageReceiveTimeNs;
+  }
+}
