@@ -32,8 +32,7 @@ public final class CiphertextChannel implements ConnectionHandler {
       Network network, Connection keyConnection, LogonReplyDecoder reply, Receiver receiver) {
     this.keyConnection = keyConnection;
     this.receiver = receiver;
-    connection =
-        network.connect(getAddress(keyConnection, reply.dataPort()), Security.PLAIN, this);
+    connection = network.connect(getAddress(keyConnection, reply.dataPort()), Security.PLAIN, this);
     connection.setMaxMessageLength(FeedCodec.MAX_BATCH_MESSAGE_LENGTH);
     var attach =
         new AttachEncoder().wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());

@@ -1,5 +1,7 @@
 package org.bilbrook.client.participant;
 
+import java.util.Objects;
+import org.bilbrook.core.ordering.PairProbability;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Model;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,19 @@ public final class Delivery {
           "model version " + batch.getModelVersion() + " is not retained");
     }
     return model.getModel();
+  }
+
+  /**
+   * Returns the published probability that order {@code indexA} of this batch truly came before
+   * order {@code indexB}, race penalties included. The orders must be of different gateways.
+   */
+  public double computeProbabilityFirst(int indexA, int indexB) {
+    return PairProbability.computeProbabilityFirst(
+        getModel(),
+        batch.getGatewayId(Objects.checkIndex(indexA, batch.getOrderCount())),
+        batch.getCorrectedTimeNs(indexA),
+        batch.getGatewayId(Objects.checkIndex(indexB, batch.getOrderCount())),
+        batch.getCorrectedTimeNs(indexB));
   }
 
   void setBatch(BatchView source, long startSequence, @Nullable PublishedModel modelInForce) {

@@ -257,7 +257,9 @@ final class FeedAssembler implements ReplayClient.Receiver {
   /** The lower bound is used without a bracket, so that a held batch is never delivered early. */
   private long getRemainingHoldNs(ReceivedKey key, long nowNs) {
     return key.releaseTimeNs
-        - (marketTime.isKnown() ? marketTime.getEstimateNs(nowNs) : marketTime.getLowerBoundNs(nowNs));
+        - (marketTime.isKnown()
+            ? marketTime.getEstimateNs(nowNs)
+            : marketTime.getLowerBoundNs(nowNs));
   }
 
   private void setModel(long version, @Nullable PublishedModel newModel) {

@@ -69,7 +69,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     this.settings = settings;
     this.network = network;
     this.listener = listener;
-    tlsMaterial = TLS_MATERIAL_EXPRESSION;
+    tlsMaterial = credentials.createTlsMaterial();
     nextSequence = settings.startSequence();
     assembler = new FeedAssembler(nextSequence, marketTime, decryptor, network.getClock(), events);
     nextDeadlineNs = network.getClock().nanoTime();

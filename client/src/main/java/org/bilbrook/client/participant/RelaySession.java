@@ -159,7 +159,8 @@ final class RelaySession implements ConnectionHandler {
       assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && !isLoggedOn()) {
       lastHealthyTimeNs = receiveTimeNs;
-      onLogonReply(new LogonReplyDecoder().wrapAndApplyHeader(message, 0, codec.getHeaderDecoder()));
+      onLogonReply(
+          new LogonReplyDecoder().wrapAndApplyHeader(message, 0, codec.getHeaderDecoder()));
     } else if (templateId == RejectDecoder.TEMPLATE_ID) {
       var reject = new RejectDecoder().wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
       String reason = reject.reason();
