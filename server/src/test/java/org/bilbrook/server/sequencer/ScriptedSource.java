@@ -133,8 +133,10 @@ final class ScriptedSource implements ConnectionHandler {
     var decoder = new MessageHeaderDecoder().wrap(buffer, offset);
     switch (decoder.templateId()) {
       case SourceAcceptedDecoder.TEMPLATE_ID -> {
-        isAccepted = true;
-        retainedFragments.values().forEach(bytes -> sender.send(new UnsafeBuffer(bytes), 0, bytes.length));
+        isAccepted |= sender.equals(connection);
+        retainedFragments
+            .values()
+            .forEach(bytes -> sender.send(new UnsafeBuffer(bytes), 0, bytes.length));
       }
       case LogonAcceptedDecoder.TEMPLATE_ID -> {
         var accepted = new LogonAcceptedDecoder().wrapAndApplyHeader(buffer, offset, decoder);
