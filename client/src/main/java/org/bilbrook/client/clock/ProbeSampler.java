@@ -5,6 +5,9 @@ import org.bilbrook.core.clock.Probe;
 
 /** Fills the probe fields of outgoing frames. One per connection; not thread-safe. */
 public final class ProbeSampler {
+  private static final long MAX_READ_NS = 2_000;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final ClockSource source;
   private final NanoClock monotonicClock;
   private final Probe probe = new Probe();
@@ -44,9 +47,16 @@ public final class ProbeSampler {
     long frameBoundNs =
         boundNs < 0 || previousBoundNs < 0 ? Probe.NO_BOUND : Math.max(boundNs, previousBoundNs);
     previousBoundNs = boundNs;
-    // Read first, so that a stall between the two reads cannot overstate the held time.
-    long monotonicNs = monotonicClock.nanoTime();
-    long readingNs = source.getTimeNs();
+    // The monotonic clock is read first, so that a stall cannot overstate the held time. A stall
+    // would still look like jitter, so the pair is read again.
+    long monotonicNs;
+    long readingNs;
+    int attemptCount = 0;
+    do {
+      monotonicNs = monotonicClock.nanoTime();
+      readingNs = source.getTimeNs();
+    } while (monotonicClock.nanoTime() - monotonicNs > MAX_READ_NS
+        && ++attemptCount < MAX_ATTEMPT_COUNT);
     long heldNs = echoNs == Probe.NO_ECHO ? 0 : monotonicNs - echoReceiveTimeNs;
     return probe.set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount());
   }

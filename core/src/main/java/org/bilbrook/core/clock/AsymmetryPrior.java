@@ -1,31 +1,127 @@
 package org.bilbrook.core.clock;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Collection;
 import org.agrona.DirectBuffer;
 
-/** The market-wide distribution of path asymmetry, and the market-wide clock offset. Immutable. */
+/**
+ * The market-wide distribution of path asymmetry, and the market-wide clock offset. Immutable.
+ *
+ * <p>A probe measures a clock's offset plus half the difference between its path's two delays. That
+ * asymmetry is modelled as a mixture of logistic distributions whose scales are fixed shares of the
+ * half round trip. The weights say how far probes can be trusted in this market.
+ */
 public final class AsymmetryPrior {
-  /** The prior before any fit. */
-  public static final AsymmetryPrior INITIAL = new AsymmetryPrior();
+  private static final double[] RELATIVE_SCALES = {0.002, 0.01, 0.03, 0.08, 0.2, 0.45};
+  private static final double MIN_SCALE_NS = 500;
+  private static final byte VERSION = 1;
 
-  private AsymmetryPrior() {}
+  static final int COMPONENT_COUNT = RELATIVE_SCALES.length;
+
+  /** The largest offset between market time and the gateways' reference that can be learned. */
+  static final long MAX_MARKET_OFFSET_NS = 1_000_000_000;
+
+  public static final int ENCODED_LENGTH = 26 + Double.BYTES * COMPONENT_COUNT;
+
+  /** The prior before any fit. */
+  public static final AsymmetryPrior INITIAL =
+      new AsymmetryPrior(false, 0, 100_000, 0, new double[] {0.3, 0.25, 0.15, 0.1, 0.1, 0.1});
+
+  private final boolean isFitted;
+  private final long marketOffsetNs;
+  private final long marketUncertaintyNs;
+  private final long centreNs;
+  private final double[] weights;
+
+  AsymmetryPrior(
+      boolean isFitted,
+      long marketOffsetNs,
+      long marketUncertaintyNs,
+      long centreNs,
+      double[] weights) {
+    this.isFitted = isFitted;
+    this.marketOffsetNs = marketOffsetNs;
+    this.marketUncertaintyNs = marketUncertaintyNs;
+    this.centreNs = centreNs;
+    this.weights = weights;
+  }
 
   /**
    * Fits a prior to the latest summary of each gateway. Takes milliseconds: call it off the hot
    * path.
    *
-   * @param previous the prior in force, or {@link #INITIAL}
+   * @param previous the prior in force, or {@link #INITIAL}; returned if too few gateways report
    */
   public static AsymmetryPrior fit(AsymmetryPrior previous, Collection<ClockSummary> summaries) {
-    return previous;
+    return AsymmetryPriorFitter.fitPrior(previous, summaries);
   }
 
+  /** Returns {@link #ENCODED_LENGTH} bytes. */
   public byte[] encode() {
-    return new byte[] {1};
+    ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(VERSION).put((byte) (isFitted ? 1 : 0));
+    output.putLong(marketOffsetNs).putLong(marketUncertaintyNs).putLong(centreNs);
+    for (double weight : weights) {
+      output.putDouble(weight);
+    }
+    return output.array();
   }
 
   /** Decodes the result of {@link #encode()}; throws IllegalArgumentException for other input. */
   public static AsymmetryPrior decode(DirectBuffer buffer, int offset, int length) {
-    return INITIAL;
+    ByteBuffer input =
+        Encodings.readVersioned("asymmetry prior", buffer, offset, length, ENCODED_LENGTH, VERSION);
+    boolean isFitted = input.get() != 0;
+    long marketOffsetNs = input.getLong();
+    long marketUncertaintyNs = input.getLong();
+    long centreNs = input.getLong();
+    double[] weights = new double[COMPONENT_COUNT];
+    input.asDoubleBuffer().get(weights);
+    return new AsymmetryPrior(isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, weights);
+  }
+
+  /**
+   * Returns the gateways' reference time minus market time. Corrected times are the reference time
+   * less this. It changes only when most gateways' causal brackets exclude it.
+   */
+  public long getMarketOffsetNs() {
+    return marketOffsetNs;
+  }
+
+  /** Returns whether enough gateways contributed to know the market-wide offset. */
+  boolean isFitted() {
+    return isFitted;
+  }
+
+  /** Returns how far causality lets the true market-wide offset be from the one in force. */
+  long getMarketUncertaintyNs() {
+    return marketUncertaintyNs;
+  }
+
+  /** Returns the apparent offset of a perfect clock on a typical path. */
+  long getCentreNs() {
+    return centreNs;
+  }
+
+  double getWeight(int component) {
+    return weights[component];
+  }
+
+  /**
+   * Returns the probability that a path's asymmetry, net of the centre, is below {@code valueNs}.
+   */
+  double computeCumulative(double valueNs, double halfRoundTripNs) {
+    double probability = 0;
+    for (int component = 0; component < COMPONENT_COUNT; component++) {
+      probability +=
+          weights[component] * computeComponentCumulative(component, valueNs, halfRoundTripNs);
+    }
+    return probability;
+  }
+
+  static double computeComponentCumulative(int component, double valueNs, double halfRoundTripNs) {
+    return 1
+        / (1 + Math.exp(-valueNs / (MIN_SCALE_NS + RELATIVE_SCALES[component] * halfRoundTripNs)));
   }
 }

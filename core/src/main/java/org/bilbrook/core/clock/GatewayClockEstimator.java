@@ -2,25 +2,81 @@ package org.bilbrook.core.clock;
 
 /**
  * Learns one gateway's clock. For each frame call {@link #addProbe}, then {@link #observeOrders} if
- * it has new orders; the getters then apply to that frame. Not thread-safe.
+ * it has new orders; the getters then apply to that frame. Only {@link #createSummary()} allocates.
+ * Not thread-safe.
+ *
+ * <p>The bound is at least the reported bound plus the size of the correction. With a true report
+ * it therefore holds whatever the network does and whatever was learned. Without a report, or with
+ * one in doubt, it also covers the causal bracket and the jitter. See journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
+  private static final int WARM_PROBE_COUNT = 16;
+
+  /** A market too small for a prior is judged against market time itself after this long. */
+  private static final long PRIOR_TIMEOUT_NS = 3_000_000_000L;
+
+  /** Longer than ingresses can disagree about the market-wide offset while both are sources. */
+  private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
+
+  private static final double MAX_BOUND_NS = 2e9;
+  private static final double ORDER_RATE_HORIZON_NS = 500e6;
+
   private final int gatewayId;
+  private final ClockSettings settings;
+  private final OffsetEstimator estimator = new OffsetEstimator();
+  private final DegradationDetector degradation;
+  private final BackdatingDetector backdating;
+
+  private ClockStatus status = ClockStatus.COLD;
+  private boolean hasProbe;
+  private long sessionStartNs;
+  private long nowNs;
+  private long meanReadingNs;
+  private long previousMeanReadingNs;
+  private long correctionNs;
   private long boundNs;
-  private long delayNs;
+  private double errorNs;
+  private double offsetChangeNs;
+  private long offsetChangeTimeNs;
+  private double decayedOrderCount;
 
   public GatewayClockEstimator(int gatewayId, ClockSettings settings) {
     this.gatewayId = gatewayId;
+    this.settings = settings;
+    degradation = new DegradationDetector((double) settings.maxClockDeviationNs());
+    backdating = new BackdatingDetector((double) settings.maxWindowNs());
   }
 
   /** Call at each logon: the path and the gateway's monotonic clock may have changed. */
-  public void startSession() {}
+  public void startSession() {
+    PathEvidence path = estimator.createEvidence();
+    estimator.reset();
+    inheritPath(path);
+    hasProbe = false;
+  }
 
   /** Resumes from a summary that any ingress created. Call it after {@link #startSession()}. */
-  public void restore(ClockSummary summary) {}
+  public void restore(ClockSummary summary) {
+    if (summary.status() == ClockStatus.COLD) {
+      return;
+    }
+    estimator.jitter.restore(summary.jitterKnotsNs());
+    degradation.restore(summary.status());
+    backdating.restore(summary.backdatingExcessNs());
+    inheritPath(summary.path());
+    decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_HORIZON_NS / 1e9;
+    status = summary.status();
+  }
 
   /** Sets the prior. Cheap enough to call for each frame. */
-  public void setAsymmetryPrior(AsymmetryPrior prior) {}
+  public void setAsymmetryPrior(AsymmetryPrior prior) {
+    long changeNs = Math.abs(prior.getMarketOffsetNs() - estimator.getPrior().getMarketOffsetNs());
+    if (changeNs > 0) {
+      offsetChangeNs += changeNs;
+      offsetChangeTimeNs = nowNs;
+    }
+    estimator.setPrior(prior, degradation.isRefuted() && changeNs == 0);
+  }
 
   /**
    * Adds a frame's probe. Any field values are safe.
@@ -29,17 +85,44 @@ public final class GatewayClockEstimator {
    * @param marketBoundNs this node's market time error bound
    */
   public void addProbe(Probe probe, long receiveTimeNs, long marketBoundNs) {
-    delayNs = Math.max(0, receiveTimeNs - probe.getReadingNs());
-    boundNs =
-        marketBoundNs + (probe.getReportedBoundNs() < 0 ? delayNs : probe.getReportedBoundNs());
+    advanceTime(receiveTimeNs);
+    if (probe.getEchoNs() == Probe.NO_ECHO) {
+      applyProbeWithoutEcho(probe);
+      return;
+    }
+    estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
+    boolean isMarketOffsetKnown =
+        estimator.getPrior().isFitted() || nowNs - sessionStartNs > PRIOR_TIMEOUT_NS;
+    degradation.addProbe(estimator, nowNs, isMarketOffsetKnown);
+    status = classifyClock(probe, isMarketOffsetKnown);
+
+    boolean isFirstProbe = estimator.getProbeCount() == 1;
+    double previousErrorNs = errorNs;
+    errorNs =
+        settings.strictReportedBounds()
+            ? limitToReportedBound(estimator.getErrorNs())
+            : estimator.getErrorNs();
+    correctionNs = estimator.getPrior().getMarketOffsetNs() + Math.round(errorNs);
+    boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
+
+    long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
+    previousMeanReadingNs = isFirstProbe ? Long.MIN_VALUE : meanReadingNs;
+    meanReadingNs = readingNs;
   }
 
   /** Records the raw stamps of the frame's orders, for the order rate and backdating detection. */
-  public void observeOrders(int orderCount, long minStampNs, long maxStampNs) {}
+  public void observeOrders(int orderCount, long minStampNs, long maxStampNs) {
+    decayedOrderCount += orderCount;
+    if (estimator.getProbeCount() >= WARM_PROBE_COUNT) {
+      double overlapNs =
+          (double) (previousMeanReadingNs - minStampNs) - estimator.jitter.getDeviationNs();
+      backdating.addFrame(nowNs, (double) (meanReadingNs - maxStampNs), overlapNs);
+    }
+  }
 
   /** Returns the learned error: an order's time is its stamp minus this. */
   public long getCorrectionNs() {
-    return 0;
+    return correctionNs;
   }
 
   /** Returns the radius around an order's time that contains its true time. */
@@ -49,22 +132,147 @@ public final class GatewayClockEstimator {
 
   /** Returns how much earlier than the previous frame's reading an honest stamp can be. */
   public long getJitterExtentNs() {
-    return 2 * boundNs;
+    return Math.round(2 * getExtentNs());
   }
 
-  /** Returns the uplink delay without queueing. */
+  /**
+   * Returns the lowest time (stamp minus correction) that an honest order in a later frame can
+   * have. It rests on the reading without its jitter, so it needs half of {@link
+   * #getJitterExtentNs()}.
+   */
+  public long getWatermarkNs() {
+    return meanReadingNs - correctionNs - Math.round(getExtentNs());
+  }
+
+  /**
+   * Returns the uplink delay without queueing: the least that an arrival follows an order's time.
+   */
   public long getOneWayDelayNs() {
-    return delayNs;
+    if (estimator.getProbeCount() == 0) {
+      return 0;
+    }
+    double asymmetryNs = estimator.getApparentOffsetNs() - correctionNs;
+    return Math.max(0, Math.round(estimator.link.getHalfRoundTripNs() - asymmetryNs));
   }
 
   public ClockStatus getStatus() {
-    return ClockStatus.COLD;
+    return status;
   }
 
-  /** Creates a summary. Allocates and takes some microseconds, so call it a few times a second. */
+  /** Creates a summary. Allocates and takes a microsecond, so call it a few times a second. */
   public ClockSummary createSummary() {
-    int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
-    java.util.Arrays.setAll(knotsNs, index -> (index - 16) * 500);
-    return new ClockSummary(gatewayId, getStatus(), knotsNs, 10_000, 0, 0, PathEvidence.NONE);
+    double deviationNs =
+        estimator.getProbeCount() == 0
+            ? settings.maxClockDeviationNs() / 4.0
+            : estimator.getDeviationNs();
+    return new ClockSummary(
+        gatewayId,
+        status,
+        estimator.jitter.createKnots(),
+        (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
+        decayedOrderCount * 1e9 / ORDER_RATE_HORIZON_NS,
+        status == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
+        estimator.createEvidence());
+  }
+
+  private void inheritPath(PathEvidence path) {
+    if (degradation.isRefuted() && path.halfRoundTripNs() > 0) {
+      estimator.asymmetry.inherit(path);
+    }
+  }
+
+  private void advanceTime(long receiveTimeNs) {
+    if (!hasProbe) {
+      hasProbe = true;
+      sessionStartNs = receiveTimeNs;
+      offsetChangeTimeNs = receiveTimeNs;
+    } else {
+      decayedOrderCount /= 1 + Math.max(0, receiveTimeNs - nowNs) / ORDER_RATE_HORIZON_NS;
+    }
+    nowNs = receiveTimeNs;
+    if (nowNs - offsetChangeTimeNs > OFFSET_TRANSITION_NS) {
+      offsetChangeNs = 0;
+    }
+  }
+
+  /** Without an echo nothing limits how early the clock is, so the frame's orders are refused. */
+  private void applyProbeWithoutEcho(Probe probe) {
+    status = ClockStatus.BOUND_BEYOND_WINDOW;
+    correctionNs = estimator.getPrior().getMarketOffsetNs();
+    boundNs = (long) MAX_BOUND_NS;
+    meanReadingNs = probe.getReadingNs();
+  }
+
+  private ClockStatus classifyClock(Probe probe, boolean isMarketOffsetKnown) {
+    if (probe.getReportedBoundNs() > settings.maxWindowNs()) {
+      return ClockStatus.BOUND_BEYOND_WINDOW;
+    }
+    // This probe's own bracket, so that the first frame after a large step is already refused.
+    double readingNs =
+        (double) (probe.getReadingNs() - nowNs) - estimator.getPrior().getMarketOffsetNs();
+    double heldNs = Math.max(0, probe.getHeldNs()) * (1 - CausalBracket.MAX_RATE_ERROR);
+    double roundTripNs = Math.max(0, (double) (nowNs - probe.getEchoNs()) - heldNs);
+    double maxErrorNs =
+        (double)
+            (isMarketOffsetKnown ? settings.maxWindowNs() : AsymmetryPrior.MAX_MARKET_OFFSET_NS);
+    if (Math.max(readingNs, estimator.getMinErrorNs()) > maxErrorNs
+        || Math.min(readingNs + roundTripNs, estimator.getMaxErrorNs()) < -maxErrorNs) {
+      return ClockStatus.OFFSET_BEYOND_WINDOW;
+    }
+    if (backdating.getExcessNs() > 0) {
+      return ClockStatus.BACKDATING;
+    }
+    if (degradation.isRefuted()) {
+      return ClockStatus.BOUND_REFUTED;
+    }
+    if (degradation.isNoisy()) {
+      return ClockStatus.HIGH_DEVIATION;
+    }
+    return estimator.jitter.getSampleCount() < WARM_PROBE_COUNT
+        ? ClockStatus.COLD
+        : ClockStatus.HEALTHY;
+  }
+
+  /** Limits a correction so that no error that is still possible exceeds the report after it. */
+  private double limitToReportedBound(double estimateNs) {
+    double reportedNs = estimator.getReportedBoundNs();
+    if (degradation.isRefuted() || Double.isInfinite(reportedNs)) {
+      return estimateNs;
+    }
+    double minErrorNs =
+        Numbers.clampMagnitude(estimator.getMinErrorNs() - 2 * getExtentNs(), reportedNs);
+    double maxErrorNs =
+        Numbers.clampMagnitude(estimator.getMaxErrorNs() + 2 * getExtentNs(), reportedNs);
+    return Numbers.clamp(estimateNs, maxErrorNs - reportedNs, minErrorNs + reportedNs);
+  }
+
+  /** The frame's orders may precede a change of the error, so {@code errorChangeNs} is covered. */
+  private long computeBoundNs(double errorChangeNs) {
+    double reportedNs = estimator.getReportedBoundNs();
+    boolean hasReport = !Double.isInfinite(reportedNs);
+    double radiusNs =
+        hasReport
+            ? Math.max(reportedNs + Math.abs(errorNs), 3 * estimator.jitter.getDeviationNs())
+            : 0;
+    if (!hasReport || degradation.isReportInDoubt() || status.isFlagged()) {
+      double bracketNs =
+          Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
+      double jitterNs = 1.5 * getExtentNs() + Math.abs(estimator.getReadingJitterNs());
+      radiusNs =
+          Math.max(radiusNs, bracketNs + jitterNs + errorChangeNs + backdating.getExcessNs());
+    }
+    return (long) Math.min(MAX_BOUND_NS, Math.ceil(radiusNs + offsetChangeNs) + 1);
+  }
+
+  /** Returns how far a stamp can be from the clock's estimated mean. */
+  private double getExtentNs() {
+    // A few samples can understate the jitter by any factor, but it cannot exceed a true bound.
+    double coldExtentNs =
+        estimator.jitter.getSampleCount() < WARM_PROBE_COUNT
+            ? Math.min(estimator.getReportedBoundNs(), 4.0 * settings.maxClockDeviationNs())
+            : 0;
+    double extentNs =
+        estimator.jitter.getExtentNs() + 3 * Math.sqrt(estimator.readings.getOffsetVariance());
+    return Math.min(MAX_BOUND_NS, Math.max(coldExtentNs, extentNs));
   }
 }

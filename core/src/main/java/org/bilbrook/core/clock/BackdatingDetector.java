@@ -1,0 +1,82 @@
+package org.bilbrook.core.clock;
+
+import java.util.Arrays;
+
+/**
+ * Detects a gateway that stamps its orders earlier than the clock that its probes show.
+ *
+ * <p>An interval is suspect if none of its orders was fresh at sending, and some order was stamped
+ * before the preceding frame, which should have carried it. A sender that batches or stalls sends
+ * old orders, but no frame in between. A reconnect backlog does both, but for fewer consecutive
+ * intervals than a flag needs, or with orders too old for any window. See journal/backdating.md.
+ */
+final class BackdatingDetector {
+  private static final double INTERVAL_NS = 25e6;
+  private static final double TOLERANCE_NS = 50_000;
+  private static final int FLAG_INTERVAL_COUNT = 5;
+  private static final int RECOVERY_INTERVAL_COUNT = 40;
+
+  private final double maxAgeNs;
+  private final double[] recentExcessesNs = new double[8];
+  private int excessIndex;
+  private long intervalStartNs;
+  private double minAgeNs = Double.POSITIVE_INFINITY;
+  private double maxOverlapNs;
+  private int suspectCount;
+  private int freshCount;
+  private double excessNs;
+
+  /** Orders older than {@code maxAgeNs} are ignored, since their windows have closed. */
+  BackdatingDetector(double maxAgeNs) {
+    this.maxAgeNs = maxAgeNs;
+  }
+
+  /**
+   * Adds a frame that has orders.
+   *
+   * @param ageNs the frame's reading minus its newest stamp
+   * @param overlapNs the previous frame's reading minus this frame's oldest stamp, less jitter
+   */
+  void addFrame(long nowNs, double ageNs, double overlapNs) {
+    if (nowNs - intervalStartNs >= INTERVAL_NS) {
+      closeInterval();
+      intervalStartNs = nowNs;
+    }
+    minAgeNs = Math.min(minAgeNs, ageNs);
+    if (overlapNs < maxAgeNs) {
+      maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
+    }
+  }
+
+  /** Returns how much earlier a flagged gateway stamps its orders, or 0 if it is not flagged. */
+  double getExcessNs() {
+    return excessNs;
+  }
+
+  void restore(double restoredExcessNs) {
+    excessNs = restoredExcessNs;
+    Arrays.fill(recentExcessesNs, restoredExcessNs);
+  }
+
+  private void closeInterval() {
+    if (minAgeNs < TOLERANCE_NS) {
+      suspectCount = 0;
+      if (excessNs > 0 && ++freshCount >= RECOVERY_INTERVAL_COUNT) {
+        restore(0);
+      }
+    } else if (minAgeNs < maxAgeNs && maxOverlapNs > TOLERANCE_NS) {
+      freshCount = 0;
+      // The youngest order's age is the shift plus any wait; the overlap is the shift less a gap.
+      recentExcessesNs[excessIndex++ & 7] =
+          Math.min(minAgeNs, maxOverlapNs + TOLERANCE_NS) + TOLERANCE_NS / 2;
+      if (++suspectCount >= FLAG_INTERVAL_COUNT || excessNs > 0) {
+        excessNs = 0;
+        for (int age = 1; age <= FLAG_INTERVAL_COUNT; age++) {
+          excessNs = Math.max(excessNs, recentExcessesNs[(excessIndex - age) & 7]);
+        }
+      }
+    }
+    minAgeNs = Double.POSITIVE_INFINITY;
+    maxOverlapNs = 0;
+  }
+}

@@ -1,0 +1,112 @@
+package org.bilbrook.core.clock;
+
+/**
+ * Decides whether a clock has left its reported bound or become too noisy, and when it recovers.
+ */
+final class DegradationDetector {
+  /** Allowance for the estimate's own error before a reading counts as outside the bound. */
+  private static final double MIN_SLACK_NS = 10_000;
+
+  /** Readings outside the bound that refute it. One can be a stall between two clock reads. */
+  private static final double REFUTATION_COUNT = 3;
+
+  private static final double REFUTATION_DECAY_NS = 500e6;
+  private static final long RECOVERY_NS = 1_000_000_000;
+
+  /** How long after a refutation declared bounds still allow for a false report. */
+  private static final long PROBATION_NS = 60_000_000_000L;
+
+  /** Threshold of the cumulative-sum test on squared residuals, in units of the squared limit. */
+  private static final double DEVIATION_THRESHOLD = 40;
+
+  private static final double MAX_DEVIATION_INCREMENT = 8;
+  private static final double RECOVERY_DEVIATION_SHARE = 0.85;
+
+  private final double maxDeviationNs;
+  private double refutationScore;
+  private double deviationScore;
+  private long previousTimeNs;
+  private long lastExcessTimeNs;
+  private long lastNoisyTimeNs;
+  private boolean isRefuted;
+  private boolean isOnProbation;
+  private boolean isNoisy;
+
+  DegradationDetector(double maxDeviationNs) {
+    this.maxDeviationNs = maxDeviationNs;
+  }
+
+  /** Judges the probe that {@code estimator} has just received. */
+  void addProbe(OffsetEstimator estimator, long nowNs, boolean isMarketOffsetKnown) {
+    if (previousTimeNs == 0) {
+      lastExcessTimeNs = nowNs;
+      lastNoisyTimeNs = nowNs;
+    }
+    refutationScore =
+        Math.max(0, refutationScore - Math.max(0, nowNs - previousTimeNs) / REFUTATION_DECAY_NS);
+    previousTimeNs = nowNs;
+    if (isMarketOffsetKnown && isOutsideBound(estimator)) {
+      refutationScore = Math.min(REFUTATION_COUNT, refutationScore + 1);
+      if (isRefuted || refutationScore > REFUTATION_COUNT - 0.5) {
+        isRefuted = true;
+        isOnProbation = true;
+        lastExcessTimeNs = nowNs;
+      }
+    } else if (isMarketOffsetKnown) {
+      isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
+      isOnProbation &= nowNs - lastExcessTimeNs < PROBATION_NS;
+    }
+    testDeviation(estimator, nowNs);
+  }
+
+  /** Resumes with a status from another ingress. Recovery times start at the next probe. */
+  void restore(ClockStatus status) {
+    isRefuted = status == ClockStatus.BOUND_REFUTED;
+    isNoisy = status == ClockStatus.HIGH_DEVIATION;
+    isOnProbation |= status.isDegraded();
+    previousTimeNs = 0;
+  }
+
+  boolean isRefuted() {
+    return isRefuted;
+  }
+
+  boolean isNoisy() {
+    return isNoisy;
+  }
+
+  /** Returns whether declared bounds must hold even if the reported bound is false. */
+  boolean isReportInDoubt() {
+    return isOnProbation || isNoisy;
+  }
+
+  private boolean isOutsideBound(OffsetEstimator estimator) {
+    double boundNs = estimator.getReportedBoundNs();
+    double jitterNs = estimator.getReadingJitterNs();
+    if (estimator.getMinErrorNs() + jitterNs > boundNs
+        || estimator.getMaxErrorNs() + jitterNs < -boundNs) {
+      return true;
+    }
+    // The followed error is an inference. It is corrected for whether or not it is flagged, so an
+    // error that is harmless by the market's standard is not worth the risk of a false flag.
+    double slackNs = MIN_SLACK_NS + 2 * estimator.asymmetry.getDeviationNs();
+    double thresholdNs = Math.max(boundNs + slackNs, 1.5 * maxDeviationNs);
+    return estimator.asymmetry.isSettled()
+        && Math.abs(estimator.getFollowedErrorNs() + jitterNs)
+            > thresholdNs + estimator.getPathChangeNs();
+  }
+
+  private void testDeviation(OffsetEstimator estimator, long nowNs) {
+    double ratio = Numbers.square(estimator.readings.getResidualNs() / maxDeviationNs);
+    deviationScore =
+        Numbers.clamp(
+            deviationScore + Math.min(ratio, MAX_DEVIATION_INCREMENT) - 1, 0, DEVIATION_THRESHOLD);
+    double deviationNs = estimator.jitter.getDeviationNs();
+    if (deviationNs > RECOVERY_DEVIATION_SHARE * maxDeviationNs) {
+      lastNoisyTimeNs = nowNs;
+      isNoisy |= deviationScore == DEVIATION_THRESHOLD && deviationNs > maxDeviationNs;
+    } else {
+      isNoisy &= nowNs - lastNoisyTimeNs < RECOVERY_NS;
+    }
+  }
+}

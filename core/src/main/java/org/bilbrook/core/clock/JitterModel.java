@@ -1,0 +1,153 @@
+package org.bilbrook.core.clock;
+
+import java.util.Arrays;
+
+/** The scale and shape of a clock's reading-to-reading noise. */
+final class JitterModel {
+  private static final double MIN_VARIANCE = 50 * 50;
+  private static final double INITIAL_VARIANCE = 5_000 * 5_000;
+  private static final int MAX_STABLE_SAMPLE_COUNT = 8192;
+
+  /** The histogram spans this many standard deviations on each side. */
+  private static final double RANGE = 6;
+
+  private static final int BIN_COUNT = 192;
+  private static final double BIN_WIDTH = 2 * RANGE / BIN_COUNT;
+  private static final int MAX_HISTOGRAM_WEIGHT = 16_384;
+  private static final int PRIOR_WEIGHT = 16;
+  private static final int RESTORED_WEIGHT = 256;
+  private static final int INTERVAL_COUNT = ClockSummary.KNOT_COUNT - 1;
+
+  private final float[] binWeights = new float[BIN_COUNT];
+  private double histogramWeight;
+  private double recentVariance = INITIAL_VARIANCE;
+  private double stableVariance = INITIAL_VARIANCE;
+  private double deviationNs = Math.sqrt(INITIAL_VARIANCE);
+  private long sampleCount;
+  private double stableSampleCount;
+  private double peakNs;
+
+  JitterModel() {
+    for (int bin = 0; bin < BIN_COUNT; bin++) {
+      double density =
+          Math.exp(-Numbers.square((bin + 0.5) * BIN_WIDTH - RANGE) / 2) / Math.sqrt(2 * Math.PI);
+      addWeight(bin, PRIOR_WEIGHT * BIN_WIDTH * density);
+    }
+  }
+
+  /**
+   * Updates the scale from the difference of two consecutive readings, which an offset that moves
+   * or is tracked badly does not inflate.
+   */
+  void addDifference(double differenceNs, double elapsedNs) {
+    sampleCount++;
+    double gain = Math.max(1.0 / sampleCount, Numbers.clamp(elapsedNs / 1e9, 1.0 / 256, 1.0 / 48));
+    // The cap limits what one step adds, while a noisier clock still raises the scale
+    // geometrically.
+    double cap = sampleCount <= 8 ? Math.max(36 * recentVariance, 1e10) : 36 * recentVariance;
+    double variance = Numbers.clamp(differenceNs * differenceNs / 2, MIN_VARIANCE, cap);
+    recentVariance += gain * (variance - recentVariance);
+
+    stableSampleCount = Math.min(stableSampleCount + 1, MAX_STABLE_SAMPLE_COUNT);
+    stableVariance += (variance - stableVariance) / stableSampleCount;
+    double maxRatio = 1 + 7 * Math.sqrt(gain);
+    if (recentVariance > maxRatio * stableVariance || stableVariance > maxRatio * recentVariance) {
+      stableVariance = recentVariance;
+      stableSampleCount = 1 / gain;
+    }
+    deviationNs = Math.sqrt(stableVariance);
+    peakNs -= peakNs * gain / 4;
+  }
+
+  /** Updates the shape from a prediction error and its ratio to the expected standard deviation. */
+  void addResidual(double residualNs, double standardScore) {
+    peakNs = Math.max(peakNs, Math.min(Math.abs(residualNs), RANGE * deviationNs));
+    addWeight(toBin(standardScore), 1);
+    if (histogramWeight > MAX_HISTOGRAM_WEIGHT) {
+      histogramWeight /= 2;
+      for (int bin = 0; bin < BIN_COUNT; bin++) {
+        binWeights[bin] /= 2;
+      }
+    }
+  }
+
+  /** Replaces the model with the distribution that {@code knotsNs} describes. */
+  void restore(int[] knotsNs) {
+    double variance = 0;
+    for (int index = 0; index < INTERVAL_COUNT; index++) {
+      double lowNs = knotsNs[index];
+      double highNs = knotsNs[index + 1];
+      variance += (lowNs * lowNs + lowNs * highNs + highNs * highNs) / 3 / INTERVAL_COUNT;
+    }
+    recentVariance = Math.max(MIN_VARIANCE, variance);
+    stableVariance = recentVariance;
+    deviationNs = Math.sqrt(stableVariance);
+    sampleCount = RESTORED_WEIGHT;
+    stableSampleCount = RESTORED_WEIGHT;
+    Arrays.fill(binWeights, 0);
+    histogramWeight = 0;
+    for (int sample = 0; sample < RESTORED_WEIGHT; sample++) {
+      double position = (sample + 0.5) * INTERVAL_COUNT / RESTORED_WEIGHT;
+      int index = (int) position;
+      double valueNs =
+          knotsNs[index] + (position - index) * ((double) knotsNs[index + 1] - knotsNs[index]);
+      addWeight(toBin(valueNs / deviationNs), 1);
+    }
+  }
+
+  long getSampleCount() {
+    return sampleCount;
+  }
+
+  double getDeviationNs() {
+    return deviationNs;
+  }
+
+  /** Returns a magnitude that the noise practically never exceeds. */
+  double getExtentNs() {
+    return Math.max(4.2 * deviationNs, peakNs);
+  }
+
+  /**
+   * Returns the knots of the piecewise-uniform approximation. Each outer knot gives its interval
+   * the mean of that tail, since the extreme values would overstate the tail's spread.
+   */
+  int[] createKnots() {
+    double[] scores = new double[ClockSummary.KNOT_COUNT];
+    double lowTailMean = 0;
+    double highTailMean = 0;
+    double cumulative = 0;
+    int knotIndex = 1;
+    for (int bin = 0; bin < BIN_COUNT; bin++) {
+      double share = binWeights[bin] * INTERVAL_COUNT / histogramWeight;
+      double lowScore = bin * BIN_WIDTH - RANGE;
+      double next = cumulative + share;
+      lowTailMean += Math.max(0, Math.min(next, 1) - cumulative) * (lowScore + BIN_WIDTH / 2);
+      highTailMean +=
+          Math.max(0, next - Math.max(cumulative, INTERVAL_COUNT - 1)) * (lowScore + BIN_WIDTH / 2);
+      for (; knotIndex < INTERVAL_COUNT && knotIndex < next; knotIndex++) {
+        scores[knotIndex] = lowScore + BIN_WIDTH * (knotIndex - cumulative) / share;
+      }
+      cumulative = next;
+    }
+    scores[0] = Math.min(scores[1], 2 * lowTailMean - scores[1]);
+    scores[INTERVAL_COUNT] = 2 * highTailMean - scores[INTERVAL_COUNT - 1];
+
+    double scaleNs = Math.min(deviationNs, 1e7);
+    int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
+    for (int index = 0; index < knotsNs.length; index++) {
+      int knotNs = (int) Math.round(scores[index] * scaleNs);
+      knotsNs[index] = index == 0 ? knotNs : Math.max(knotNs, knotsNs[index - 1] + 1);
+    }
+    return knotsNs;
+  }
+
+  private static int toBin(double standardScore) {
+    return (int) Numbers.clamp((standardScore + RANGE) / BIN_WIDTH, 0, BIN_COUNT - 1);
+  }
+
+  private void addWeight(int bin, double weight) {
+    binWeights[bin] += (float) weight;
+    histogramWeight += weight;
+  }
+}

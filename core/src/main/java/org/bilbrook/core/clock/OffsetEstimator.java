@@ -1,0 +1,176 @@
+package org.bilbrook.core.clock;
+
+/**
+ * Estimates a remote stamping clock's offset from market time: its offset from its own monotonic
+ * clock ({@link ReadingTracker}), plus that clock's apparent offset ({@link LinkTracker}), less the
+ * path's asymmetry ({@link AsymmetryEstimator}). Gateways and participants share it.
+ *
+ * <p>An <i>error</i> here is net of the market-wide offset, and so comparable to a reported bound.
+ */
+final class OffsetEstimator {
+  private static final int POSTERIOR_INTERVAL_BLOCK_COUNT = 4;
+
+  /** A larger move of the prior's centre invalidates a baseline that is net of the old centre. */
+  private static final long MAX_CENTRE_SHIFT_NS = 15_000;
+
+  final JitterModel jitter = new JitterModel();
+  final LinkTracker link = new LinkTracker();
+  final ReadingTracker readings = new ReadingTracker(jitter);
+  final AsymmetryEstimator asymmetry = new AsymmetryEstimator();
+
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private long originNs;
+  private int stepCount;
+  private long probeCount;
+  private long blockCount;
+  private double boundNs = Double.POSITIVE_INFINITY;
+  private double marketBoundNs;
+  private double differenceNs;
+
+  /** Forgets the path and the monotonic clock, and keeps the jitter model. */
+  void reset() {
+    link.reset();
+    asymmetry.reset();
+    probeCount = 0;
+  }
+
+  /** Sets the prior; {@code keepsBaseline} protects the baseline of a clock under suspicion. */
+  void setPrior(AsymmetryPrior newPrior, boolean keepsBaseline) {
+    if (!keepsBaseline
+        && Math.abs(newPrior.getCentreNs() - prior.getCentreNs()) > MAX_CENTRE_SHIFT_NS) {
+      asymmetry.reset();
+      blockCount = -1;
+    }
+    prior = newPrior;
+  }
+
+  AsymmetryPrior getPrior() {
+    return prior;
+  }
+
+  /** Adds a probe that has an echo. */
+  void addProbe(Probe probe, long receiveTimeNs, long nodeBoundNs) {
+    boolean isNewOrigin =
+        link.addExchange(
+            probe.getEchoNs(), probe.getMonotonicNs(), probe.getHeldNs(), receiveTimeNs);
+    if (isNewOrigin) {
+      originNs = probe.getMonotonicNs();
+    }
+    if (isNewOrigin || probe.getStepCount() != stepCount) {
+      readings.reset();
+    }
+    stepCount = probe.getStepCount();
+    probeCount++;
+    marketBoundNs = (double) nodeBoundNs;
+    differenceNs = (double) (probe.getReadingNs() - link.toLocalOriginNs(probe.getMonotonicNs()));
+    readings.addReading((double) (probe.getMonotonicNs() - originNs), differenceNs);
+
+    // No clock is exact, so a bound of zero says as little as no bound.
+    boundNs =
+        probe.getReportedBoundNs() > 0
+            ? (double) probe.getReportedBoundNs()
+            : Double.POSITIVE_INFINITY;
+    boolean isBoundTighter = boundNs < asymmetry.getAssumedBoundNs() / 2;
+    if (link.getBlockCount() != blockCount || Long.bitCount(probeCount) == 1) {
+      blockCount = link.getBlockCount();
+      asymmetry.addBlock(
+          getApparentOffsetNs() - prior.getCentreNs(),
+          link.getHalfRoundTripNs(),
+          boundNs,
+          getCertainExtentNs());
+      if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0
+          || !asymmetry.isSettled()
+          || isBoundTighter) {
+        asymmetry.updatePosterior(
+            prior, marketBoundNs + Math.abs(prior.getCentreNs() - prior.getMarketOffsetNs()));
+      }
+    }
+  }
+
+  /** Returns the number of probes with an echo since the last reset. */
+  long getProbeCount() {
+    return probeCount;
+  }
+
+  /** Returns the reported bound, or infinity. */
+  double getReportedBoundNs() {
+    return boundNs;
+  }
+
+  /** Returns the clock's offset from market time if both directions were equally fast. */
+  double getApparentOffsetNs() {
+    return readings.getOffsetNs() + link.getOffsetNs();
+  }
+
+  /** Returns the clock's error without jitter, including any shift since the baseline. */
+  double getFollowedErrorNs() {
+    return getApparentOffsetNs() - prior.getCentreNs() - asymmetry.getAsymmetryNs();
+  }
+
+  /**
+   * Returns the best estimate of the clock's error without jitter. It leaves the reported bound
+   * only by what a change of the path cannot explain.
+   */
+  double getErrorNs() {
+    double errorNs = getFollowedErrorNs();
+    double excessNs = Math.max(0, Math.abs(errorNs) - boundNs);
+    return errorNs - Math.copySign(Math.min(excessNs, getPathChangeNs()), errorNs);
+  }
+
+  /** Returns how much of a shift in the followed error may be due to the path. */
+  double getPathChangeNs() {
+    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs());
+  }
+
+  /** Returns the latest reading's deviation from the clock's mean. */
+  double getReadingJitterNs() {
+    return differenceNs - readings.getOffsetNs();
+  }
+
+  /** Returns the lowest error without jitter that causality allows. */
+  double getMinErrorNs() {
+    return readings.getOffsetNs()
+        + link.getMinOffsetNs()
+        - prior.getMarketOffsetNs()
+        - getToleranceNs();
+  }
+
+  /** Returns the highest error without jitter that causality allows. */
+  double getMaxErrorNs() {
+    return readings.getOffsetNs()
+        + link.getMaxOffsetNs()
+        - prior.getMarketOffsetNs()
+        + getToleranceNs();
+  }
+
+  /** Returns the standard deviation of the estimated error's own error. */
+  double getDeviationNs() {
+    double deviationNs =
+        Math.sqrt(
+            readings.getOffsetVariance()
+                + Numbers.square(link.getDeviationNs())
+                + Numbers.square(asymmetry.getDeviationNs()));
+    return Math.min(deviationNs, Math.max(boundNs, Math.abs(getErrorNs())) / 2);
+  }
+
+  PathEvidence createEvidence() {
+    if (link.getBlockCount() < 2 || probeCount == 0) {
+      return PathEvidence.NONE;
+    }
+    double limitNs = Math.max(boundNs / 4, boundNs - getCertainExtentNs());
+    return new PathEvidence(
+        Math.round(getApparentOffsetNs()),
+        Math.round(link.getHalfRoundTripNs()),
+        Double.isInfinite(boundNs) ? Probe.NO_BOUND : Math.round(limitNs),
+        Math.round(asymmetry.getAsymmetryNs()));
+  }
+
+  /** Returns an extent that jitter of any usual shape reaches, and so a true bound includes. */
+  private double getCertainExtentNs() {
+    return 1.7 * jitter.getDeviationNs();
+  }
+
+  private double getToleranceNs() {
+    return marketBoundNs + prior.getMarketUncertaintyNs();
+  }
+}
