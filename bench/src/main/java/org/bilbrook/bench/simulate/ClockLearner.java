@@ -1,0 +1,115 @@
+package org.bilbrook.bench.simulate;
+
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.core.ordering.ModelBuilder;
+import org.bilbrook.core.ordering.PreparedModel;
+
+/** The service's learning under one set of settings: every estimator, the prior and the model. */
+final class ClockLearner {
+  private static final long MODEL_INTERVAL_NS = 500_000_000;
+
+  private final GatewayClockEstimator[] estimators;
+  private final ClockStatus[] modelledStatuses;
+  private final long[] previousReadingsNs;
+  private final int[] stepCounts;
+  private final ModelBuilder builder = new ModelBuilder();
+  private final LongArrayList timesNs = new LongArrayList();
+  private final LongArrayList boundsNs = new LongArrayList();
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private PreparedModel model = PreparedModel.createInitial();
+  private long nextBuildNs = Long.MIN_VALUE;
+  private long maxBuildDurationNs;
+
+  ClockLearner(int gatewayCount, ClockSettings settings) {
+    estimators = new GatewayClockEstimator[gatewayCount];
+    Arrays.setAll(estimators, gatewayId -> new GatewayClockEstimator(gatewayId, settings));
+    Arrays.stream(estimators).forEach(GatewayClockEstimator::startSession);
+    modelledStatuses = new ClockStatus[gatewayCount];
+    previousReadingsNs = new long[gatewayCount];
+    stepCounts = new int[gatewayCount];
+  }
+
+  /** Learns from a frame that holds the orders of {@code window} from {@code firstIndex} on. */
+  void observeFrame(
+      int gatewayId, Probe probe, long receiveTimeNs, OrderWindow window, int firstIndex) {
+    GatewayClockEstimator estimator = estimators[gatewayId];
+    estimator.setAsymmetryPrior(prior);
+    estimator.addProbe(probe, receiveTimeNs, 0);
+    long minStampNs = Long.MAX_VALUE;
+    long maxStampNs = Long.MIN_VALUE;
+    for (int index = firstIndex; index < window.getCount(); index++) {
+      minStampNs = Math.min(minStampNs, window.stampsNs.getLong(index));
+      maxStampNs = Math.max(maxStampNs, window.stampsNs.getLong(index));
+    }
+    if (firstIndex < window.getCount()) {
+      estimator.observeOrders(window.getCount() - firstIndex, minStampNs, maxStampNs);
+    }
+  }
+
+  /** Appends the times and bounds of the frame that {@link #observeFrame} has just seen. */
+  void correctOrders(int gatewayId, Probe probe, OrderWindow window, int firstIndex) {
+    GatewayClockEstimator estimator = estimators[gatewayId];
+    long floorNs =
+        probe.getStepCount() == stepCounts[gatewayId]
+            ? previousReadingsNs[gatewayId] - estimator.getJitterExtentNs()
+            : Long.MIN_VALUE;
+    previousReadingsNs[gatewayId] = probe.getReadingNs();
+    stepCounts[gatewayId] = probe.getStepCount();
+    long correctionNs = estimator.getCorrectionNs();
+    long boundNs = estimator.getBoundNs();
+    for (int index = firstIndex; index < window.getCount(); index++) {
+      timesNs.addLong(Math.max(floorNs, window.stampsNs.getLong(index)) - correctionNs);
+      boundsNs.addLong(boundNs);
+    }
+  }
+
+  /** Ends a window, and rebuilds the model periodically or after a status change, as a leader does. */
+  void finishWindow(long nowNs) {
+    timesNs.clear();
+    boundsNs.clear();
+    boolean hasStatusChange = false;
+    for (int gatewayId = 0; gatewayId < estimators.length; gatewayId++) {
+      hasStatusChange |= modelledStatuses[gatewayId] != getStatus(gatewayId);
+      modelledStatuses[gatewayId] = getStatus(gatewayId);
+    }
+    if (!hasStatusChange && nowNs < nextBuildNs) {
+      return;
+    }
+    nextBuildNs = nowNs + MODEL_INTERVAL_NS;
+    List<ClockSummary> summaries =
+        Arrays.stream(estimators).map(GatewayClockEstimator::createSummary).toList();
+    long startNs = System.nanoTime();
+    model = builder.buildModel(model, summaries).orElse(model);
+    maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
+    prior = AsymmetryPrior.fit(prior, summaries);
+  }
+
+  ClockStatus getStatus(int gatewayId) {
+    return estimators[gatewayId].getStatus();
+  }
+
+  PreparedModel getModel() {
+    return model;
+  }
+
+  /** Returns the stamp minus the learned error of the window's order at {@code index}. */
+  long getTimeNs(int index) {
+    return timesNs.getLong(index);
+  }
+
+  long getBoundNs(int index) {
+    return boundsNs.getLong(index);
+  }
+
+  long getMaxBuildDurationNs() {
+    return maxBuildDurationNs;
+  }
+}
