@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       ExplainCommand.class,
+      SimulateCommand.class,
       VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })

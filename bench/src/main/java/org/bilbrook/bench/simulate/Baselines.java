@@ -83,7 +83,8 @@ final class Baselines {
     return (window, ranks) -> {
       service.rankOrders(window, ranks);
       PreparedModel model = service.getModel();
-      // A back edge spans under two bounds, and the neighbour pass disorders keys by under two more.
+      // A back edge spans under two bounds, and the neighbour pass disorders keys by under two
+      // more.
       long scanLimitNs =
           4L
               * IntStream.range(0, Limits.MAX_GATEWAY_COUNT)

@@ -71,7 +71,9 @@ final class ClockLearner {
     }
   }
 
-  /** Ends a window, and rebuilds the model periodically or after a status change, as a leader does. */
+  /**
+   * Ends a window, and rebuilds the model periodically or after a status change, as a leader does.
+   */
   void finishWindow(long nowNs) {
     timesNs.clear();
     boundsNs.clear();

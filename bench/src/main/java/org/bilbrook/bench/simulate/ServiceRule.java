@@ -86,7 +86,8 @@ final class ServiceRule implements OrderingRule {
     for (int index = 0; index < window.getCount(); index++) {
       long offsetNs = keysNs[index] - minKeyNs;
       entriesBySlot[positions[(int) (offsetNs >> SLOT_BITS)]++] =
-          BatchOrderer.packEntry(offsetNs & ((1 << SLOT_BITS) - 1), window.gatewayIds.getInt(index));
+          BatchOrderer.packEntry(
+              offsetNs & ((1 << SLOT_BITS) - 1), window.gatewayIds.getInt(index));
     }
     return positions;
   }

@@ -26,8 +26,8 @@ public record SimulationReport(
    * @param closePairAccuracy the same for sampled pairs of any orders under 50 µs apart
    * @param rankAgreement (right pairs - wrong pairs) / all pairs, in blocks of 600 orders
    * @param winRatios first positions in races over true first positions, for healthy gateways
-   * @param degradedWinRatios the same for gateways whose error has passed 150 µs; the minimum leaves
-   *     out backdaters
+   * @param degradedWinRatios the same for gateways whose error has passed 150 µs; the minimum
+   *     leaves out backdaters
    */
   public record RuleResult(
       String name,
