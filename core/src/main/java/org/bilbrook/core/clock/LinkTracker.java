@@ -115,23 +115,36 @@ public final class LinkTracker {
     return isNewOrigin;
   }
 
+  /** Returns the remote clock's estimated reading at a local time since the latest exchange. */
+  public long toRemoteTimeNs(long localTimeNs) {
+    long elapsedNs = localTimeNs - localOriginNs;
+    return remoteOriginNs + elapsedNs + Math.round(getOffsetNs() + getRate() * (elapsedNs - nowNs));
+  }
+
+  /** Returns the largest error of {@link #toRemoteTimeNs} that causality allows. */
+  public long getBoundNs(long localTimeNs) {
+    double radiusNs = Math.max(getMaxOffsetNs() - getOffsetNs(), getOffsetNs() - getMinOffsetNs());
+    return Math.round(
+        radiusNs + CausalBracket.MAX_RATE_ERROR * (localTimeNs - localOriginNs - nowNs));
+  }
+
   /** Returns the local time that corresponds to {@code remoteTimeNs} at an offset of zero. */
-  public long toLocalOriginNs(long remoteTimeNs) {
+  long toLocalOriginNs(long remoteTimeNs) {
     return remoteTimeNs - remoteOriginNs + localOriginNs;
   }
 
   /** Returns the estimated offset at the latest exchange. */
-  public double getOffsetNs() {
+  double getOffsetNs() {
     return Numbers.clamp(predictOffsetNs(horizon, nowNs), bracket.getMinNs(), bracket.getMaxNs());
   }
 
   /** Returns the lowest offset that causality allows. */
-  public double getMinOffsetNs() {
+  double getMinOffsetNs() {
     return bracket.getMinNs();
   }
 
   /** Returns the highest offset that causality allows. */
-  public double getMaxOffsetNs() {
+  double getMaxOffsetNs() {
     return bracket.getMaxNs();
   }
 
@@ -141,7 +154,7 @@ public final class LinkTracker {
   }
 
   /** Returns half the round trip without queueing, over the horizon in use. */
-  public double getHalfRoundTripNs() {
+  double getHalfRoundTripNs() {
     return halfRoundTripsNs[horizon];
   }
 

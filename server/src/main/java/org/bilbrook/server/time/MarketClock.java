@@ -2,7 +2,7 @@ package org.bilbrook.server.time;
 
 /** The service's common clock, in epoch nanoseconds. Every method is thread-safe. */
 public interface MarketClock {
-  /** Returns the market time. It never decreases. */
+  /** Returns the market time. After the first synchronization it never decreases. */
   long getTimeNs();
 
   /** Returns how far this node's market time may be from the common market time. */

@@ -1,0 +1,51 @@
+package org.bilbrook.server.time;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * A host's two clocks.
+ *
+ * @param kernelId equal only for processes that read the same monotonic clock, or {@link
+ *     #UNKNOWN_KERNEL}
+ */
+public record HostClock(NanoClock monotonicClock, EpochNanoClock realTimeClock, long kernelId) {
+  public static final long UNKNOWN_KERNEL = 0;
+
+  private static final int READ_COUNT = 3;
+
+  /** Derives a kernel identifier from Linux's boot id and time namespace. */
+  static long readKernelId() {
+    try {
+      Path namespace = Path.of("/proc/self/ns/time");
+      String identity =
+          Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+              + (Files.isSymbolicLink(namespace) ? Files.readSymbolicLink(namespace) : "");
+      return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getLeastSignificantBits();
+    } catch (IOException notLinux) {
+      return UNKNOWN_KERNEL;
+    }
+  }
+
+  /** Returns real time minus monotonic time, from the least interrupted of several readings. */
+  long measureOffsetNs() {
+    long minDurationNs = Long.MAX_VALUE;
+    long offsetNs = 0;
+    for (int attempt = 0; attempt < READ_COUNT; attempt++) {
+      long startNs = monotonicClock.nanoTime();
+      long realTimeNs = realTimeClock.nanoTime();
+      long durationNs = monotonicClock.nanoTime() - startNs;
+      if (durationNs < minDurationNs) {
+        minDurationNs = durationNs;
+        offsetNs = realTimeNs - startNs - durationNs / 2;
+      }
+    }
+    return offsetNs;
+  }
+}
