@@ -2,5 +2,41 @@
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
     package="org.bilbrook.protocol.sbe.admin" id="6" version="1" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
-  <sbe:message name="Heartbeat" id="1"/>
+
+  <sbe:message name="CommandRequest" id="1" description="Operator to node">
+    <field name="requestId" id="1" type="int64"/>
+    <data name="command" id="2" type="text"/>
+    <data name="arguments" id="3" type="bytes" description="JSON object of strings"/>
+  </sbe:message>
+
+  <sbe:message name="CommandReply" id="2" description="Node to operator">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="isError" id="2" type="uint8"/>
+    <data name="body" id="3" type="bytes" description="JSON result, or UTF-8 error message"/>
+  </sbe:message>
+
+  <sbe:message name="RegistrySubscription" id="3" description="Ingress or relay to replica">
+    <field name="knownVersion" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="RegistryUpdate" id="4" description="Leader to subscriber">
+    <field name="registryVersion" id="1" type="int64"/>
+    <data name="content" id="2" type="bytes" description="RegistryDocument; empty at version 0"/>
+  </sbe:message>
+
+  <sbe:message name="Heartbeat" id="5" description="Replica to subscriber"/>
+
+  <sbe:message name="RegistryDocument" id="6" description="The firm registry as stored in the log">
+    <group name="firms" id="1" description="In order of firm id">
+      <field name="maxOrdersPerSecond" id="1" type="int64"/>
+      <field name="pinnedDelayNs" id="2" type="int64"/>
+      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher"/>
+      <field name="isRevoked" id="4" type="uint8"/>
+      <group name="gateways" id="5">
+        <field name="gatewayId" id="1" type="uint16"/>
+      </group>
+      <data name="name" id="6" type="text"/>
+      <data name="tokenHash" id="7" type="text"/>
+    </group>
+  </sbe:message>
 </sbe:messageSchema>

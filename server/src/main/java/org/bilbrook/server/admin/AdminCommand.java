@@ -12,4 +12,13 @@ public interface AdminCommand {
    * @throws Exception whose message the operator receives
    */
   Object execute(Map<String, String> arguments) throws Exception;
+
+  /** Returns a required argument, or throws {@link IllegalArgumentException}. */
+  static String getArgument(Map<String, String> arguments, String name) {
+    String value = arguments.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException("argument " + name + " is missing");
+    }
+    return value;
+  }
 }

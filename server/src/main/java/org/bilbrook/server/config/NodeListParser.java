@@ -64,6 +64,9 @@ final class NodeListParser {
     table.rejectUnknownKeys();
 
     String name = getName(table, "name");
+    if (name.equals("admin") || name.equals("ca")) {
+      throw table.createError("name", name + " is reserved for a certificate");
+    }
     NodeRole role = table.getEnum("role", NodeRole.class);
     if (hasThreads && role == NodeRole.REPLICA) {
       throw table.createError("threads", "applies only to an ingress or a relay");

@@ -1,0 +1,34 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.bilbrook.server.admin.CertificateAuthority;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.config.ClusterConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "certificate",
+    description = "Issues or renews the certificate of a node or of the operator. Needs ca.key.")
+final class CertificateCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = "A node's name, or admin.")
+  private List<String> names = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig cluster = clusterOptions.loadCluster();
+    names.stream().filter(name -> !name.equals(CertificateStore.ADMIN_NAME)).forEach(cluster::getNode);
+    var store = new CertificateStore(cluster);
+    for (String name : names) {
+      new CertificateAuthority(store).issueCertificate(name);
+      System.out.println("Wrote " + store.getCertificateFile(name) + " and " + store.getKeyFile(name));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,26 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.launch.SettingsTables;
+import picocli.CommandLine.Option;
+
+/** The option that names the cluster file. */
+final class ClusterOptions {
+  @Option(
+      names = {"-c", "--config"},
+      paramLabel = "FILE",
+      defaultValue = "${env:BILBROOK_CONFIG:-cluster.toml}",
+      description = "The cluster file (default: BILBROOK_CONFIG, or cluster.toml).")
+  private Path file = Path.of("");
+
+  ClusterConfig loadCluster() {
+    return SettingsTables.loadCluster(file);
+  }
+
+  AdminClient openAdminClient() throws IOException {
+    return AdminClient.open(loadCluster());
+  }
+}

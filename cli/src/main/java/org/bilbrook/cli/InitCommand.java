@@ -1,0 +1,133 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodePorts;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.ClusterInitializer;
+import org.bilbrook.server.launch.Retention;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "init",
+    description = "Writes the cluster file and the certificates of a new cluster.",
+    sortOptions = false,
+    showDefaultValues = true)
+final class InitCommand implements Callable<Integer> {
+  private static final int PORT_ALIGNMENT = 100;
+
+  @Parameters(
+      paramLabel = "HOST[@ZONE]",
+      description = "Hosts that each run a replica, an ingress and a relay.",
+      showDefaultValue = Visibility.NEVER)
+  private List<String> sharedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--retention",
+      required = true,
+      paramLabel = "POLICY",
+      showDefaultValue = Visibility.NEVER,
+      description = "What the log keeps: 'keep' (all), an age (30d), a size (2TiB) or 30d,2TiB.")
+  private String retention = "";
+
+  @Option(names = "--directory", paramLabel = "DIRECTORY", description = "Where to write.")
+  private Path directory = Path.of(".");
+
+  @Option(names = "--name", description = "Name of the cluster.")
+  private String name = "bilbrook";
+
+  @Option(
+      names = "--replicas",
+      split = ",",
+      paramLabel = "HOST[@ZONE]",
+      showDefaultValue = Visibility.NEVER,
+      description = "Further hosts that run only a replica.")
+  private List<String> replicaHosts = new ArrayList<>();
+
+  @Option(
+      names = "--ingresses",
+      split = ",",
+      paramLabel = "HOST[@ZONE]",
+      showDefaultValue = Visibility.NEVER,
+      description = "Further hosts that run only an ingress.")
+  private List<String> ingressHosts = new ArrayList<>();
+
+  @Option(
+      names = "--relays",
+      split = ",",
+      paramLabel = "HOST[@ZONE]",
+      showDefaultValue = Visibility.NEVER,
+      description = "Further hosts that run only a relay.")
+  private List<String> relayHosts = new ArrayList<>();
+
+  @Option(names = "--ingress-threads", paramLabel = "N", description = "Workers of each ingress.")
+  private int ingressThreadCount = 1;
+
+  @Option(names = "--relay-threads", paramLabel = "N", description = "Workers of each relay.")
+  private int relayThreadCount = 1;
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "First port on each host.")
+  private int basePort = 7100;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIRECTORY",
+      description = "Parent of the nodes' data directories, absolute or relative to the file.")
+  private Path dataDirectory = Path.of("data");
+
+  private final Map<String, Integer> nextPorts = new HashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    int replicaCount = sharedHosts.size() + replicaHosts.size();
+    if (replicaCount != 3 && replicaCount != 5) {
+      throw new IllegalArgumentException("a cluster needs 3 or 5 replica hosts, but got " + replicaCount);
+    }
+    List<NodeConfig> nodes = new ArrayList<>(createNodes(NodeRole.REPLICA, replicaHosts, 1));
+    nodes.addAll(createNodes(NodeRole.INGRESS, ingressHosts, ingressThreadCount));
+    nodes.addAll(createNodes(NodeRole.RELAY, relayHosts, relayThreadCount));
+    ClusterConfig cluster =
+        ClusterInitializer.initializeCluster(
+            directory, name, nodes, Retention.parse(retention), Map.of());
+
+    System.out.println("Wrote " + cluster.getFile() + " and certificates/ beside it.");
+    System.out.println("A node needs that file, certificates/ca.pem and its own NAME.pem and NAME.key.");
+    System.out.println("Keep ca.key and admin.key off the nodes. Start each node for the first time with:\n");
+    for (NodeConfig node : cluster.getNodes()) {
+      System.out.printf(
+          "  bilbrook node --config cluster.toml --name %s%s  # on %s%n",
+          node.name(), node.role() == NodeRole.REPLICA ? " --create-cluster" : "", node.host());
+    }
+    return 0;
+  }
+
+  private List<NodeConfig> createNodes(NodeRole role, List<String> roleHosts, int threadCount) {
+    List<String> hosts = new ArrayList<>(sharedHosts);
+    hosts.addAll(roleHosts);
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String hostAndZone : hosts) {
+      String[] parts = hostAndZone.split("@", 2);
+      String host = parts[0];
+      // Without a stated zone, each host counts as its own failure domain.
+      String zone = parts.length == 2 ? parts[1] : host.replaceAll("^:+", "").replace(':', '-');
+      int port = nextPorts.getOrDefault(host, basePort);
+      int portCount = NodePorts.getPortCount(role, threadCount);
+      nextPorts.put(host, port + Math.ceilDiv(portCount, PORT_ALIGNMENT) * PORT_ALIGNMENT);
+      String nodeName = role + "-" + (nodes.size() + 1);
+      nodes.add(
+          new NodeConfig(
+              nodeName, role, host, host, new NodePorts(port), zone, threadCount, List.of(), dataDirectory.resolve(nodeName)));
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,101 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.server.admin.FirmSpec;
+import org.bilbrook.server.admin.SecretFiles;
+import org.bilbrook.server.launch.ClusterInitializer;
+import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.Retention;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "local",
+    description = {
+      "Runs a whole cluster on loopback until Ctrl-C.",
+      "Creates it, with a firm named demo, unless the directory already holds one."
+    },
+    sortOptions = false,
+    showDefaultValues = true)
+final class LocalCommand implements Callable<Integer> {
+  private static final long MONITOR_INTERVAL_MS = 200;
+  private static final FirmSpec DEMO_FIRM =
+      new FirmSpec("demo", Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT), 2, Firm.NO_RATE_LIMIT);
+
+  @Option(names = "--directory", paramLabel = "DIRECTORY", description = "Holds all files.")
+  private Path directory = Path.of("local-cluster");
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Replicas: 3 or 5.")
+  private int replicaCount = 3;
+
+  @Option(names = "--ingresses", paramLabel = "N", description = "Ingress nodes.")
+  private int ingressCount = 2;
+
+  @Option(names = "--relays", paramLabel = "N", description = "Relay nodes.")
+  private int relayCount = 2;
+
+  @Option(names = "--retention", paramLabel = "POLICY", description = "As for init.")
+  private String retention = "keep";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    boolean isNew = !Files.exists(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
+    System.out.println((isNew ? "Creating a cluster in " : "Restarting the cluster in ") + directory);
+    try (LocalCluster cluster =
+        isNew ? LocalCluster.start(directory, createTopology()) : LocalCluster.restart(directory)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      Path credentialsFile = directory.resolve("demo.credentials");
+      if (isNew) {
+        Credentials credentials = cluster.addFirms(List.of(DEMO_FIRM)).getFirst();
+        SecretFiles.writeSecret(credentialsFile, credentials.toFileText());
+      }
+      for (LocalNode node : cluster.getNodes()) {
+        System.out.printf("  %-12s pid %-8d log %s%n", node.getName(), node.getPid(), node.getLogFile());
+      }
+      System.out.println("Cluster file: " + directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
+      System.out.println("Credentials:  " + credentialsFile);
+      System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
+      reportExits(cluster);
+    }
+    return 1;
+  }
+
+  private LocalTopology createTopology() {
+    Retention limits = Retention.parse(retention);
+    return LocalTopology.createDefault()
+        .withReplicas(replicaCount)
+        .withIngresses(ingressCount, 1)
+        .withRelays(relayCount, 1)
+        .withRetention(limits.ageNs(), limits.sizeBytes());
+  }
+
+  /** Leaves the other nodes running, so that a user can kill one and start it again manually. */
+  private static void reportExits(LocalCluster cluster) throws InterruptedException {
+    Set<LocalNode> reportedNodes = new HashSet<>();
+    while (cluster.getNodes().stream().anyMatch(LocalNode::isAlive)) {
+      Thread.sleep(MONITOR_INTERVAL_MS);
+      for (LocalNode node : cluster.getNodes()) {
+        if (node.getUnexpectedExitStatus().isPresent() && reportedNodes.add(node)) {
+          System.out.printf(
+              "%s exited with status %d. To start it: bilbrook node --config %s --name %s%n",
+              node.getName(),
+              node.getUnexpectedExitStatus().getAsInt(),
+              cluster.getConfig().getFile(),
+              node.getName());
+        }
+      }
+    }
+  }
+}

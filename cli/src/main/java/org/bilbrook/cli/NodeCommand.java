@@ -1,0 +1,53 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.ConfigException;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.launch.NodeProcess;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node of a cluster in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(
+      names = "--name",
+      paramLabel = "NODE",
+      description = "The node to run (default: the only one whose private key is on this host).")
+  private @Nullable String name;
+
+  @Option(
+      names = "--create-cluster",
+      description = "Only for the first start of each replica of a new cluster.")
+  private boolean isCreatingCluster;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig cluster = clusterOptions.loadCluster();
+    NodeConfig node = name == null ? findLocalNode(cluster) : cluster.getNode(name);
+    NodeProcess.runNode(cluster, node, isCreatingCluster, UnaryOperator.identity());
+    return 0;
+  }
+
+  private static NodeConfig findLocalNode(ClusterConfig cluster) {
+    var certificates = new CertificateStore(cluster);
+    List<String> names =
+        cluster.getNodes().stream()
+            .map(NodeConfig::name)
+            .filter(nodeName -> Files.exists(certificates.getKeyFile(nodeName)))
+            .toList();
+    if (names.size() != 1) {
+      throw new ConfigException("choose a node with --name; this host has the keys of " + names);
+    }
+    return cluster.getNode(names.getFirst());
+  }
+}

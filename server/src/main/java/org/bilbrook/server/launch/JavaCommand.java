@@ -1,0 +1,35 @@
+package org.bilbrook.server.launch;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Builds the command line of a node's JVM from this JVM and the option files of the launcher. */
+final class JavaCommand {
+  private JavaCommand() {}
+
+  /** Returns the command up to the main class; the option files are copied to {@code directory}. */
+  static List<String> createNodeCommand(Path directory, Class<?> mainClass) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    for (String name : List.of("common.options", "node.options")) {
+      Path file = Files.createDirectories(directory.resolve("jvm")).resolve(name);
+      try (InputStream options = JavaCommand.class.getResourceAsStream("/jvm/" + name)) {
+        Files.copy(Objects.requireNonNull(options), file, StandardCopyOption.REPLACE_EXISTING);
+      }
+      command.add("@" + file);
+    }
+    String extraOptions = System.getenv().getOrDefault("BILBROOK_NODE_JAVA_OPTIONS", "").strip();
+    if (!extraOptions.isEmpty()) {
+      command.addAll(List.of(extraOptions.split("\\s+")));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    return command;
+  }
+}

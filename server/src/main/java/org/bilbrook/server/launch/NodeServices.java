@@ -1,0 +1,22 @@
+package org.bilbrook.server.launch;
+
+import java.io.IOException;
+import org.bilbrook.server.admin.ConfigurationStore;
+import org.bilbrook.server.node.ControlService;
+import org.bilbrook.server.node.NodeRuntime;
+
+/** Starts the services of a node's role. */
+final class NodeServices {
+  private NodeServices() {}
+
+  static void startServices(NodeRuntime runtime) throws IOException {
+    // runtime.setMarketClock(TimeService.start(runtime));
+    ConfigurationStore store = null;
+    switch (runtime.getNode().role()) {
+      case REPLICA -> {} // store = ReplicaService.start(runtime);
+      case INGRESS -> {} // IngressService.start(runtime);
+      case RELAY -> {} // RelayService.start(runtime);
+    }
+    ControlService.start(runtime, store);
+  }
+}

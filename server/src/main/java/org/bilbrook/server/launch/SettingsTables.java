@@ -1,0 +1,33 @@
+package org.bilbrook.server.launch;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.node.HttpSettings;
+import org.bilbrook.server.sequencer.SequencerSettings;
+
+/** The settings tables of the cluster file. */
+public final class SettingsTables {
+  /** The defaults of every table. */
+  public static final List<Record> DEFAULTS =
+      List.of(
+          LogSettings.DEFAULTS,
+          ClockSettings.DEFAULTS,
+          SequencerSettings.DEFAULTS,
+          HttpSettings.DEFAULTS);
+
+  private SettingsTables() {}
+
+  /** Loads a cluster file and validates all of it, including the tables of other roles. */
+  public static ClusterConfig loadCluster(Path file) {
+    return validateCluster(ClusterConfig.load(file));
+  }
+
+  static ClusterConfig validateCluster(ClusterConfig cluster) {
+    DEFAULTS.forEach(cluster::getSettings);
+    cluster.rejectUnknownKeys();
+    return cluster;
+  }
+}

@@ -1,0 +1,80 @@
+package org.bilbrook.server.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.admin.AdminAcceptor;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.admin.ConfigurationStore;
+import org.bilbrook.server.admin.NodeHealth;
+import org.bilbrook.server.admin.RegistryCommands;
+import org.bilbrook.server.admin.RegistryHolder;
+import org.bilbrook.server.admin.RegistryPublisher;
+import org.bilbrook.server.admin.RegistrySubscriber;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the control thread (admin port and firm registry) and the HTTP endpoints of a node. */
+public final class ControlService {
+  private ControlService() {}
+
+  /**
+   * Starts the service. Call it last, so that nobody reads readiness before all checks exist.
+   *
+   * @param store null unless the node is a replica
+   */
+  public static void start(NodeRuntime runtime, @Nullable ConfigurationStore store)
+      throws IOException {
+    NodeConfig node = runtime.getNode();
+    RegistryHolder registry = runtime.getFirmRegistry();
+    Network network = runtime.createNetwork();
+    RegistryPublisher publisher = null;
+    Agent registryAgent;
+    if (store == null) {
+      registryAgent =
+          new RegistrySubscriber(
+              network,
+              runtime.getCluster().getNodes(NodeRole.REPLICA),
+              replica -> Security.forClient(runtime.getTlsMaterial(), replica.name()),
+              registry);
+      runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
+    } else {
+      publisher = new RegistryPublisher(store, registry, network.getClock());
+      registryAgent = publisher;
+      RegistryCommands.addCommands(runtime.getDispatcher(), store);
+      runtime
+          .getMetrics()
+          .addGauge("leader", "1 if this replica leads", () -> store.isLeader() ? 1 : 0);
+    }
+    runtime.addStatus("health", () -> getHealth(runtime, store));
+    runtime.addAdminCommand(NodeHealth.COMMAND, _ -> getHealth(runtime, store));
+    runtime.addAdminCommand(NodeHealth.STATUS_COMMAND, _ -> runtime.collectStatus());
+
+    Set<String> nodeNames =
+        runtime.getCluster().getNodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
+    network.listen(
+        node.getBindAddress(node.ports().getAdminPort()),
+        Security.forMutualServer(runtime.getTlsMaterial()),
+        new AdminAcceptor(runtime.getDispatcher(), publisher, nodeNames));
+    runtime.startEventLoop(
+        "control", network, IdlePolicy.BLOCKING, List.of(runtime.getDispatcher(), registryAgent));
+
+    ProcessMetrics.addMetrics(
+        runtime, new CertificateStore(runtime.getCluster()).loadCertificate(node.name()));
+    runtime.closeOnShutdown(new HttpEndpoints(runtime));
+  }
+
+  private static NodeHealth getHealth(NodeRuntime runtime, @Nullable ConfigurationStore store) {
+    return new NodeHealth(
+        true,
+        store != null && store.isLeader(),
+        runtime.getFirmRegistry().get().getVersion(),
+        runtime.findUnmetConditions());
+  }
+}

@@ -1,0 +1,225 @@
+package org.bilbrook.server.node;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.admin.AdminCommand;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.admin.CommandDispatcher;
+import org.bilbrook.server.admin.RegistryHolder;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.TlsMaterial;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the threads, resources and registrations of one node. */
+public final class NodeRuntime implements NodeContext, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final int MAX_ADMIN_THREAD_COUNT = 16;
+  private static final long LIVENESS_TIMEOUT_S = 2;
+
+  private final ClusterConfig cluster;
+  private final NodeConfig node;
+  private final boolean isCreatingCluster;
+  private final Supplier<Network> networkFactory;
+  private final BiConsumer<String, Throwable> failureHandler;
+  private final TlsMaterial tlsMaterial;
+  private final RegistryHolder registry = new RegistryHolder();
+  private final NodeMetrics metrics = new NodeMetrics();
+  private final CommandDispatcher dispatcher;
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final List<Map.Entry<String, EventLoop>> eventLoops = new CopyOnWriteArrayList<>();
+  private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
+  private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
+  private volatile @Nullable MarketClock marketClock;
+  private volatile boolean isClosing;
+
+  /**
+   * Loads the node's certificate.
+   *
+   * @param failureHandler receives the name of a failed component and the cause
+   */
+  public NodeRuntime(
+      ClusterConfig cluster,
+      NodeConfig node,
+      boolean isCreatingCluster,
+      Supplier<Network> networkFactory,
+      BiConsumer<String, Throwable> failureHandler)
+      throws IOException {
+    this.cluster = cluster;
+    this.node = node;
+    this.isCreatingCluster = isCreatingCluster;
+    this.networkFactory = networkFactory;
+    this.failureHandler = failureHandler;
+    this.tlsMaterial = new CertificateStore(cluster).loadMaterial(node.name());
+    var adminExecutor =
+        new ThreadPoolExecutor(
+            0,
+            MAX_ADMIN_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("admin-", 0).daemon().factory());
+    this.dispatcher = new CommandDispatcher(adminExecutor);
+    resources.push(adminExecutor::shutdown);
+  }
+
+  public void setMarketClock(MarketClock marketClock) {
+    this.marketClock = marketClock;
+  }
+
+  @Override
+  public ClusterConfig getCluster() {
+    return cluster;
+  }
+
+  @Override
+  public NodeConfig getNode() {
+    return node;
+  }
+
+  @Override
+  public boolean isCreatingCluster() {
+    return isCreatingCluster;
+  }
+
+  @Override
+  public TlsMaterial getTlsMaterial() {
+    return tlsMaterial;
+  }
+
+  @Override
+  public MarketClock getMarketClock() {
+    return Objects.requireNonNull(marketClock, "the time service has not started");
+  }
+
+  @Override
+  public RegistryHolder getFirmRegistry() {
+    return registry;
+  }
+
+  @Override
+  public Network createNetwork() {
+    return networkFactory.get();
+  }
+
+  @Override
+  public EventLoop startEventLoop(
+      String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents) {
+    EventLoop loop =
+        EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
+    eventLoops.add(Map.entry(name, loop));
+    closeOnShutdown(loop);
+    return loop;
+  }
+
+  @Override
+  public void failNode(String component, Throwable cause) {
+    if (isClosing) {
+      LOG.warn("{} failed during shutdown: {}", component, cause.toString());
+    } else {
+      failureHandler.accept(component, cause);
+    }
+  }
+
+  @Override
+  public void closeOnShutdown(AutoCloseable resource) {
+    resources.push(resource);
+  }
+
+  @Override
+  public NodeMetrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public void addStatus(String section, Supplier<?> status) {
+    if (statusSections.putIfAbsent(section, status) != null) {
+      throw new IllegalStateException("status section " + section + " is already registered");
+    }
+  }
+
+  @Override
+  public void addReadinessCheck(String condition, BooleanSupplier isReady) {
+    checks.add(Map.entry(condition, isReady));
+  }
+
+  @Override
+  public void addAdminCommand(String name, AdminCommand command) {
+    dispatcher.addCommand(name, command);
+  }
+
+  /** Returns the readiness conditions that do not hold. */
+  public List<String> findUnmetConditions() {
+    return checks.stream()
+        .filter(check -> !check.getValue().getAsBoolean())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    isClosing = true;
+    for (AutoCloseable resource; (resource = resources.poll()) != null; ) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        failNode("shutdown", e);
+      }
+    }
+  }
+
+  CommandDispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  Map<String, Object> collectStatus() {
+    Map<String, Object> status = new LinkedHashMap<>();
+    statusSections.forEach((section, supplier) -> status.put(section, supplier.get()));
+    return status;
+  }
+
+  /** Returns the event loops that do not run a task in time. Costs them nothing between calls. */
+  List<String> findStalledThreads() {
+    List<CompletableFuture<Boolean>> probes = new ArrayList<>();
+    List<Map.Entry<String, EventLoop>> loops = List.copyOf(eventLoops);
+    for (Map.Entry<String, EventLoop> loop : loops) {
+      try {
+        probes.add(
+            CompletableFuture.supplyAsync(() -> true, loop.getValue())
+                .completeOnTimeout(false, LIVENESS_TIMEOUT_S, TimeUnit.SECONDS));
+      } catch (RejectedExecutionException e) {
+        probes.add(CompletableFuture.completedFuture(false));
+      }
+    }
+    List<String> stalled = new ArrayList<>();
+    for (int index = 0; index < loops.size(); index++) {
+      if (!probes.get(index).join()) {
+        stalled.add(loops.get(index).getKey());
+      }
+    }
+    return stalled;
+  }
+}
