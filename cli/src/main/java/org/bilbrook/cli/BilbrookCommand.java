@@ -22,6 +22,11 @@ import picocli.CommandLine.ScopeType;
       ExplainCommand.class,
       SimulateCommand.class,
       VerifyCommand.class,
+      LocalCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      FirmCommand.class,
+      CertificateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class BilbrookCommand {

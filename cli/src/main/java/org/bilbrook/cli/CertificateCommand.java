@@ -23,11 +23,14 @@ final class CertificateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = clusterOptions.loadCluster();
-    names.stream().filter(name -> !name.equals(CertificateStore.ADMIN_NAME)).forEach(cluster::getNode);
+    names.stream()
+        .filter(name -> !name.equals(CertificateStore.ADMIN_NAME))
+        .forEach(cluster::getNode);
     var store = new CertificateStore(cluster);
     for (String name : names) {
       new CertificateAuthority(store).issueCertificate(name);
-      System.out.println("Wrote " + store.getCertificateFile(name) + " and " + store.getKeyFile(name));
+      System.out.println(
+          "Wrote " + store.getCertificateFile(name) + " and " + store.getKeyFile(name));
     }
     return 0;
   }

@@ -192,7 +192,8 @@ final class FirmCommand {
       List<String> staleNodes = manager.awaitPropagation();
       if (!staleNodes.isEmpty()) {
         System.err.println(
-            "bilbrook: the change is committed, but these nodes have not confirmed it: " + staleNodes);
+            "bilbrook: the change is committed, but these nodes have not confirmed it: "
+                + staleNodes);
       }
     }
   }

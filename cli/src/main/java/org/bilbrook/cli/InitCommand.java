@@ -91,7 +91,8 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     int replicaCount = sharedHosts.size() + replicaHosts.size();
     if (replicaCount != 3 && replicaCount != 5) {
-      throw new IllegalArgumentException("a cluster needs 3 or 5 replica hosts, but got " + replicaCount);
+      throw new IllegalArgumentException(
+          "a cluster needs 3 or 5 replica hosts, but got " + replicaCount);
     }
     List<NodeConfig> nodes = new ArrayList<>(createNodes(NodeRole.REPLICA, replicaHosts, 1));
     nodes.addAll(createNodes(NodeRole.INGRESS, ingressHosts, ingressThreadCount));
@@ -101,8 +102,10 @@ final class InitCommand implements Callable<Integer> {
             directory, name, nodes, Retention.parse(retention), Map.of());
 
     System.out.println("Wrote " + cluster.getFile() + " and certificates/ beside it.");
-    System.out.println("A node needs that file, certificates/ca.pem and its own NAME.pem and NAME.key.");
-    System.out.println("Keep ca.key and admin.key off the nodes. Start each node for the first time with:\n");
+    System.out.println(
+        "A node needs that file, certificates/ca.pem and its own NAME.pem and NAME.key.");
+    System.out.println(
+        "Keep ca.key and admin.key off the nodes. Start each node for the first time with:\n");
     for (NodeConfig node : cluster.getNodes()) {
       System.out.printf(
           "  bilbrook node --config cluster.toml --name %s%s  # on %s%n",
@@ -126,7 +129,15 @@ final class InitCommand implements Callable<Integer> {
       String nodeName = role + "-" + (nodes.size() + 1);
       nodes.add(
           new NodeConfig(
-              nodeName, role, host, host, new NodePorts(port), zone, threadCount, List.of(), dataDirectory.resolve(nodeName)));
+              nodeName,
+              role,
+              host,
+              host,
+              new NodePorts(port),
+              zone,
+              threadCount,
+              List.of(),
+              dataDirectory.resolve(nodeName)));
     }
     return nodes;
   }

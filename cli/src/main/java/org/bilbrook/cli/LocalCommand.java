@@ -51,7 +51,8 @@ final class LocalCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     boolean isNew = !Files.exists(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
-    System.out.println((isNew ? "Creating a cluster in " : "Restarting the cluster in ") + directory);
+    System.out.println(
+        (isNew ? "Creating a cluster in " : "Restarting the cluster in ") + directory);
     try (LocalCluster cluster =
         isNew ? LocalCluster.start(directory, createTopology()) : LocalCluster.restart(directory)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
@@ -62,9 +63,11 @@ final class LocalCommand implements Callable<Integer> {
         SecretFiles.writeSecret(credentialsFile, credentials.toFileText());
       }
       for (LocalNode node : cluster.getNodes()) {
-        System.out.printf("  %-12s pid %-8d log %s%n", node.getName(), node.getPid(), node.getLogFile());
+        System.out.printf(
+            "  %-12s pid %-8d log %s%n", node.getName(), node.getPid(), node.getLogFile());
       }
-      System.out.println("Cluster file: " + directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
+      System.out.println(
+          "Cluster file: " + directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
       System.out.println("Credentials:  " + credentialsFile);
       System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
       reportExits(cluster);

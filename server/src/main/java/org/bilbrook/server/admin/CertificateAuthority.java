@@ -1,14 +1,12 @@
 package org.bilbrook.server.admin;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -16,12 +14,12 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -77,7 +75,8 @@ public final class CertificateAuthority {
       KeyPair keys = generateKeys();
       var subject = new X500Principal("CN=" + name);
       X509v3CertificateBuilder builder =
-          createBuilder(ca.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
+          createBuilder(
+                  ca.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(
@@ -124,7 +123,8 @@ public final class CertificateAuthority {
       if (pem == null) {
         throw new IOException(store.getKeyFile(CertificateStore.CA_NAME) + " is not a PEM key");
       }
-      return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
     }
   }
 
@@ -132,8 +132,11 @@ public final class CertificateAuthority {
       String name, X509v3CertificateBuilder builder, PrivateKey signingKey, PrivateKey subjectKey)
       throws IOException, OperatorCreationException {
     byte[] certificate =
-        builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)).getEncoded();
-    SecretFiles.writeSecret(store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()));
+        builder
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))
+            .getEncoded();
+    SecretFiles.writeSecret(
+        store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()));
     Files.writeString(store.getCertificateFile(name), encodePem("CERTIFICATE", certificate));
   }
 

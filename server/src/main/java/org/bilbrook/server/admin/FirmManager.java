@@ -33,7 +33,8 @@ public final class FirmManager {
   public FirmManager(AdminClient client, Duration timeout) throws IOException {
     this.client = client;
     this.timeout = timeout;
-    this.caCertificate = new CertificateStore(client.getCluster()).loadCertificate(CertificateStore.CA_NAME);
+    this.caCertificate =
+        new CertificateStore(client.getCluster()).loadCertificate(CertificateStore.CA_NAME);
   }
 
   /** Returns the leader's registry. */
@@ -65,7 +66,8 @@ public final class FirmManager {
   }
 
   /** Sets those limits of {@link Firm} that are not null. */
-  public void setLimits(String name, @Nullable Long maxOrdersPerSecond, @Nullable Long pinnedDelayNs)
+  public void setLimits(
+      String name, @Nullable Long maxOrdersPerSecond, @Nullable Long pinnedDelayNs)
       throws IOException {
     if (maxOrdersPerSecond != null && maxOrdersPerSecond < 0) {
       throw new IllegalArgumentException("the rate limit is negative: " + maxOrdersPerSecond);
@@ -115,7 +117,9 @@ public final class FirmManager {
         }
         Map<String, String> arguments = createSetArguments(registry.getVersion(), firms);
         wasSubmitted = true;
-        if (!client.callNode(leader, RegistryCommands.SET_COMMAND, arguments, timeout).asBoolean()) {
+        if (!client
+            .callNode(leader, RegistryCommands.SET_COMMAND, arguments, timeout)
+            .asBoolean()) {
           throw new IOException("the registry or the leader changed concurrently");
         }
       } catch (IOException e) {

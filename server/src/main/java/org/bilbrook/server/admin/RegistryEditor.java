@@ -17,7 +17,8 @@ final class RegistryEditor {
   private RegistryEditor() {}
 
   /** Appends a firm for each of {@code specs}, with the token hash at the same index. */
-  static List<Firm> addFirms(FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
+  static List<Firm> addFirms(
+      FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
     List<Firm> firms = new ArrayList<>(registry.getFirms());
     int nextGatewayId =
         firms.stream().flatMap(firm -> firm.gatewayIds().stream()).reduce(-1, Math::max) + 1;
@@ -35,7 +36,8 @@ final class RegistryEditor {
       if (endGatewayId > Limits.MAX_GATEWAY_COUNT) {
         throw new IllegalArgumentException(
             "firm %s needs %d gateway ids, but %d of %d are in use"
-                .formatted(spec.name(), spec.gatewayCount(), nextGatewayId, Limits.MAX_GATEWAY_COUNT));
+                .formatted(
+                    spec.name(), spec.gatewayCount(), nextGatewayId, Limits.MAX_GATEWAY_COUNT));
       }
       firms.add(
           new Firm(

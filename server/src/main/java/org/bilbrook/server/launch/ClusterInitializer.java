@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.tomlj.Toml;
 import java.util.stream.Collectors;
 import org.bilbrook.server.admin.CertificateAuthority;
 import org.bilbrook.server.admin.CertificateStore;
@@ -16,6 +15,7 @@ import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.config.SettingsBinder;
 import org.bilbrook.server.config.Units;
+import org.tomlj.Toml;
 
 /** Writes the commented cluster file and the certificates of a new cluster. */
 public final class ClusterInitializer {
@@ -50,12 +50,18 @@ public final class ClusterInitializer {
           "log",
           """
           The replicated log. History older than retention_age, or beyond retention_bytes on a
-          # replica, is deleted; 0 means no limit. 2 million orders a second write 7.6 TB a day.""",
-          "clock", "When a gateway's clock counts as degraded, and the longest wait for an order.",
-          "ingress", "Slots, sessions and limits of order entry.",
-          "sequencer", "Merging and model fitting on the leader.",
-          "release", "Simultaneous release to participants.",
-          "http", "Metrics, liveness and readiness at base_port + 1; loopback unless bind is set.");
+          # replica, is deleted; 0 means no limit. 2 million orders a second write 7.6 TB a day.\
+          """,
+          "clock",
+          "When a gateway's clock counts as degraded, and the longest wait for an order.",
+          "ingress",
+          "Slots, sessions and limits of order entry.",
+          "sequencer",
+          "Merging and model fitting on the leader.",
+          "release",
+          "Simultaneous release to participants.",
+          "http",
+          "Metrics, liveness and readiness at base_port + 1; loopback unless bind is set.");
 
   private ClusterInitializer() {}
 

@@ -1,6 +1,5 @@
 package org.bilbrook.server.launch;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -98,7 +98,8 @@ public final class LocalNode {
 
   /** Returns the line of the log that explains an exit. */
   public String describeExit() throws IOException {
-    List<String> lines = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8).lines().toList();
+    List<String> lines =
+        new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8).lines().toList();
     return lines.reversed().stream()
         .filter(line -> line.startsWith("bilbrook: ") || line.contains(" exits because "))
         .findFirst()

@@ -96,7 +96,8 @@ public final class LocalTopology {
       nodes.add(createNode(ports, "replica", NodeRole.REPLICA, index, 1, List.of()));
     }
     for (int index = 0; index < ingressCount; index++) {
-      nodes.add(createNode(ports, "ingress", NodeRole.INGRESS, index, ingressThreadCount, List.of()));
+      nodes.add(
+          createNode(ports, "ingress", NodeRole.INGRESS, index, ingressThreadCount, List.of()));
     }
     for (int index = 0; index < rootRelayCount; index++) {
       nodes.add(createNode(ports, "root-relay", NodeRole.RELAY, index, 1, List.of()));
@@ -123,6 +124,14 @@ public final class LocalTopology {
     int basePort = ports.allocatePorts(NodePorts.getPortCount(role, threadCount));
     String zone = "zone-" + (index % ZONE_COUNT + 1);
     return new NodeConfig(
-        name, role, HOST, HOST, new NodePorts(basePort), zone, threadCount, parents, Path.of("data", name));
+        name,
+        role,
+        HOST,
+        HOST,
+        new NodePorts(basePort),
+        zone,
+        threadCount,
+        parents,
+        Path.of("data", name));
   }
 }

@@ -2,7 +2,6 @@ package org.bilbrook.server.launch;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,8 @@ public final class PortAllocator implements AutoCloseable {
   private static final int FIRST_PORT = 10_240;
   private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
   private static final int MIN_BLOCK_COUNT = 8;
-  private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private final List<ServerSocket> locks = new ArrayList<>();
   private int nextPort;
@@ -82,7 +82,10 @@ public final class PortAllocator implements AutoCloseable {
     if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
       return DEFAULT_FIRST_EPHEMERAL_PORT;
     }
-    int limit = Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", 2)[0]);
-    return limit < FIRST_PORT + MIN_BLOCK_COUNT * BLOCK_LENGTH ? DEFAULT_FIRST_EPHEMERAL_PORT : limit;
+    int limit =
+        Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", 2)[0]);
+    return limit < FIRST_PORT + MIN_BLOCK_COUNT * BLOCK_LENGTH
+        ? DEFAULT_FIRST_EPHEMERAL_PORT
+        : limit;
   }
 }

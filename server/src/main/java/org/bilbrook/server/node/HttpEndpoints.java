@@ -6,9 +6,9 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -33,7 +33,8 @@ final class HttpEndpoints implements AutoCloseable {
     server.createContext(
         "/live", exchange -> sendCheck(exchange, "stalled: ", runtime.findStalledThreads()));
     server.createContext(
-        "/ready", exchange -> sendCheck(exchange, "waiting until: ", runtime.findUnmetConditions()));
+        "/ready",
+        exchange -> sendCheck(exchange, "waiting until: ", runtime.findUnmetConditions()));
     server.start();
   }
 
@@ -63,7 +64,8 @@ final class HttpEndpoints implements AutoCloseable {
   private static void sendCheck(HttpExchange exchange, String prefix, List<String> failures)
       throws IOException {
     String text = failures.isEmpty() ? "ok" : prefix + String.join("; ", failures);
-    int status = failures.isEmpty() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
+    int status =
+        failures.isEmpty() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
     sendResponse(exchange, status, PLAIN_TEXT, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 

@@ -49,6 +49,8 @@ final class ProcessMetrics {
     metrics.addCounter(
         "cpu_seconds",
         "CPU time of the process",
-        () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+                / 1e3);
   }
 }
