@@ -54,7 +54,8 @@ public final class AdminClient implements AutoCloseable {
         cluster, new CertificateStore(cluster).loadMaterial(CertificateStore.ADMIN_NAME));
   }
 
-  AdminClient(ClusterConfig cluster, TlsMaterial material) {
+  /** Creates a client that presents the certificate in {@code material}. */
+  public AdminClient(ClusterConfig cluster, TlsMaterial material) {
     this.cluster = cluster;
     this.material = material;
   }

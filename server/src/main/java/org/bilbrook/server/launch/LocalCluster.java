@@ -54,13 +54,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(Path directory, LocalTopology topology) throws IOException {
     PortAllocator ports = new PortAllocator();
     try {
-      ClusterConfig config =
-          ClusterInitializer.initializeCluster(
-              directory,
-              "local",
-              topology.createNodes(ports),
-              topology.getRetention(),
-              topology.getSettings());
+      ClusterConfig config = topology.initializeCluster(directory, ports);
       return new LocalCluster(config, ports, topology.getMainClass()).startNodes(true);
     } catch (IOException | RuntimeException e) {
       ports.close();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodePorts;
 import org.bilbrook.server.config.NodeRole;
@@ -78,19 +79,17 @@ public final class LocalTopology {
     return this;
   }
 
-  Retention getRetention() {
-    return retention;
+  /** Writes the cluster file and certificates to {@code directory}, and starts nothing. */
+  public ClusterConfig initializeCluster(Path directory, PortAllocator ports) throws IOException {
+    return ClusterInitializer.initializeCluster(
+        directory, "local", createNodes(ports), retention, settings);
   }
 
   Class<?> getMainClass() {
     return mainClass;
   }
 
-  Map<String, String> getSettings() {
-    return settings;
-  }
-
-  List<NodeConfig> createNodes(PortAllocator ports) throws IOException {
+  private List<NodeConfig> createNodes(PortAllocator ports) throws IOException {
     List<NodeConfig> nodes = new ArrayList<>();
     for (int index = 0; index < replicaCount; index++) {
       nodes.add(createNode(ports, "replica", NodeRole.REPLICA, index, 1, List.of()));

@@ -1,0 +1,269 @@
+package org.bilbrook.server.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmManager;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmSpec;
+import org.bilbrook.server.admin.NodeHealth;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.PortAllocator;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.TlsMaterial;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the control threads of a replica and an ingress in this process, over TLS on loopback. */
+class ControlServiceTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir Path directory;
+  private final PortAllocator ports = new PortAllocator();
+  private final InMemoryConfigurationStore store = new InMemoryConfigurationStore();
+  private final List<NodeRuntime> runtimes = new ArrayList<>();
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private ClusterConfig cluster;
+  private NodeRuntime ingress;
+  private AdminClient client;
+  private FirmManager firms;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
+    store.isLeader = true;
+    ControlService.start(createRuntime("replica-2"), store);
+    ingress = createRuntime("ingress-1");
+    ControlService.start(ingress, null);
+    client = AdminClient.open(cluster);
+    firms = new FirmManager(client, TIMEOUT);
+  }
+
+  @AfterEach
+  void stopNodes() {
+    client.close();
+    runtimes.forEach(NodeRuntime::close);
+    ports.close();
+  }
+
+  @Test
+  void pushesFiveThousandFirmsAsOneChange() throws IOException {
+    List<Credentials> credentials =
+        firms.addFirms(
+            IntStream.range(0, 5000)
+                .mapToObj(
+                    index ->
+                        index < 2000
+                            ? FirmSpec.createGateway("firm-" + index)
+                            : FirmSpec.createParticipant("firm-" + index))
+                .toList());
+
+    FirmRegistry registry = awaitIngressRegistry();
+    assertEquals(1, registry.getVersion());
+    assertEquals(List.of(1999), credentials.get(1999).gatewayIds());
+    assertEquals("firm-1999", registry.findFirmByGateway(1999).name());
+    assertEquals(4999, registry.authenticate("firm-4999", credentials.getLast().token()).id());
+    assertNull(registry.authenticate("firm-0", credentials.getLast().token()));
+  }
+
+  @Test
+  void appliesLimitRevocationAndRotation() throws IOException {
+    Credentials original = addFirm("acme");
+    Firm session = awaitIngressRegistry().authenticate("acme", original.token());
+
+    firms.setLimits("acme", 500L, null);
+    assertEquals(500, awaitIngressRegistry().revalidate(session).maxOrdersPerSecond());
+
+    firms.revokeFirm("acme");
+    assertNull(awaitIngressRegistry().revalidate(session));
+
+    Credentials rotated = firms.rotateToken("acme");
+    FirmRegistry registry = awaitIngressRegistry();
+    assertNull(registry.authenticate("acme", original.token()));
+    assertNotNull(registry.authenticate("acme", rotated.token()));
+    assertEquals(original.gatewayIds(), rotated.gatewayIds());
+  }
+
+  @Test
+  void addsFirmOnceWhenTheResultIsUnknown() throws IOException {
+    store.isNextResultUnknown = true;
+    Credentials credentials = addFirm("acme");
+
+    FirmRegistry registry = awaitIngressRegistry();
+    assertEquals(1, registry.getVersion());
+    assertNotNull(registry.authenticate("acme", credentials.token()));
+  }
+
+  @Test
+  void refusesDuplicateAndUnknownFirm() throws IOException {
+    addFirm("acme");
+    assertThrows(IllegalArgumentException.class, () -> addFirm("acme"));
+    assertThrows(IllegalArgumentException.class, () -> firms.revokeFirm("other"));
+    assertEquals(1, store.document.version());
+  }
+
+  @Test
+  void refusesMalformedRegistry() {
+    NodeConfig leader = cluster.getNode("replica-2");
+    var arguments = Map.of("expected_version", "0", "content", "AAAA");
+    assertThrows(
+        IOException.class, () -> client.callNode(leader, "registry.set", arguments, TIMEOUT));
+    assertEquals(0, store.document.version());
+  }
+
+  @Test
+  void writesCredentialsThatParseBack() throws IOException {
+    Credentials credentials = addFirm("acme");
+    String text = credentials.toFileText();
+
+    assertEquals(credentials, Credentials.parse(text));
+    assertEquals(credentials, Credentials.parse(text.replace("\n", "\r\n")));
+    assertFalse(credentials.toString().contains(credentials.token()));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> Credentials.parse(text.replace("version=1", "version=2")));
+  }
+
+  @Test
+  void refusesCommandFromNodeCertificate() throws IOException {
+    var certificates = new CertificateStore(cluster);
+    try (var nodeClient = new AdminClient(cluster, certificates.loadMaterial("relay-1"))) {
+      for (String name : List.of("replica-2", "ingress-1")) {
+        NodeConfig node = cluster.getNode(name);
+        assertNotNull(client.callNode(node, NodeHealth.COMMAND, Map.of(), TIMEOUT));
+        assertThrows(
+            IOException.class,
+            () -> nodeClient.callNode(node, NodeHealth.COMMAND, Map.of(), TIMEOUT));
+      }
+    }
+  }
+
+  @Test
+  void refusesAdminOfAnotherCluster() throws IOException {
+    var own = new CertificateStore(cluster);
+    var other =
+        new CertificateStore(
+            LocalTopology.createDefault().initializeCluster(directory.resolve("other"), ports));
+    TlsMaterial material =
+        TlsMaterial.load(
+            own.getCertificateFile("ca"),
+            other.getCertificateFile("admin"),
+            other.getKeyFile("admin"));
+    try (var otherClient = new AdminClient(cluster, material)) {
+      NodeConfig node = ingress.getNode();
+      assertThrows(
+          IOException.class,
+          () -> otherClient.callNode(node, NodeHealth.COMMAND, Map.of(), TIMEOUT));
+    }
+  }
+
+  @Test
+  void keepsPrivateKeysUnreadableToOthers() throws IOException {
+    for (String name : List.of("ca", "admin", "replica-1")) {
+      assertEquals(
+          PosixFilePermissions.fromString("rw-------"),
+          Files.getPosixFilePermissions(new CertificateStore(cluster).getKeyFile(name)));
+    }
+  }
+
+  @Test
+  void servesMetricsAndReadiness() throws Exception {
+    addFirm("acme");
+    awaitIngressRegistry();
+    var isWarm = new AtomicBoolean();
+    ingress.addReadinessCheck("node is warm", isWarm::get);
+    ingress.getMetrics().addCounter("orders", "Orders", () -> 7, "worker", "0");
+
+    assertEquals("503 waiting until: node is warm\n", fetchPage("/ready"));
+    isWarm.set(true);
+    assertEquals("200 ok\n", fetchPage("/ready"));
+    String metrics = fetchPage("/metrics");
+    assertTrue(metrics.contains("bilbrook_orders_total{worker=\"0\"} 7.0"), metrics);
+    assertTrue(metrics.contains("bilbrook_node_ready 1.0"), metrics);
+  }
+
+  @Test
+  void reportsStalledThreadAsNotLive() throws Exception {
+    EventLoop loop =
+        ingress.startEventLoop("worker", ingress.createNetwork(), IdlePolicy.BLOCKING, List.of());
+    var resumption = new CompletableFuture<Void>();
+    loop.execute(resumption::join);
+    try {
+      assertEquals("503 stalled: worker\n", fetchPage("/live"));
+    } finally {
+      resumption.complete(null);
+    }
+    assertEquals("200 ok\n", fetchPage("/live"));
+  }
+
+  @Test
+  void reportsFailedThread() throws Exception {
+    ingress
+        .startEventLoop("worker", ingress.createNetwork(), IdlePolicy.BLOCKING, List.of())
+        .execute(
+            () -> {
+              throw new IllegalStateException("invariant violated");
+            });
+    assertEquals("worker: invariant violated", failure.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+  }
+
+  private NodeRuntime createRuntime(String name) throws IOException {
+    var runtime =
+        new NodeRuntime(
+            cluster,
+            cluster.getNode(name),
+            false,
+            NioNetwork::new,
+            (component, cause) -> failure.complete(component + ": " + cause.getMessage()));
+    runtimes.add(runtime);
+    return runtime;
+  }
+
+  private Credentials addFirm(String name) throws IOException {
+    return firms.addFirms(List.of(FirmSpec.createGateway(name))).getFirst();
+  }
+
+  private FirmRegistry awaitIngressRegistry() throws IOException {
+    assertFalse(firms.awaitPropagation().contains("ingress-1"));
+    return ingress.getFirmRegistry().get();
+  }
+
+  private String fetchPage(String path) throws IOException, InterruptedException {
+    URI uri = URI.create("http://127.0.0.1:" + ingress.getNode().ports().getHttpPort() + path);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<String> response =
+          http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package org.bilbrook.server.node;
+
+import java.util.concurrent.CompletableFuture;
+import org.bilbrook.server.admin.ConfigurationStore;
+
+/** A store whose leadership and lost replies a test controls. */
+final class InMemoryConfigurationStore implements ConfigurationStore {
+  volatile Document document = Document.EMPTY;
+  volatile boolean isLeader;
+  volatile boolean isNextResultUnknown;
+
+  @Override
+  public Document getDocument() {
+    return document;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return isLeader;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Boolean> compareAndSet(
+      long expectedVersion, byte[] content) {
+    if (!isLeader || expectedVersion != document.version()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    document = new Document(expectedVersion + 1, content);
+    if (isNextResultUnknown) {
+      isNextResultUnknown = false;
+      return CompletableFuture.failedFuture(new IllegalStateException("leadership ended"));
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+}
