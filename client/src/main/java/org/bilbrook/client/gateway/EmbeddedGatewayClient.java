@@ -55,7 +55,6 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private final GatewayListener listener;
   private final NanoClock clock;
   private final long instanceId;
-  private final IngressSelector selector;
   private final ReconnectingLink link;
   private final ProbeSampler sampler;
   private final OrderBuffer orders;
@@ -66,6 +65,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private GatewayState state = GatewayState.CONNECTING;
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
+  private int ingressIndex;
   private long logonAttempt;
   private long nextOutcomeSequence;
   private long linkDueNs;
@@ -84,13 +84,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     this.listener = listener;
     clock = network.getClock();
     instanceId = random.nextLong();
-    selector = new IngressSelector(settings.ingresses(), settings.gatewayId());
     sampler = new ProbeSampler(settings.clockSource(), clock);
     orders = new OrderBuffer(settings.maxBufferedBytes());
     sender = new FrameSender(orders, sampler, clock, random);
     linkDueNs = clock.nanoTime();
     sender.setIntervals(DEFAULT_FRAME_INTERVAL_NS, DEFAULT_FRAME_INTERVAL_NS, linkDueNs);
-    Endpoint endpoint = selector.getCurrent();
+    Endpoint endpoint = getIngress();
     link =
         new ReconnectingLink(
             network, getAddress(endpoint), settings.security().apply(endpoint), new LinkHandler());
@@ -184,7 +183,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   /** Returns the node name of the ingress that the client uses or tries. */
   public String getIngressName() {
-    return selector.getCurrent().node();
+    return getIngress().node();
   }
 
   /** Returns the ingress and the cause of the last failed connection or attempt. */
@@ -226,14 +225,21 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
   }
 
+  private Endpoint getIngress() {
+    return settings.ingresses().get(ingressIndex);
+  }
+
   private String describeIngress() {
-    Endpoint endpoint = selector.getCurrent();
+    Endpoint endpoint = getIngress();
     return "ingress " + endpoint.node() + " at " + endpoint.host() + ":" + endpoint.port();
   }
 
   private void selectNextIngress(String reason) {
     lastFailure = describeIngress() + ": " + reason;
-    Endpoint endpoint = selector.selectNext();
+    // After losing a session on a backup, the preferred worker is likely to have recovered.
+    boolean isLeavingBackup = state == GatewayState.LOGGED_ON && ingressIndex > 0;
+    ingressIndex = isLeavingBackup ? 0 : (ingressIndex + 1) % settings.ingresses().size();
+    Endpoint endpoint = getIngress();
     link.setEndpoint(getAddress(endpoint), settings.security().apply(endpoint));
   }
 
@@ -283,7 +289,6 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       return;
     }
     orders.rewindTo(nextSequence);
-    selector.recordSuccess();
     sender.startSession(receiveTimeNs);
     state = GatewayState.LOGGED_ON;
     if (isFirstLogon) {

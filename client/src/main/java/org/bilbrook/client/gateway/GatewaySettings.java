@@ -1,6 +1,8 @@
 package org.bilbrook.client.gateway;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.bilbrook.client.Credentials;
@@ -15,6 +17,7 @@ import org.bilbrook.transport.TlsMaterial;
 /**
  * Identity and options of one gateway client. Start from {@link #create(Credentials, int)}.
  *
+ * @param ingresses ingress workers in order of preference
  * @param security returns the TLS configuration for an ingress
  * @param isPublisher whether the client publishes results, which have no window and are never
  *     refused, instead of orders
@@ -69,11 +72,14 @@ public record GatewaySettings(
   /** Returns the defaults: TLS, and the host's clock with no reported bound. */
   public static GatewaySettings create(Credentials credentials, int gatewayId) {
     TlsMaterial material = credentials.createTlsMaterial();
+    // The file's order suits the firm's first gateway; the others start at later workers.
+    List<Endpoint> ingresses = new ArrayList<>(credentials.ingresses());
+    Collections.rotate(ingresses, -Math.max(0, credentials.gatewayIds().indexOf(gatewayId)));
     return create(
         credentials.firm(),
         credentials.token(),
         gatewayId,
-        credentials.ingresses(),
+        ingresses,
         endpoint -> Security.forClient(material, endpoint.node()));
   }
 

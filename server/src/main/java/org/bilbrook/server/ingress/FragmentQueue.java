@@ -1,0 +1,129 @@
+package org.bilbrook.server.ingress;
+
+import java.util.ArrayDeque;
+import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.transport.Connection;
+
+/**
+ * The fragment under construction, and the sealed fragments that the leader has not resolved. They
+ * are resent to a new leader, so that a failover refuses no order.
+ */
+final class FragmentQueue {
+  private static final int INITIAL_CAPACITY = 2 * 1024;
+
+  /** A longer fragment is sealed before the next run, far below the leader's limit. */
+  private static final int SEAL_LENGTH = FragmentWriter.MAX_FRAGMENT_LENGTH / 8;
+
+  private static final int MAX_QUEUED_BYTES = 512 * 1024;
+  private static final int MAX_FREE_COUNT = 128;
+
+  private static final class Fragment {
+    final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(INITIAL_CAPACITY);
+    long number;
+    long sealTimeNs;
+    int length;
+  }
+
+  private final FragmentWriter writer = new FragmentWriter();
+  private final ArrayDeque<Fragment> sent = new ArrayDeque<>();
+  private final ArrayDeque<Fragment> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Fragment> free = new ArrayDeque<>();
+  private Fragment open = new Fragment();
+  private long nextNumber = 1;
+  private long retainedBytes;
+  private long lastSealedClosedThroughNs;
+
+  FragmentQueue() {
+    writer.startFragment(open.buffer, 0);
+  }
+
+  /** Returns the writer, with room for a run as long as a frame. */
+  FragmentWriter prepareWriter(long nowNs) {
+    if (writer.getLength() > SEAL_LENGTH) {
+      sealFragment(lastSealedClosedThroughNs, nowNs);
+    }
+    return writer;
+  }
+
+  /** Returns the memory of the sealed, unresolved fragments. */
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the time since the oldest unresolved fragment was sealed, or 0 if there is none. */
+  long getBacklogAgeNs(long nowNs) {
+    Fragment oldest = sent.isEmpty() ? unsent.peekFirst() : sent.peekFirst();
+    return oldest == null ? 0 : nowNs - oldest.sealTimeNs;
+  }
+
+  /**
+   * Ends the open fragment. One without runs is not retained: it is sent on {@code connection} if
+   * no earlier fragment waits, and otherwise superseded by a later one.
+   */
+  void closeFragment(Connection connection, long closedThroughNs, long nowNs) {
+    if (writer.hasRuns()) {
+      sealFragment(closedThroughNs, nowNs);
+    } else if (unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      connection.send(open.buffer, 0, writer.finishFragment(nextNumber++, closedThroughNs));
+    }
+  }
+
+  /** Ends the open fragment if it has runs, without a connection. */
+  void sealIfNotEmpty(long closedThroughNs, long nowNs) {
+    if (writer.hasRuns()) {
+      sealFragment(closedThroughNs, nowNs);
+    }
+  }
+
+  /** Sends sealed fragments while the connection's queue is short; returns their number. */
+  int sendFragments(Connection connection) {
+    int sentCount = 0;
+    while (!unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      Fragment fragment = unsent.getFirst();
+      if (!connection.send(fragment.buffer, 0, fragment.length)) {
+        break;
+      }
+      sent.addLast(unsent.removeFirst());
+      sentCount++;
+    }
+    return sentCount;
+  }
+
+  /** Marks every unresolved fragment as unsent, for a new leader or connection. */
+  void rewindFragments() {
+    while (!sent.isEmpty()) {
+      unsent.addFirst(sent.removeLast());
+    }
+  }
+
+  /** Releases the fragments up to and including {@code number}; returns whether there were any. */
+  boolean resolveThrough(long number) {
+    long previousBytes = retainedBytes;
+    releaseFragments(sent, number);
+    releaseFragments(unsent, number);
+    return retainedBytes < previousBytes;
+  }
+
+  private void releaseFragments(ArrayDeque<Fragment> fragments, long lastNumber) {
+    while (!fragments.isEmpty() && fragments.getFirst().number <= lastNumber) {
+      Fragment fragment = fragments.removeFirst();
+      retainedBytes -= fragment.buffer.capacity();
+      if (free.size() < MAX_FREE_COUNT) {
+        free.addLast(fragment);
+      }
+    }
+  }
+
+  private void sealFragment(long closedThroughNs, long nowNs) {
+    lastSealedClosedThroughNs = closedThroughNs;
+    open.number = nextNumber++;
+    open.length = writer.finishFragment(open.number, closedThroughNs);
+    open.sealTimeNs = nowNs;
+    retainedBytes += open.buffer.capacity();
+    unsent.addLast(open);
+    // The most recently released buffer is the most likely to be in the processor's cache.
+    open = free.isEmpty() ? new Fragment() : free.removeLast();
+    writer.startFragment(open.buffer, 0);
+  }
+}

@@ -1,0 +1,75 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.sbe.gateway.FrameDecoder;
+
+/** A validated frame, which refers to the receive buffer. Mutable and reused. */
+final class Frame {
+  private final FrameDecoder decoder = new FrameDecoder();
+
+  final Probe probe = new Probe();
+  DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
+  long firstGatewaySequence;
+  long confirmedGatewaySequence;
+  long baseStampNs;
+  boolean isWatermark;
+  int orderCount;
+  int recordsOffset;
+  int recordsLength;
+  int minTimeOffsetNs;
+  int maxTimeOffsetNs;
+
+  /** Decodes a message and checks every record's length, or throws {@link FormatException}. */
+  void decode(DirectBuffer message, int offset, int length) {
+    int templateId = GatewayMessages.readTemplateId(message, offset, length);
+    if (templateId != FrameDecoder.TEMPLATE_ID) {
+      throw new FormatException("templateId is " + templateId + ", expected a Frame");
+    }
+    int blockOffset = GatewayMessages.checkBlock(message, offset, length, FrameDecoder.BLOCK_LENGTH);
+    decoder.wrap(message, blockOffset, FrameDecoder.BLOCK_LENGTH, FrameDecoder.SCHEMA_VERSION);
+    buffer = message;
+    firstGatewaySequence = decoder.firstGatewaySequence();
+    confirmedGatewaySequence = decoder.confirmedGatewaySequence();
+    baseStampNs = decoder.baseTimeNs();
+    isWatermark = decoder.isWatermark() != 0;
+    orderCount = decoder.orderCount();
+    probe.decode(message, blockOffset + FrameDecoder.probeEncodingOffset());
+    recordsOffset = offset + GatewayMessages.FRAME_HEADER_LENGTH;
+    recordsLength = length - GatewayMessages.FRAME_HEADER_LENGTH;
+    scanRecords();
+  }
+
+  private void scanRecords() {
+    int limit = recordsOffset + recordsLength;
+    int position = recordsOffset;
+    int minOffsetNs = Integer.MAX_VALUE;
+    int maxOffsetNs = Integer.MIN_VALUE;
+    for (int index = 0; index < orderCount; index++) {
+      if (position + OrderRecord.HEADER_LENGTH > limit) {
+        throw new FormatException("the frame ends before order " + index + " of " + orderCount);
+      }
+      int payloadLength = OrderRecord.getPayloadLength(buffer, position);
+      if (payloadLength > Limits.MAX_PAYLOAD_LENGTH) {
+        throw new FormatException(
+            "payloadLength is " + payloadLength + ", above " + Limits.MAX_PAYLOAD_LENGTH);
+      }
+      int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
+      minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
+      maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
+      position += OrderRecord.HEADER_LENGTH + payloadLength;
+    }
+    if (position != limit) {
+      throw new FormatException(
+          "%d orders take %d bytes, but the frame has %d"
+              .formatted(orderCount, position - recordsOffset, recordsLength));
+    }
+    minTimeOffsetNs = minOffsetNs;
+    maxTimeOffsetNs = maxOffsetNs;
+  }
+}

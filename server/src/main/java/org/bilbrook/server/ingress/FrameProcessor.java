@@ -1,0 +1,144 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.time.MarketClock;
+
+/**
+ * Applies a frame to its session: updates the clock estimator, admits the orders, advances the
+ * watermark and replies. Replies follow frames, which spreads them evenly over time.
+ */
+final class FrameProcessor {
+  private static final long SUMMARY_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
+  /** Covers the change of the learned correction between two frames. */
+  private static final long WATERMARK_MARGIN_NS = MICROSECONDS.toNanos(25);
+
+  private final IngressSettings settings;
+  private final long maxWindowNs;
+  private final MarketClock marketClock;
+  private final OrderAdmission admission;
+  private final FramePacer pacer;
+  private final ReplyWriter replies;
+  private final LeaderLink leader;
+  private final IngressMonitor monitor;
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+
+  FrameProcessor(
+      IngressConfig config,
+      OrderAdmission admission,
+      FramePacer pacer,
+      ReplyWriter replies,
+      LeaderLink leader,
+      IngressMonitor monitor) {
+    this.settings = config.settings();
+    this.maxWindowNs = config.clockSettings().maxWindowNs();
+    this.marketClock = config.marketClock();
+    this.admission = admission;
+    this.pacer = pacer;
+    this.replies = replies;
+    this.leader = leader;
+    this.monitor = monitor;
+  }
+
+  void setAsymmetryPrior(AsymmetryPrior prior) {
+    this.prior = prior;
+  }
+
+  /** Throws {@link FormatException}, before any effect, if the frame is out of sequence. */
+  void processFrame(GatewaySession session, Frame frame, long receiveTimeNs) {
+    checkSequences(session, frame);
+    session.confirmedGatewaySequence =
+        Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
+    session.lastFrameTimeNs = receiveTimeNs;
+    monitor.recordFrame();
+    boolean hasStatusChanged = false;
+    if (!session.isPublisher()) {
+      processGatewayFrame(session, frame, receiveTimeNs);
+      hasStatusChanged = reportClock(session, receiveTimeNs);
+    } else if (frame.orderCount > 0) {
+      admission.admitResults(session, frame, receiveTimeNs);
+    }
+    if (hasStatusChanged
+        || session.announcedFrameIntervalNs != replies.selectFrameIntervalNs(session, receiveTimeNs)
+        || pacer.isReplyDue(
+            receiveTimeNs - session.lastReplyTimeNs, session.unsentOutcomesLength > 0)) {
+      replies.sendReply(session, receiveTimeNs);
+      monitor.recordReply();
+    }
+  }
+
+  private static void checkSequences(GatewaySession session, Frame frame) {
+    if (frame.firstGatewaySequence != session.nextGatewaySequence) {
+      throw new FormatException(
+          "firstGatewaySequence is %d, expected %d"
+              .formatted(frame.firstGatewaySequence, session.nextGatewaySequence));
+    }
+    if (frame.confirmedGatewaySequence
+        >= Math.max(session.nextOutcomeSequence, session.logonGatewaySequence)) {
+      throw new FormatException(
+          "confirmedGatewaySequence %d has no outcome yet".formatted(frame.confirmedGatewaySequence));
+    }
+  }
+
+  private void processGatewayFrame(GatewaySession session, Frame frame, long receiveTimeNs) {
+    long marketTimeNs = marketClock.toMarketTimeNs(receiveTimeNs);
+    Probe probe = frame.probe;
+    // The frames of one write repeat one probe.
+    if (probe.getMonotonicNs() != session.lastProbeMonotonicNs
+        || probe.getReadingNs() != session.lastProbeReadingNs) {
+      session.lastProbeMonotonicNs = probe.getMonotonicNs();
+      session.lastProbeReadingNs = probe.getReadingNs();
+      session.estimator.setAsymmetryPrior(prior);
+      session.estimator.addProbe(probe, marketTimeNs, marketClock.getBoundNs());
+    }
+    if (frame.orderCount > 0) {
+      admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
+      long tradingUntilNs = receiveTimeNs + FramePacer.TRADING_PERIOD_NS;
+      if (tradingUntilNs - session.tradingUntilTimeNs > 0) {
+        session.tradingUntilTimeNs = tradingUntilNs;
+      }
+    }
+    if (session.estimator.getStatus().isBeyondWindow()) {
+      session.window.isAwaited = false;
+    } else if (frame.isWatermark) {
+      advanceWatermark(session, probe.getReadingNs(), receiveTimeNs, marketTimeNs);
+    }
+  }
+
+  private void advanceWatermark(
+      GatewaySession session, long readingNs, long receiveTimeNs, long marketTimeNs) {
+    GatewayClockEstimator estimator = session.estimator;
+    long delayNs = Math.clamp(estimator.getOneWayDelayNs(), 0, maxWindowNs);
+    long uncertaintyNs =
+        Math.clamp(estimator.getJitterExtentNs(), 0, maxWindowNs) + WATERMARK_MARGIN_NS;
+    long sendTimeNs = Math.clamp(readingNs - estimator.getCorrectionNs(), 0, marketTimeNs - delayNs);
+    long transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs) + settings.slackNs();
+    session.window.advanceWatermark(
+        sendTimeNs - uncertaintyNs,
+        replies.selectFrameIntervalNs(session, receiveTimeNs) + transitNs,
+        session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + transitNs);
+    session.hasWatermark = true;
+  }
+
+  /** Sends the leader a clock summary if one is due; returns whether the status has changed. */
+  private boolean reportClock(GatewaySession session, long nowNs) {
+    ClockStatus status = session.estimator.getStatus();
+    boolean hasChanged = status != session.clockStatus;
+    if (hasChanged) {
+      monitor.recordClockStatus(session, status, nowNs);
+      session.clockStatus = status;
+    }
+    if (hasChanged || nowNs - session.summaryDueTimeNs >= 0) {
+      session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
+      leader.sendClockSummary(session.estimator.createSummary());
+    }
+    return hasChanged;
+  }
+}

@@ -1,0 +1,190 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.transport.Acceptor;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Handles firms' connections: authenticates the logon, and then decodes and dispatches frames. */
+final class GatewayAcceptor implements Acceptor, ConnectionHandler {
+  private static final int LOGON_TIMEOUT_SECONDS = 5;
+  private static final int MAX_ANONYMOUS_COUNT = 4096;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  /** A frame below this length is mostly overhead, and counts towards the frame rate limit. */
+  private static final int SHORT_FRAME_LENGTH = 4096;
+
+  private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
+  private final Int2ObjectHashMap<GatewayLimits> limitsByGatewayId = new Int2ObjectHashMap<>();
+  private final Frame frame = new Frame();
+  private final Supplier<FirmRegistry> registry;
+  private final NanoClock clock;
+  private final SessionTable sessions;
+  private final FrameProcessor processor;
+  private final LoadShedder shedder;
+  private final ReplyWriter replies;
+  private final IngressMonitor monitor;
+  private @Nullable String unavailableReason = "the ingress is starting";
+
+  GatewayAcceptor(
+      Supplier<FirmRegistry> registry,
+      NanoClock clock,
+      SessionTable sessions,
+      FrameProcessor processor,
+      LoadShedder shedder,
+      ReplyWriter replies,
+      IngressMonitor monitor) {
+    this.registry = registry;
+    this.clock = clock;
+    this.sessions = sessions;
+    this.processor = processor;
+    this.shedder = shedder;
+    this.replies = replies;
+    this.monitor = monitor;
+  }
+
+  /** Sets why logons are sent elsewhere, or null to accept them. */
+  void setUnavailableReason(@Nullable String reason) {
+    unavailableReason = reason;
+  }
+
+  /** Closes the connections that have not logged on in time. */
+  void closeExpiredConnections(long drainTimeNs) {
+    while (!anonymousSinceNs.isEmpty()) {
+      Map.Entry<Connection, Long> oldest = anonymousSinceNs.firstEntry();
+      if (drainTimeNs - oldest.getValue() < SECONDS.toNanos(LOGON_TIMEOUT_SECONDS)) {
+        return;
+      }
+      String reason = "no logon within " + LOGON_TIMEOUT_SECONDS + " s";
+      rejectConnection(oldest.getKey(), DisconnectCode.TIMEOUT, reason);
+    }
+  }
+
+  @Override
+  public ConnectionHandler accept(Connection connection) {
+    connection.setMaxMessageLength(GatewayMessages.MAX_LOGON_LENGTH);
+    connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
+    if (anonymousSinceNs.size() >= MAX_ANONYMOUS_COUNT) {
+      // Closing the oldest keeps idle connections from locking out a gateway that logs on at once.
+      rejectConnection(
+          anonymousSinceNs.firstEntry().getKey(),
+          DisconnectCode.THROTTLED,
+          "more than " + MAX_ANONYMOUS_COUNT + " connections have not logged on");
+    }
+    anonymousSinceNs.put(connection, clock.nanoTime());
+    return this;
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    try {
+      authorizeLogon(connection, Logon.decode(buffer, offset, length), receiveTimeNs);
+    } catch (FormatException e) {
+      rejectConnection(connection, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    if (anonymousSinceNs.remove(connection) != null) {
+      monitor.recordClosed(connection.getRemoteAddress(), reason, clock.nanoTime());
+    }
+  }
+
+  private void authorizeLogon(Connection connection, Logon logon, long nowNs) {
+    if (unavailableReason != null) {
+      rejectConnection(connection, DisconnectCode.UNAVAILABLE, unavailableReason);
+      return;
+    }
+    Firm firm = registry.get().authenticate(logon.firmName(), logon.token());
+    if (firm == null) {
+      String reason = "firm " + logon.firmName() + " is unknown or revoked, or the token is wrong";
+      rejectConnection(connection, DisconnectCode.NOT_AUTHENTICATED, reason);
+      return;
+    }
+    FirmRole role = logon.isPublisher() ? FirmRole.PUBLISHER : FirmRole.GATEWAY;
+    if (!firm.hasRole(role) || !firm.gatewayIds().contains(logon.gatewayId())) {
+      String reason =
+          "firm %s has roles %s and gateways %s, but logs on as %s %d"
+              .formatted(firm.name(), firm.roles(), firm.gatewayIds(), role, logon.gatewayId());
+      rejectConnection(connection, DisconnectCode.NOT_AUTHORIZED, reason);
+      return;
+    }
+    GatewayLimits limits =
+        limitsByGatewayId.computeIfAbsent(logon.gatewayId(), _ -> new GatewayLimits(nowNs));
+    if (!limits.logons.tryTakeToken(nowNs)) {
+      String reason =
+          logon + " exceeds " + GatewayLimits.MAX_LOGONS_PER_SECOND + " logons a second";
+      rejectConnection(connection, DisconnectCode.THROTTLED, reason);
+      return;
+    }
+    anonymousSinceNs.remove(connection);
+    connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
+    connection.setHandler(
+        new SessionHandler(sessions.openSession(connection, logon, firm, limits, nowNs)));
+  }
+
+  private void rejectConnection(Connection connection, DisconnectCode code, String reason) {
+    anonymousSinceNs.remove(connection);
+    monitor.recordDisconnect(connection.getRemoteAddress(), code, reason, clock.nanoTime());
+    replies.sendDisconnect(connection, code, reason);
+  }
+
+  private final class SessionHandler implements ConnectionHandler {
+    private final GatewaySession session;
+
+    SessionHandler(GatewaySession session) {
+      this.session = session;
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (length < SHORT_FRAME_LENGTH && !session.limits.shortFrames.tryTakeToken(receiveTimeNs)) {
+        String reason =
+            "more than " + GatewayLimits.MAX_SHORT_FRAMES_PER_SECOND + " short frames a second";
+        sessions.disconnect(session, DisconnectCode.THROTTLED, reason, receiveTimeNs);
+        return;
+      }
+      try {
+        if (!session.isEstablished) {
+          throw new FormatException("a message arrived before LogonAccepted was sent");
+        }
+        frame.decode(buffer, offset, length);
+        processor.processFrame(session, frame, receiveTimeNs);
+      } catch (FormatException e) {
+        String reason = String.valueOf(e.getMessage());
+        sessions.disconnect(session, DisconnectCode.PROTOCOL_ERROR, reason, receiveTimeNs);
+        return;
+      }
+      // Results are never refused, so a publisher gets backpressure instead.
+      if (session.isPublisher() && shedder.isFull()) {
+        session.isReadPaused = true;
+        connection.setReadEnabled(false);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      if (sessions.removeSession(session)) {
+        monitor.recordClosed(session, reason, clock.nanoTime());
+      }
+    }
+  }
+}

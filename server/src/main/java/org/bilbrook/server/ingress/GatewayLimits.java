@@ -1,0 +1,45 @@
+package org.bilbrook.server.ingress;
+
+import org.bilbrook.server.admin.Firm;
+
+/** The rate limits of one gateway. They outlive its sessions, so reconnecting resets none. */
+final class GatewayLimits {
+  static final int MAX_LOGONS_PER_SECOND = 4;
+  static final int MAX_SHORT_FRAMES_PER_SECOND = 25_000;
+  private static final int LOGON_BURST_COUNT = 10;
+
+  /** A gateway may use this many seconds of its order rate at once. */
+  private static final double ORDER_BURST_SECONDS = 1;
+
+  private static final double REFUSAL_LOG_LINES_PER_SECOND = 0.1;
+
+  final TokenBucket logons;
+  final TokenBucket shortFrames;
+  final TokenBucket refusalLogLines;
+  private final TokenBucket orders;
+  private boolean hasOrderLimit;
+
+  GatewayLimits(long nowNs) {
+    logons = new TokenBucket(MAX_LOGONS_PER_SECOND, LOGON_BURST_COUNT, nowNs);
+    shortFrames = new TokenBucket(MAX_SHORT_FRAMES_PER_SECOND, MAX_SHORT_FRAMES_PER_SECOND, nowNs);
+    refusalLogLines = new TokenBucket(REFUSAL_LOG_LINES_PER_SECOND, 1, nowNs);
+    orders = new TokenBucket(0, Double.MAX_VALUE, nowNs);
+  }
+
+  /**
+   * Gives the gateway an equal share of its firm's limit. Workers share no state, and equal shares
+   * keep the firm's total within the limit wherever its gateways connect.
+   */
+  void applyFirmLimit(Firm firm) {
+    hasOrderLimit = firm.maxOrdersPerSecond() != Firm.NO_RATE_LIMIT;
+    if (hasOrderLimit) {
+      double ordersPerSecond = (double) firm.maxOrdersPerSecond() / firm.gatewayIds().size();
+      orders.setRate(ordersPerSecond, Math.max(1, ordersPerSecond * ORDER_BURST_SECONDS));
+    }
+  }
+
+  /** Returns how many of {@code orderCount} orders the rate limit admits. */
+  int admitOrders(int orderCount, long nowNs) {
+    return hasOrderLimit ? (int) orders.takeTokens(orderCount, nowNs) : orderCount;
+  }
+}

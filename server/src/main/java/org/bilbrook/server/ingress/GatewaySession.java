@@ -1,0 +1,88 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.transport.Connection;
+
+/**
+ * The state of one authenticated connection. It is pending until the log has accepted its logon,
+ * and then established. Fields that end in {@code TimeNs} are on the monotonic clock.
+ */
+final class GatewaySession {
+  final Connection connection;
+  final Logon logon;
+  final int gatewayId;
+  final long sessionId;
+  final GatewayLimits limits;
+  final GatewayClockEstimator estimator;
+  final GatewayWindow window;
+  Firm firm;
+  boolean isEstablished;
+
+  // Orders
+  long nextGatewaySequence;
+  /** Market time below which the leader requires this session's orders to be refused. */
+  long closedThroughNs;
+  /** Orders refused while nothing could be retained; they end at {@link #nextGatewaySequence}. */
+  int deferredRefusalCount;
+  /** Length of the orders offered in the current period of {@link LoadShedder}. */
+  long offeredBytes;
+  boolean isReadPaused;
+
+  // Frames and clock
+  long lastFrameTimeNs;
+  long tradingUntilTimeNs;
+  long lastProbeMonotonicNs;
+  long lastProbeReadingNs;
+  /** False while the frames still carry orders that were stamped before this session. */
+  boolean hasWatermark;
+  ClockStatus clockStatus = ClockStatus.COLD;
+  long summaryDueTimeNs;
+
+  // Replies
+  final ExpandableArrayBuffer unsentOutcomes = new ExpandableArrayBuffer();
+  int unsentOutcomesLength;
+  long lastReplyTimeNs;
+  long announcedFrameIntervalNs;
+  /** The first order whose outcome has not been forwarded. */
+  long nextOutcomeSequence;
+  /** The first order that had no outcome at logon. */
+  long logonGatewaySequence;
+  long confirmedGatewaySequence;
+  /** The gateway must confirm the outcomes below this by {@link #confirmationDueTimeNs}. */
+  long requiredConfirmationSequence;
+  long confirmationDueTimeNs;
+
+  GatewaySession(
+      Connection connection,
+      Logon logon,
+      Firm firm,
+      long sessionId,
+      GatewayLimits limits,
+      GatewayClockEstimator estimator,
+      GatewayWindow window) {
+    this.connection = connection;
+    this.logon = logon;
+    this.gatewayId = logon.gatewayId();
+    this.firm = firm;
+    this.sessionId = sessionId;
+    this.limits = limits;
+    this.estimator = estimator;
+    this.window = window;
+  }
+
+  boolean isPublisher() {
+    return logon.isPublisher();
+  }
+
+  boolean isTrading(long nowNs) {
+    return nowNs - tradingUntilTimeNs < 0;
+  }
+
+  @Override
+  public String toString() {
+    return "gateway " + gatewayId + " of firm " + firm.name();
+  }
+}

@@ -1,0 +1,38 @@
+package org.bilbrook.server.ingress;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.Security;
+
+/**
+ * What an {@link IngressWorker} needs besides its network.
+ *
+ * @param sourceId unique among the cluster's ingress workers, and stable across restarts
+ * @param firmAddress where gateways connect
+ * @param random supplies the incarnation and the session identifiers, so it must not repeat the
+ *     values of another worker or of an earlier process
+ */
+public record IngressConfig(
+    int sourceId,
+    InetSocketAddress firmAddress,
+    Security firmSecurity,
+    List<Replica> replicas,
+    IngressSettings settings,
+    ClockSettings clockSettings,
+    MarketClock marketClock,
+    Supplier<FirmRegistry> firmRegistry,
+    RandomGenerator random) {
+
+  /** The sequencer port of one replica. */
+  public record Replica(InetSocketAddress address, Security security) {}
+
+  /** Copies {@code replicas}. */
+  public IngressConfig {
+    replicas = List.copyOf(replicas);
+  }
+}

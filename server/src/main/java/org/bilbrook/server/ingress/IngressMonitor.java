@@ -1,0 +1,164 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.RefusalReason;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Counts and logs a worker's events. Log lines are rate-limited, because they are written on the
+ * worker's thread and a firm can cause them.
+ */
+final class IngressMonitor {
+  static final Logger LOG = LoggerFactory.getLogger(IngressWorker.class);
+
+  private static final int LOG_LINES_PER_SECOND = 20;
+  private static final int LOG_BURST_COUNT = 50;
+  private static final long MAX_RECORDED_WINDOW_NS = SECONDS.toNanos(10);
+  private static final long PERCENTILE_PERIOD_NS = SECONDS.toNanos(1);
+
+  private final int sourceId;
+  private final TokenBucket logLines;
+  private final Histogram windowsNs = new Histogram(1000, MAX_RECORDED_WINDOW_NS, 2);
+  private final long[] refusedCounts = new long[RefusalReason.values().length];
+  private long suppressedLineCount;
+  private long frameCount;
+  private long replyCount;
+  private long acceptedCount;
+  private long flooredRunCount;
+  private long disconnectCount;
+  private long percentileDueNs;
+  private long windowP50Ns;
+  private long windowP99Ns;
+
+  IngressMonitor(int sourceId, long nowNs) {
+    this.sourceId = sourceId;
+    logLines = new TokenBucket(LOG_LINES_PER_SECOND, LOG_BURST_COUNT, nowNs);
+    percentileDueNs = nowNs;
+  }
+
+  void recordFrame() {
+    frameCount++;
+  }
+
+  void recordReply() {
+    replyCount++;
+  }
+
+  void recordAccepted(int count) {
+    acceptedCount += count;
+  }
+
+  void recordFlooredRun() {
+    flooredRunCount++;
+  }
+
+  /** Records that the slots from an age of {@code windowNs} on were closed together. */
+  void recordWindow(long windowNs, long slotCount, long slotNs) {
+    for (long index = 0; index < Math.min(slotCount, 1000); index++) {
+      windowsNs.recordValue(Math.clamp(windowNs - index * slotNs, 0, MAX_RECORDED_WINDOW_NS));
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
+  void recordRefused(GatewaySession session, int count, RefusalReason reason, long nowNs) {
+    refusedCounts[reason.ordinal()] += count;
+    if (session.limits.refusalLogLines.tryTakeToken(nowNs) && tryLog(nowNs)) {
+      LOG.info("Refusing {} orders of {}: {}", count, session, reason);
+    }
+  }
+
+  /** Records a connection that the worker closes; {@code peer} is a session or an address. */
+  void recordDisconnect(Object peer, DisconnectCode code, String reason, long nowNs) {
+    disconnectCount++;
+    if (tryLog(nowNs)) {
+      LOG.warn("Disconnecting {}: {}: {}", peer, code, reason);
+    }
+  }
+
+  /** Records a connection that the gateway or the transport closed. */
+  void recordClosed(Object peer, String reason, long nowNs) {
+    if (tryLog(nowNs)) {
+      LOG.info("Lost the connection of {}: {}", peer, reason);
+    }
+  }
+
+  /** Call it before the session's {@code clockStatus} is updated. */
+  void recordClockStatus(GatewaySession session, ClockStatus status, long nowNs) {
+    if (status.isFlagged() && tryLog(nowNs)) {
+      LOG.warn("Flagged the clock of {}: {}", session, status.getReason());
+    } else if (!status.isFlagged() && session.clockStatus.isFlagged() && tryLog(nowNs)) {
+      LOG.info("The clock of {} has recovered", session);
+    }
+  }
+
+  IngressStatus createStatus(
+      boolean isReady,
+      List<GatewaySession> sessions,
+      long frameIntervalNs,
+      long retainedBytes,
+      long expiredWaitCount,
+      long nowNs) {
+    if (nowNs - percentileDueNs >= 0) {
+      percentileDueNs = nowNs + PERCENTILE_PERIOD_NS;
+      windowP50Ns = windowsNs.getValueAtPercentile(50);
+      windowP99Ns = windowsNs.getValueAtPercentile(99);
+      windowsNs.reset();
+    }
+    int gatewayCount = 0;
+    List<IngressStatus.DegradedGateway> degradedGateways = new ArrayList<>();
+    for (GatewaySession session : sessions) {
+      gatewayCount += session.isEstablished ? 1 : 0;
+      if (session.clockStatus.isFlagged()) {
+        degradedGateways.add(
+            new IngressStatus.DegradedGateway(
+                session.gatewayId,
+                session.firm.name(),
+                session.clockStatus,
+                session.estimator.getCorrectionNs(),
+                session.estimator.getBoundNs()));
+      }
+    }
+    Map<RefusalReason, Long> refusals = new EnumMap<>(RefusalReason.class);
+    RefusalReason[] reasons = RefusalReason.values();
+    for (int index = 0; index < reasons.length; index++) {
+      refusals.put(reasons[index], refusedCounts[index]);
+    }
+    return new IngressStatus(
+        sourceId,
+        isReady,
+        gatewayCount,
+        frameIntervalNs,
+        retainedBytes,
+        frameCount,
+        replyCount,
+        acceptedCount,
+        refusals,
+        flooredRunCount,
+        expiredWaitCount,
+        disconnectCount,
+        windowP50Ns,
+        windowP99Ns,
+        degradedGateways);
+  }
+
+  private boolean tryLog(long nowNs) {
+    if (!logLines.tryTakeToken(nowNs)) {
+      suppressedLineCount++;
+      return false;
+    }
+    if (suppressedLineCount > 0) {
+      LOG.warn("Suppressed {} log lines", suppressedLineCount);
+      suppressedLineCount = 0;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,103 @@
+package org.bilbrook.server.ingress;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+
+/** Starts the workers of an ingress node, each on its own thread and port. */
+public final class IngressService {
+  private IngressService() {}
+
+  /** Starts the workers and registers their status, metrics and readiness. */
+  public static void start(NodeContext context) {
+    List<IngressWorker> workers = new ArrayList<>();
+    for (int index = 0; index < context.getNode().threadCount(); index++) {
+      Network network = context.createNetwork();
+      var worker = new IngressWorker(createConfig(context, index), network);
+      workers.add(worker);
+      addMetrics(context.getMetrics(), worker, Integer.toString(index));
+      context.startEventLoop(worker.roleName(), network, IdlePolicy.LOW_LATENCY, List.of(worker));
+    }
+    context.addStatus("ingress", () -> workers.stream().map(IngressWorker::getStatus).toList());
+    context.addReadinessCheck(
+        "every ingress worker has a leader",
+        () -> workers.stream().allMatch(worker -> worker.getStatus().isReady()));
+  }
+
+  private static IngressConfig createConfig(NodeContext context, int workerIndex) {
+    NodeConfig node = context.getNode();
+    List<IngressConfig.Replica> replicas = new ArrayList<>();
+    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
+      replicas.add(
+          new IngressConfig.Replica(
+              replica.getAddress(replica.ports().getSequencerPort()),
+              Security.forClient(context.getTlsMaterial(), replica.name())));
+    }
+    return new IngressConfig(
+        context.getCluster().getGlobalWorkerIndex(node, workerIndex),
+        node.getBindAddress(node.ports().getFirmPort(workerIndex)),
+        Security.forServer(context.getTlsMaterial()),
+        replicas,
+        context.getSettings(IngressSettings.DEFAULTS),
+        context.getSettings(ClockSettings.DEFAULTS),
+        context.getMarketClock(),
+        context.getFirmRegistry(),
+        new SecureRandom());
+  }
+
+  private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {
+    var metrics = new WorkerMetrics(registry, worker, workerLabel);
+    metrics.addCounter("frames", "Frames received from gateways", IngressStatus::frameCount);
+    metrics.addCounter("replies", "Replies sent to gateways", IngressStatus::replyCount);
+    metrics.addCounter("orders", "Orders and results accepted", IngressStatus::acceptedCount);
+    metrics.addCounter(
+        "floored_runs", "Runs raised to a gateway's watermark", IngressStatus::flooredRunCount);
+    metrics.addCounter(
+        "expired_waits", "Waits for a late gateway that ran out", IngressStatus::expiredWaitCount);
+    metrics.addCounter(
+        "disconnects", "Connections closed with an error", IngressStatus::disconnectCount);
+    metrics.addGauge("gateways", "Logged-on gateways", IngressStatus::gatewayCount);
+    metrics.addGauge(
+        "degraded_gateways", "Gateways with a flagged clock", it -> it.degradedGateways().size());
+    metrics.addGauge("retained_bytes", "Unresolved fragments", IngressStatus::retainedBytes);
+    metrics.addGauge(
+        "frame_interval_seconds", "Time between frames", it -> it.frameIntervalNs() * 1e-9);
+    metrics.addGauge(
+        "window_p99_seconds", "Age of a slot when it closes", it -> it.windowP99Ns() * 1e-9);
+    for (RefusalReason reason : RefusalReason.values()) {
+      registry.addCounter(
+          "ingress_refusals",
+          "Orders refused by the ingress",
+          () -> worker.getStatus().refusedCounts().getOrDefault(reason, 0L),
+          "worker",
+          workerLabel,
+          "reason",
+          reason.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private record WorkerMetrics(NodeMetrics registry, IngressWorker worker, String label) {
+    void addCounter(String name, String help, ToDoubleFunction<IngressStatus> value) {
+      registry.addCounter(
+          "ingress_" + name, help, () -> value.applyAsDouble(worker.getStatus()), "worker", label);
+    }
+
+    void addGauge(String name, String help, ToDoubleFunction<IngressStatus> value) {
+      registry.addGauge(
+          "ingress_" + name, help, () -> value.applyAsDouble(worker.getStatus()), "worker", label);
+    }
+  }
+}

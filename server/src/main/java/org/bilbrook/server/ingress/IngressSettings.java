@@ -1,0 +1,72 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
+ * wait for a core for milliseconds, every default duration is four times as long. The measurements
+ * behind the defaults are in journal/frame-interval.md and journal/window-closing.md.
+ *
+ * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
+ * @param frameIntervalNs time between the frames of a trading gateway. A worker lengthens it when
+ *     it would receive more than {@code maxFramesPerSecond}
+ * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways
+ * @param slackNs how late a frame may be before the wait is charged to its firm
+ * @param maxSharedStallNs longest wait when the gateways of many firms are late together
+ * @param silenceTimeoutNs silence after which a gateway leaves its ingress. An ingress leaves a
+ *     replica after twice this
+ * @param maxRetainedBytes memory of one worker for orders that are not yet committed. The heaviest
+ *     senders are refused from half of it on
+ */
+public record IngressSettings(
+    long slotNs,
+    long frameIntervalNs,
+    int maxFramesPerSecond,
+    long slackNs,
+    long maxSharedStallNs,
+    long silenceTimeoutNs,
+    long maxRetainedBytes) {
+  public static final IngressSettings DEFAULTS =
+      createDefaults(Runtime.getRuntime().availableProcessors());
+
+  private static final int MIN_LARGE_HOST_CORE_COUNT = 8;
+  private static final int SMALL_HOST_FACTOR = 4;
+
+  /** Validates the values. */
+  public IngressSettings {
+    checkRange("slot", slotNs, MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(50), " ns");
+    checkRange(
+        "frame_interval", frameIntervalNs, MICROSECONDS.toNanos(100), MILLISECONDS.toNanos(20), " ns");
+    checkRange("max_frames_per_second", maxFramesPerSecond, 1000, 10_000_000, "");
+    checkRange("slack", slackNs, 0, MILLISECONDS.toNanos(1000), " ns");
+    checkRange("max_shared_stall", maxSharedStallNs, 0, MILLISECONDS.toNanos(5000), " ns");
+    checkRange(
+        "silence_timeout",
+        silenceTimeoutNs,
+        MILLISECONDS.toNanos(100),
+        MILLISECONDS.toNanos(60_000),
+        " ns");
+    checkRange("max_retained_bytes", maxRetainedBytes, 1 << 20, 1L << 36, "");
+  }
+
+  /** Returns the defaults for a host with {@code coreCount} cores. */
+  public static IngressSettings createDefaults(int coreCount) {
+    int factor = coreCount >= MIN_LARGE_HOST_CORE_COUNT ? 1 : SMALL_HOST_FACTOR;
+    return new IngressSettings(
+        factor * MICROSECONDS.toNanos(500),
+        factor * MILLISECONDS.toNanos(1),
+        100_000 / factor,
+        factor * MILLISECONDS.toNanos(1),
+        factor * MILLISECONDS.toNanos(50),
+        factor * MILLISECONDS.toNanos(150),
+        192L << 20);
+  }
+
+  private static void checkRange(String key, long value, long minimum, long maximum, String unit) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be in [%d, %d]%s, but is %d".formatted(key, minimum, maximum, unit, value));
+    }
+  }
+}

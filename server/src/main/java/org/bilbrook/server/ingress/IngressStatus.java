@@ -1,0 +1,41 @@
+package org.bilbrook.server.ingress;
+
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.RefusalReason;
+
+/**
+ * A snapshot of one ingress worker. Counts are totals since the process started.
+ *
+ * @param isReady whether the worker has market time, the firm registry and a leader
+ * @param gatewayCount established sessions
+ * @param frameIntervalNs time between the frames of a trading gateway
+ * @param retainedBytes memory of the fragments that are not yet resolved
+ * @param acceptedCount orders and results passed to the leader for sequencing
+ * @param flooredRunCount runs in which an order was raised to its gateway's watermark
+ * @param expiredWaitCount times that slots were closed without a late gateway's watermark
+ * @param windowP50Ns median age of a slot's start when it closed, over the last second
+ * @param windowP99Ns 99th percentile of the same
+ */
+public record IngressStatus(
+    int sourceId,
+    boolean isReady,
+    int gatewayCount,
+    long frameIntervalNs,
+    long retainedBytes,
+    long frameCount,
+    long replyCount,
+    long acceptedCount,
+    Map<RefusalReason, Long> refusedCounts,
+    long flooredRunCount,
+    long expiredWaitCount,
+    long disconnectCount,
+    long windowP50Ns,
+    long windowP99Ns,
+    List<DegradedGateway> degradedGateways) {
+
+  /** A gateway whose clock is flagged. */
+  public record DegradedGateway(
+      int gatewayId, String firm, ClockStatus status, long correctionNs, long boundNs) {}
+}

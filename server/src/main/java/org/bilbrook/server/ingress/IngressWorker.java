@@ -1,0 +1,282 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongHashSet;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.Listener;
+import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ingress thread: a source of fragments for the leader, with its own port and its own gateways.
+ * {@link #doWork()} must alternate with polls of the network, because it assumes that each poll has
+ * read everything that arrived before the previous call.
+ */
+public final class IngressWorker implements Agent {
+  private static final long SCAN_INTERVAL_NS = MICROSECONDS.toNanos(15);
+  private static final long LINK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  private static final long MAX_FRAGMENT_INTERVAL_NS = MILLISECONDS.toNanos(5);
+  private static final long MAINTENANCE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+  private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+  /** A gateway that sends no frame still hears from the worker this often. */
+  private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
+
+  private static final int MAX_UNSENT_OUTCOMES_LENGTH = 64 * 1024;
+
+  private final IngressConfig config;
+  private final NanoClock clock;
+  private final MarketClock marketClock;
+  private final FragmentQueue fragments = new FragmentQueue();
+  private final IngressMonitor monitor;
+  private final SlotCloser closer;
+  private final LoadShedder shedder;
+  private final FramePacer pacer;
+  private final ReplyWriter replies;
+  private final LeaderLink leader;
+  private final OrderAdmission admission;
+  private final FrameProcessor processor;
+  private final SessionTable sessions;
+  private final GatewayAcceptor acceptor;
+  private final Listener listener;
+
+  private FirmRegistry registry = FirmRegistry.NOT_LOADED;
+  private boolean hasMarketTime;
+  private long drainTimeNs;
+  private long scanDueNs;
+  private long linkDueNs;
+  private long fragmentDueNs;
+  private long maintenanceDueNs;
+  private long statusDueNs;
+  private volatile IngressStatus status;
+
+  /** Listens for gateways; connects to the replicas in the first {@link #doWork()}. */
+  public IngressWorker(IngressConfig config, Network network) {
+    this.config = config;
+    clock = network.getClock();
+    marketClock = config.marketClock();
+    long nowNs = clock.nanoTime();
+    long maxWindowNs = config.clockSettings().maxWindowNs();
+    monitor = new IngressMonitor(config.sourceId(), nowNs);
+    closer = new SlotCloser(config.settings(), maxWindowNs);
+    shedder = new LoadShedder(fragments, config.settings().maxRetainedBytes(), nowNs);
+    pacer = new FramePacer(config.settings());
+    replies = new ReplyWriter(marketClock, pacer, config.settings());
+    leader = new LeaderLink(config, network, new LeaderListener());
+    admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
+    processor = new FrameProcessor(config, admission, pacer, replies, leader, monitor);
+    sessions = new SessionTable(config, closer, replies, leader, monitor);
+    acceptor =
+        new GatewayAcceptor(
+            config.firmRegistry(), clock, sessions, processor, shedder, replies, monitor);
+    listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
+    drainTimeNs = nowNs;
+    scanDueNs = nowNs;
+    linkDueNs = nowNs;
+    fragmentDueNs = nowNs;
+    maintenanceDueNs = nowNs;
+    statusDueNs = nowNs;
+    status = monitor.createStatus(false, List.of(), pacer.getFrameIntervalNs(), 0, 0, nowNs);
+  }
+
+  /** Returns the address at which the worker accepts gateways. */
+  public InetSocketAddress getAddress() {
+    return listener.getAddress();
+  }
+
+  /** Returns a snapshot that is at most 100 ms old. Thread-safe. */
+  public IngressStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = clock.nanoTime();
+    int workCount = 0;
+    if (nowNs - scanDueNs >= 0) {
+      scanDueNs = nowNs + SCAN_INTERVAL_NS;
+      workCount += closeSlots(nowNs);
+    }
+    if (nowNs - linkDueNs >= 0) {
+      linkDueNs = nowNs + LINK_INTERVAL_NS;
+      workCount += leader.maintainLinks(nowNs);
+    }
+    if (nowNs - maintenanceDueNs >= 0) {
+      maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;
+      maintainSessions(nowNs);
+    }
+    drainTimeNs = nowNs;
+    return workCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "ingress-" + config.sourceId();
+  }
+
+  /** Closes slots and sends fragments; returns the number of fragments with runs that it sent. */
+  private int closeSlots(long nowNs) {
+    if (!hasMarketTime) {
+      return 0;
+    }
+    long marketTimeNs = marketClock.toMarketTimeNs(nowNs);
+    long previousNs = closer.getClosedThroughNs();
+    boolean hasClosed = closer.closeSlots(marketTimeNs - (nowNs - drainTimeNs), marketTimeNs);
+    long closedThroughNs = closer.getClosedThroughNs();
+    Connection connection = leader.getConnection();
+    if (nowNs - fragmentDueNs >= 0 || (hasClosed && connection != null)) {
+      fragmentDueNs = nowNs + MAX_FRAGMENT_INTERVAL_NS;
+      if (connection == null) {
+        fragments.sealIfNotEmpty(closedThroughNs, nowNs);
+      } else {
+        fragments.closeFragment(connection, closedThroughNs, nowNs);
+      }
+    }
+    if (hasClosed && previousNs > 0) {
+      long slotNs = config.settings().slotNs();
+      monitor.recordWindow(
+          marketTimeNs - previousNs, (closedThroughNs - previousNs) / slotNs, slotNs);
+    }
+    return connection == null ? 0 : fragments.sendFragments(connection);
+  }
+
+  private void maintainSessions(long nowNs) {
+    hasMarketTime |= marketClock.isSynchronized();
+    FirmRegistry latestRegistry = config.firmRegistry().get();
+    if (latestRegistry.getVersion() != registry.getVersion()) {
+      registry = latestRegistry;
+      sessions.applyRegistry(registry, nowNs);
+    }
+    String unavailableReason = findUnavailableReason(nowNs);
+    acceptor.setUnavailableReason(unavailableReason);
+    if (unavailableReason != null) {
+      sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);
+    }
+    acceptor.closeExpiredConnections(drainTimeNs);
+    sessions.closeExpiredSessions(drainTimeNs);
+    List<GatewaySession> openSessions = sessions.getSessions();
+    shedder.startPeriod(openSessions, nowNs);
+    int tradingCount = 0;
+    for (int index = 0; index < openSessions.size(); index++) {
+      GatewaySession session = openSessions.get(index);
+      tradingCount += session.isTrading(nowNs) ? 1 : 0;
+      maintainSession(session, nowNs);
+    }
+    if (nowNs - statusDueNs >= 0) {
+      statusDueNs = nowNs + STATUS_INTERVAL_NS;
+      pacer.updateIntervals(tradingCount);
+      status =
+          monitor.createStatus(
+              unavailableReason == null && leader.getConnection() != null,
+              openSessions,
+              pacer.getFrameIntervalNs(),
+              fragments.getRetainedBytes(),
+              closer.getExpiredWaitCount(),
+              nowNs);
+    }
+  }
+
+  private void maintainSession(GatewaySession session, long nowNs) {
+    if (!shedder.isFull()) {
+      admission.flushDeferredRefusals(session, nowNs);
+      if (session.isReadPaused) {
+        session.isReadPaused = false;
+        session.connection.setReadEnabled(true);
+      }
+    }
+    if (nowNs - session.lastReplyTimeNs >= MAX_REPLY_INTERVAL_NS) {
+      replies.sendReply(session, nowNs);
+    }
+  }
+
+  private @Nullable String findUnavailableReason(long nowNs) {
+    if (!hasMarketTime) {
+      return "the ingress has no market time yet";
+    }
+    if (!registry.isLoaded()) {
+      return "the ingress has not loaded the firm registry yet";
+    }
+    return leader.isCutOff(nowNs) ? "the ingress cannot reach a leader" : null;
+  }
+
+  private final class LeaderListener implements LeaderLink.Listener {
+    private final OutcomeBlock block = new OutcomeBlock();
+    private final List<GatewaySession> dueSessions = new ArrayList<>();
+
+    @Override
+    public void onSourceAccepted(LongHashSet sessionIds) {
+      fragments.rewindFragments();
+      sessions.resumeSessions(sessionIds, clock.nanoTime());
+    }
+
+    @Override
+    public void onLogonAccepted(LogonAcceptedDecoder message, long nowNs) {
+      sessions.establishSession(message, nowNs);
+    }
+
+    @Override
+    public void onSessionClosed(long sessionId, CloseReason reason, long nowNs) {
+      sessions.closeSession(sessionId, reason, nowNs);
+    }
+
+    @Override
+    public void onOutcomes(
+        long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs) {
+      if (fragments.resolveThrough(resolvedFragmentNumber)) {
+        shedder.recordProgress(nowNs);
+      }
+      for (int position = offset; position < limit; position += block.getLength()) {
+        GatewaySession session =
+            sessions.findEstablished(block.wrap(buffer, position).getGatewayId());
+        if (session != null && block.getNextGatewaySequence() > session.nextOutcomeSequence) {
+          forwardBlock(session, buffer, position, nowNs);
+        }
+      }
+      for (int index = 0; index < dueSessions.size(); index++) {
+        replies.sendReply(dueSessions.get(index), nowNs);
+        monitor.recordReply();
+      }
+      dueSessions.clear();
+    }
+
+    @Override
+    public void onAsymmetryPrior(AsymmetryPrior prior) {
+      processor.setAsymmetryPrior(prior);
+    }
+
+    private void forwardBlock(GatewaySession session, DirectBuffer buffer, int offset, long nowNs) {
+      // Outcomes that the gateway confirmed are not resent by a new leader.
+      long expectedSequence =
+          Math.max(session.nextOutcomeSequence, session.confirmedGatewaySequence + 1);
+      if (block.getFirstGatewaySequence() > expectedSequence) {
+        String reason = "the leader skipped the outcome of order " + expectedSequence;
+        sessions.disconnect(session, DisconnectCode.UNAVAILABLE, reason, nowNs);
+        return;
+      }
+      if (session.unsentOutcomesLength == 0
+          && (session.isPublisher() || pacer.isForwardingImmediately())) {
+        dueSessions.add(session);
+      }
+      session.nextOutcomeSequence = block.getNextGatewaySequence();
+      replies.appendOutcomes(session, buffer, offset, block.getLength());
+      if (session.unsentOutcomesLength > MAX_UNSENT_OUTCOMES_LENGTH) {
+        replies.sendReply(session, nowNs);
+      }
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongHashSet;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateDecoder;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
+import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SessionClosedDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a connection to every replica, so that a failover needs no handshake, and exchanges the
+ * messages of the sequencer schema with the leader of the highest term.
+ */
+final class LeaderLink {
+  private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
+  private static final long CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(3000);
+
+  /** After this long without a leader, another ingress may be better connected. */
+  private static final long LEADER_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
+
+  /** Clock summaries are periodic, so they are dropped rather than queued behind this much. */
+  private static final int MAX_SUMMARY_QUEUED_BYTES = 1024 * 1024;
+
+  /** Receives the messages of the current leader. */
+  interface Listener {
+    /** A leader accepted this source; the log has only the sessions in {@code sessionIds}. */
+    void onSourceAccepted(LongHashSet sessionIds);
+
+    void onLogonAccepted(LogonAcceptedDecoder message, long nowNs);
+
+    void onSessionClosed(long sessionId, CloseReason reason, long nowNs);
+
+    /** Outcome blocks are in {@code buffer} from {@code offset} to {@code limit}. */
+    void onOutcomes(
+        long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
+
+    void onAsymmetryPrior(AsymmetryPrior prior);
+  }
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final OutcomesDecoder outcomesDecoder = new OutcomesDecoder();
+  private final ReplicaHeartbeatDecoder heartbeatDecoder = new ReplicaHeartbeatDecoder();
+  private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer heartbeat = new ExpandableArrayBuffer();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final int heartbeatLength;
+  private final long incarnation;
+  private final long silenceTimeoutNs;
+  private final NanoClock clock;
+  private final Listener listener;
+
+  private @Nullable Replica leader;
+  private long leaderTerm;
+  private boolean isAccepted;
+  private long lastAcceptedTimeNs;
+  private long heartbeatDueNs;
+
+  LeaderLink(IngressConfig config, Network network, Listener listener) {
+    this.listener = listener;
+    clock = network.getClock();
+    incarnation = config.random().nextLong();
+    silenceTimeoutNs = 2 * config.settings().silenceTimeoutNs();
+    heartbeatLength =
+        new SourceHeartbeatEncoder()
+            .wrapAndApplyHeader(heartbeat, 0, headerEncoder)
+            .sourceId(config.sourceId())
+            .limit();
+    heartbeatDueNs = clock.nanoTime();
+    lastAcceptedTimeNs = heartbeatDueNs;
+    for (IngressConfig.Replica replica : config.replicas()) {
+      replicas.add(new Replica(network, replica));
+    }
+  }
+
+  /** Returns the connection to a leader that has accepted this source, or null. */
+  @Nullable Connection getConnection() {
+    return isAccepted && leader != null ? leader.link.getConnection() : null;
+  }
+
+  /**
+   * Returns whether gateways should use another ingress. Replicas that closed their connections are
+   * down for every ingress, so gateways stay and their orders are retained; replicas that fell
+   * silent may be reachable from elsewhere.
+   */
+  boolean isCutOff(long nowNs) {
+    if (getConnection() != null) {
+      return false;
+    }
+    return nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS
+        || (replicas.stream().noneMatch(replica -> replica.link.isConnected())
+            && replicas.stream().anyMatch(replica -> replica.wasSilent));
+  }
+
+  /** Reconnects and sends heartbeats. */
+  int maintainLinks(long nowNs) {
+    if (getConnection() != null) {
+      lastAcceptedTimeNs = nowNs;
+    }
+    boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
+    if (isHeartbeatDue) {
+      heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    }
+    int workCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      ReconnectingLink link = replicas.get(index).link;
+      workCount += link.doWork();
+      if (isHeartbeatDue) {
+        link.send(heartbeat, 0, heartbeatLength);
+      }
+    }
+    return workCount;
+  }
+
+  /** Sends the request if there is a leader; the caller repeats it after each acceptance. */
+  void sendLogonRequest(GatewaySession session) {
+    Connection connection = getConnection();
+    if (connection == null) {
+      return;
+    }
+    LogonRequestEncoder request =
+        new LogonRequestEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .gatewayId(session.gatewayId)
+            .sessionId(session.sessionId)
+            .clientInstanceId(session.logon.clientInstanceId())
+            .attempt(session.logon.attempt())
+            .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
+    if (!connection.send(scratch, 0, request.limit())) {
+      connection.close("the leader does not read logon requests");
+    }
+  }
+
+  void sendClockSummary(ClockSummary summary) {
+    Connection connection = getConnection();
+    if (connection != null && connection.getQueuedBytes() < MAX_SUMMARY_QUEUED_BYTES) {
+      byte[] bytes = summary.encode();
+      ClockSummaryReportEncoder report =
+          new ClockSummaryReportEncoder()
+              .wrapAndApplyHeader(scratch, 0, headerEncoder)
+              .gatewayId(summary.gatewayId())
+              .putSummary(bytes, 0, bytes.length);
+      connection.send(scratch, 0, report.limit());
+    }
+  }
+
+  private void selectLeader() {
+    Replica best = null;
+    long bestTerm = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      if (replica.term > bestTerm) {
+        best = replica;
+        bestTerm = replica.term;
+      }
+    }
+    // A term has one leader, and a closed connection resets its term to 0.
+    if (bestTerm == leaderTerm) {
+      return;
+    }
+    leader = best;
+    leaderTerm = bestTerm;
+    isAccepted = false;
+    if (best != null) {
+      SourceResumeEncoder resume =
+          new SourceResumeEncoder()
+              .wrapAndApplyHeader(scratch, 0, headerEncoder)
+              .term(bestTerm)
+              .incarnation(incarnation);
+      best.link.send(scratch, 0, resume.limit());
+    }
+  }
+
+  private void onSourceAccepted(SourceAcceptedDecoder message) {
+    if (message.term() == leaderTerm) {
+      var sessionIds = new LongHashSet();
+      message.sessions().forEach(session -> sessionIds.add(session.sessionId()));
+      isAccepted = true;
+      listener.onSourceAccepted(sessionIds);
+    }
+  }
+
+  private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long nowNs) {
+    switch (headerDecoder.templateId()) {
+      case OutcomesDecoder.TEMPLATE_ID -> {
+        outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        listener.onOutcomes(
+            outcomesDecoder.resolvedFragmentNumber(),
+            buffer,
+            outcomesDecoder.limit(),
+            offset + length,
+            nowNs);
+      }
+      case LogonAcceptedDecoder.TEMPLATE_ID ->
+          listener.onLogonAccepted(
+              new LogonAcceptedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
+      case SessionClosedDecoder.TEMPLATE_ID -> {
+        var message = new SessionClosedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
+        listener.onSessionClosed(message.sessionId(), message.reason(), nowNs);
+      }
+      case AsymmetryPriorUpdateDecoder.TEMPLATE_ID -> {
+        var prior = new UnsafeBuffer();
+        new AsymmetryPriorUpdateDecoder()
+            .wrapAndApplyHeader(buffer, offset, headerDecoder)
+            .wrapPrior(prior);
+        listener.onAsymmetryPrior(AsymmetryPrior.decode(prior, 0, prior.capacity()));
+      }
+      default -> throw new FormatException("unknown templateId " + headerDecoder.templateId());
+    }
+  }
+
+  private final class Replica implements ConnectionHandler {
+    final ReconnectingLink link;
+    long term;
+    long lastMessageTimeNs;
+    boolean wasSilent;
+
+    Replica(Network network, IngressConfig.Replica replica) {
+      link = new ReconnectingLink(network, replica.address(), replica.security(), this);
+      link.setIdleTimeoutNs(silenceTimeoutNs);
+      link.setConnectTimeoutNs(CONNECT_TIMEOUT_NS);
+    }
+
+    @Override
+    public void onConnected(Connection connection) {
+      wasSilent = false;
+      lastMessageTimeNs = clock.nanoTime();
+      connection.send(heartbeat, 0, heartbeatLength);
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      lastMessageTimeNs = receiveTimeNs;
+      headerDecoder.wrap(buffer, offset);
+      if (headerDecoder.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+        throw new FormatException("unexpected schemaId " + headerDecoder.schemaId());
+      }
+      FormatException.checkVersion(
+          "sequencer message", headerDecoder.version(), MessageHeaderDecoder.SCHEMA_VERSION);
+      int templateId = headerDecoder.templateId();
+      if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
+        term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
+        selectLeader();
+      } else if (!equals(leader)) {
+        return;
+      } else if (templateId == SourceAcceptedDecoder.TEMPLATE_ID) {
+        onSourceAccepted(
+            new SourceAcceptedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
+      } else if (isAccepted) {
+        onLeaderMessage(buffer, offset, length, receiveTimeNs);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      wasSilent = clock.nanoTime() - lastMessageTimeNs >= silenceTimeoutNs;
+      if (equals(leader)) {
+        IngressMonitor.LOG.warn("Lost the leader at {}: {}", link.getAddress(), reason);
+      }
+      term = 0;
+      selectLeader();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides how many bytes each gateway may add in one period while the backlog is too large. The
+ * limit is max-min fair, so the heaviest senders are refused first.
+ *
+ * <p>Pressure rises from 0 to 1 with the backlog's memory, and with its age while the leader makes
+ * progress. Age does not count during a failover or the catch-up after it, which therefore refuse
+ * nothing. See journal/overload.md.
+ */
+final class LoadShedder {
+  private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(400);
+  private static final long FULL_SHEDDING_AGE_NS = MILLISECONDS.toNanos(800);
+  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(1000);
+
+  private final FragmentQueue fragments;
+  private final long maxRetainedBytes;
+  private long lastProgressTimeNs;
+  private long progressStartTimeNs;
+  private long byteLimit = Long.MAX_VALUE;
+
+  LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
+    this.fragments = fragments;
+    this.maxRetainedBytes = maxRetainedBytes;
+    lastProgressTimeNs = nowNs - PROGRESS_TIMEOUT_NS;
+    progressStartTimeNs = nowNs;
+  }
+
+  /** Records that the leader resolved a fragment. */
+  void recordProgress(long nowNs) {
+    if (nowNs - lastProgressTimeNs >= PROGRESS_TIMEOUT_NS) {
+      progressStartTimeNs = nowNs;
+    }
+    lastProgressTimeNs = nowNs;
+  }
+
+  /** Returns whether nothing more may be retained, not even refusals. */
+  boolean isFull() {
+    return fragments.getRetainedBytes() >= maxRetainedBytes;
+  }
+
+  /** Counts {@code length} bytes that {@code session} offers, and returns whether they fit. */
+  boolean admitBytes(GatewaySession session, int length) {
+    boolean isAdmitted = session.offeredBytes < byteLimit;
+    session.offeredBytes += length;
+    return isAdmitted;
+  }
+
+  /** Starts a period, whose limit follows from what the sessions offered in the last one. */
+  void startPeriod(List<GatewaySession> sessions, long nowNs) {
+    double pressure = computePressure(nowNs);
+    byteLimit =
+        pressure <= 0
+            ? Long.MAX_VALUE
+            : computeFairLimit(
+                sessions.stream().mapToLong(session -> session.offeredBytes).toArray(),
+                1 - pressure);
+    for (int index = 0; index < sessions.size(); index++) {
+      sessions.get(index).offeredBytes = 0;
+    }
+  }
+
+  /** Returns the limit under which the sum of the limited demands is {@code share} of the total. */
+  static long computeFairLimit(long[] demands, double share) {
+    Arrays.sort(demands);
+    long remaining = (long) (Math.max(0, share) * Arrays.stream(demands).sum());
+    for (int index = 0; index < demands.length; index++) {
+      long equalShare = remaining / (demands.length - index);
+      if (demands[index] >= equalShare) {
+        return equalShare;
+      }
+      remaining -= demands[index];
+    }
+    return remaining;
+  }
+
+  private double computePressure(long nowNs) {
+    double memoryPressure = 2.0 * fragments.getRetainedBytes() / maxRetainedBytes - 1;
+    boolean isSteady =
+        nowNs - lastProgressTimeNs < PROGRESS_TIMEOUT_NS
+            && nowNs - progressStartTimeNs > CATCH_UP_NS;
+    double agePressure =
+        (double) (fragments.getBacklogAgeNs(nowNs) - MIN_SHEDDING_AGE_NS)
+            / (FULL_SHEDDING_AGE_NS - MIN_SHEDDING_AGE_NS);
+    return isSteady ? Math.max(memoryPressure, agePressure) : memoryPressure;
+  }
+}

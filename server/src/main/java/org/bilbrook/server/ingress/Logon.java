@@ -1,0 +1,46 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
+
+/** A decoded logon message; the gateway schema describes the fields. */
+record Logon(
+    int gatewayId,
+    long clientInstanceId,
+    long attempt,
+    boolean isReconnect,
+    boolean isPublisher,
+    String firmName,
+    String token) {
+
+  /** Decodes a connection's first message, or throws {@link FormatException}. */
+  static Logon decode(DirectBuffer buffer, int offset, int length) {
+    int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+    if (templateId != LogonDecoder.TEMPLATE_ID) {
+      throw new FormatException("the first message has templateId " + templateId + ", not Logon");
+    }
+    int blockLength = LogonDecoder.BLOCK_LENGTH;
+    int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
+    var message =
+        new LogonDecoder().wrap(buffer, blockOffset, blockLength, LogonDecoder.SCHEMA_VERSION);
+    int limit = offset + length;
+    int tokenOffset = GatewayMessages.skipText(buffer, message.limit(), limit);
+    return new Logon(
+        message.gatewayId(),
+        message.clientInstanceId(),
+        message.attempt(),
+        message.isReconnect() != 0,
+        message.isPublisher() != 0,
+        // The name is logged before it is authenticated.
+        GatewayMessages.readText(buffer, message.limit(), limit).replaceAll("[^!-~]", "?"),
+        GatewayMessages.readText(buffer, tokenOffset, limit));
+  }
+
+  /** Omits the token, so that a logon can be logged. */
+  @Override
+  public String toString() {
+    return "gateway " + gatewayId + " of firm " + firmName;
+  }
+}

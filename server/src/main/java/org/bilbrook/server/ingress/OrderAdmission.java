@@ -1,0 +1,207 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts or refuses each order of a frame, and appends the decisions to the open fragment as runs.
+ * A frame whose orders are all in their window, which is the normal case, is copied as one run.
+ */
+final class OrderAdmission {
+  /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
+  private static final int MAX_RUNS_PER_FRAME = 32;
+
+  private final UnsafeBuffer flooredRecords =
+      new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);
+  private final FragmentQueue fragments;
+  private final SlotCloser closer;
+  private final LoadShedder shedder;
+  private final IngressMonitor monitor;
+  private final long maxWindowNs;
+
+  // The frame in progress.
+  private long nowNs;
+  private long baseTimeNs;
+  private long earliestTimeNs;
+  private long latestTimeNs;
+
+  OrderAdmission(
+      FragmentQueue fragments,
+      SlotCloser closer,
+      LoadShedder shedder,
+      IngressMonitor monitor,
+      long maxWindowNs) {
+    this.fragments = fragments;
+    this.closer = closer;
+    this.shedder = shedder;
+    this.monitor = monitor;
+    this.maxWindowNs = maxWindowNs;
+  }
+
+  /** Appends a publisher's results, which are never refused. */
+  void admitResults(GatewaySession session, Frame frame, long receiveTimeNs) {
+    nowNs = receiveTimeNs;
+    startRun(session, frame.orderCount)
+        .addResults(frame.orderCount, frame.buffer, frame.recordsOffset, frame.recordsLength);
+    monitor.recordAccepted(frame.orderCount);
+  }
+
+  /** Decides the orders of {@code frame}, whose probe the session's estimator already has. */
+  void admitOrders(GatewaySession session, Frame frame, long receiveTimeNs, long marketTimeNs) {
+    nowNs = receiveTimeNs;
+    if (shedder.isFull()) {
+      session.deferredRefusalCount = Math.addExact(session.deferredRefusalCount, frame.orderCount);
+      session.nextGatewaySequence += frame.orderCount;
+      return;
+    }
+    flushDeferredRefusals(session, receiveTimeNs);
+    if (session.estimator.getStatus().isBeyondWindow()) {
+      refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
+      return;
+    }
+    if (!shedder.admitBytes(session, frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH)) {
+      refuseOrders(session, frame.orderCount, RefusalReason.OVERLOADED);
+      return;
+    }
+    baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
+    earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    latestTimeNs = marketTimeNs + maxWindowNs;
+    int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
+    if (permittedCount == frame.orderCount
+        && findRefusalReason(frame.minTimeOffsetNs) == null
+        && findRefusalReason(frame.maxTimeOffsetNs) == null) {
+      acceptOrders(
+          session,
+          frame,
+          frame.orderCount,
+          frame.recordsOffset,
+          frame.recordsLength,
+          frame.minTimeOffsetNs,
+          frame.maxTimeOffsetNs);
+      return;
+    }
+    splitIntoRuns(session, frame, permittedCount);
+    refuseOrders(session, frame.orderCount - permittedCount, RefusalReason.RATE_LIMITED);
+  }
+
+  /** Appends the refusals that were only counted while nothing could be retained. */
+  void flushDeferredRefusals(GatewaySession session, long timeNs) {
+    int count = session.deferredRefusalCount;
+    if (count > 0) {
+      nowNs = timeNs;
+      session.deferredRefusalCount = 0;
+      session.nextGatewaySequence -= count;
+      refuseOrders(session, count, RefusalReason.OVERLOADED);
+    }
+  }
+
+  private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
+    long timeNs = baseTimeNs + timeOffsetNs;
+    if (timeNs < earliestTimeNs) {
+      return RefusalReason.WINDOW_CLOSED;
+    }
+    return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
+  }
+
+  /** Decides the first {@code orderCount} orders one by one, and groups equal decisions. */
+  private void splitIntoRuns(GatewaySession session, Frame frame, int orderCount) {
+    DirectBuffer buffer = frame.buffer;
+    int position = frame.recordsOffset;
+    int index = 0;
+    for (int runCount = 0; index < orderCount && runCount < MAX_RUNS_PER_FRAME; runCount++) {
+      int runOffset = position;
+      int firstIndex = index;
+      int minOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
+      int maxOffsetNs = minOffsetNs;
+      RefusalReason reason = findRefusalReason(minOffsetNs);
+      for (; index < orderCount; index++) {
+        int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
+        if (findRefusalReason(timeOffsetNs) != reason) {
+          break;
+        }
+        minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
+        maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
+        position += OrderRecord.getRecordLength(buffer, position);
+      }
+      int count = index - firstIndex;
+      if (reason == null) {
+        acceptOrders(
+            session, frame, count, runOffset, position - runOffset, minOffsetNs, maxOffsetNs);
+      } else {
+        refuseOrders(session, count, reason);
+      }
+    }
+    refuseOrders(session, orderCount - index, RefusalReason.WINDOW_CLOSED);
+  }
+
+  private void acceptOrders(
+      GatewaySession session,
+      Frame frame,
+      int count,
+      int offset,
+      int length,
+      int minOffsetNs,
+      int maxOffsetNs) {
+    if (session.hasWatermark) {
+      session.estimator.observeOrders(
+          count, frame.baseStampNs + minOffsetNs, frame.baseStampNs + maxOffsetNs);
+    }
+    long correctionNs = frame.baseStampNs - baseTimeNs;
+    long boundNs = session.estimator.getBoundNs();
+    long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
+    FragmentWriter writer = startRun(session, count);
+    if (minOffsetNs >= floorOffsetNs) {
+      writer.addOrders(
+          count, frame.baseStampNs, correctionNs, clampToInt(boundNs), frame.buffer, offset, length);
+    } else {
+      // The stamps may be honest and submitted late, so the bound covers the distance moved.
+      copyFlooredRecords(frame.buffer, offset, length, floorOffsetNs);
+      writer.addOrders(
+          count,
+          frame.baseStampNs + floorOffsetNs,
+          correctionNs,
+          clampToInt(boundNs + floorOffsetNs - minOffsetNs),
+          flooredRecords,
+          0,
+          length);
+      monitor.recordFlooredRun();
+    }
+    monitor.recordAccepted(count);
+  }
+
+  /** Copies records with their time offsets relative to the floor, and none below it. */
+  private void copyFlooredRecords(DirectBuffer records, int offset, int length, long floorNs) {
+    flooredRecords.putBytes(0, records, offset, length);
+    for (int position = 0;
+        position < length;
+        position += OrderRecord.getRecordLength(flooredRecords, position)) {
+      long timeOffsetNs = OrderRecord.getTimeOffsetNs(flooredRecords, position) - floorNs;
+      OrderRecord.putTimeOffsetNs(flooredRecords, position, clampToInt(timeOffsetNs));
+    }
+  }
+
+  private void refuseOrders(GatewaySession session, int count, RefusalReason reason) {
+    if (count > 0) {
+      startRun(session, count).addRefusals(count, reason);
+      monitor.recordRefused(session, count, reason, nowNs);
+    }
+  }
+
+  private FragmentWriter startRun(GatewaySession session, int count) {
+    long firstSequence = session.nextGatewaySequence;
+    session.nextGatewaySequence += count;
+    return fragments
+        .prepareWriter(nowNs)
+        .startRun(
+            session.gatewayId, session.sessionId, firstSequence, session.confirmedGatewaySequence);
+  }
+
+  private static int clampToInt(long value) {
+    return Math.clamp(value, 0, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,118 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.DisconnectEncoder;
+import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.Connection;
+
+/** Encodes and sends the messages from an ingress worker to its gateways. */
+final class ReplyWriter {
+  private static final int STATUS_LENGTH =
+      GatewayMessages.HEADER_LENGTH + StatusEncoder.BLOCK_LENGTH;
+
+  /**
+   * Longer outcomes would delay the timestamp in the same write measurably, and so bias the clocks
+   * of the busiest gateways. They follow in a second write.
+   */
+  private static final int MAX_UNBIASED_LENGTH = 1024;
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final StatusEncoder statusEncoder = new StatusEncoder();
+  private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer outcomesHeader = new ExpandableArrayBuffer();
+  private final MarketClock marketClock;
+  private final FramePacer pacer;
+  private final int silenceTimeoutMs;
+
+  ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
+    this.marketClock = marketClock;
+    this.pacer = pacer;
+    silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
+    new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
+  }
+
+  /** Returns the frame interval that {@code session} should use now. */
+  long selectFrameIntervalNs(GatewaySession session, long nowNs) {
+    return session.isTrading(nowNs) && !session.isPublisher()
+        ? pacer.getFrameIntervalNs()
+        : FramePacer.IDLE_FRAME_INTERVAL_NS;
+  }
+
+  /** Adds an outcome block to the next reply. */
+  void appendOutcomes(GatewaySession session, DirectBuffer buffer, int offset, int length) {
+    session.unsentOutcomes.putBytes(session.unsentOutcomesLength, buffer, offset, length);
+    session.unsentOutcomesLength += length;
+  }
+
+  /** Writes a status and the unsent outcomes. A gateway whose queue is full is disconnected. */
+  void sendReply(GatewaySession session, long nowNs) {
+    Connection connection = session.connection;
+    boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
+    // The status goes first, so that the gateway has the timestamp before it runs its listener.
+    MutableDirectBuffer status = connection.claim(STATUS_LENGTH);
+    if (status != null) {
+      encodeStatus(status, session, nowNs);
+      connection.commit(STATUS_LENGTH);
+    }
+    if (isSeparate) {
+      connection.flush();
+    }
+    if (status == null || !sendOutcomes(session)) {
+      connection.close("the gateway does not read its messages");
+    }
+    connection.flush();
+    session.lastReplyTimeNs = nowNs;
+  }
+
+  void sendLogonAccepted(GatewaySession session) {
+    LogonAcceptedEncoder message =
+        new LogonAcceptedEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .nextGatewaySequence(session.nextGatewaySequence)
+            .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence);
+    session.connection.send(scratch, 0, message.limit());
+  }
+
+  /** Sends the cause and closes {@code connection}. */
+  void sendDisconnect(Connection connection, DisconnectCode code, String reason) {
+    DisconnectEncoder message =
+        new DisconnectEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .code((short) code.getCode())
+            .reason(reason);
+    connection.send(scratch, 0, message.limit());
+    connection.closeAfterFlush(code + ": " + reason);
+  }
+
+  /** Queues the unsent outcomes; returns false if the connection does not take them. */
+  boolean sendOutcomes(GatewaySession session) {
+    int length = session.unsentOutcomesLength;
+    session.unsentOutcomesLength = 0;
+    return length == 0
+        || session.connection.send(
+            outcomesHeader, 0, GatewayMessages.HEADER_LENGTH, session.unsentOutcomes, 0, length);
+  }
+
+  private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session, long nowNs) {
+    long intervalNs = selectFrameIntervalNs(session, nowNs);
+    long lingerNs = session.isTrading(nowNs) ? intervalNs : 0;
+    session.announcedFrameIntervalNs = intervalNs;
+    statusEncoder
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .frameIntervalNs((int) intervalNs)
+        .lingerNs((int) (session.isPublisher() ? FramePacer.PUBLISHER_LINGER_NS : lingerNs))
+        .silenceTimeoutMs(silenceTimeoutMs)
+        .clockStatus((short) session.clockStatus.getCode())
+        .marketTimeNs(marketClock.getTimeNs());
+  }
+}

@@ -1,0 +1,242 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of a worker's sessions: pending, established through the log, and closed. */
+final class SessionTable {
+  /** For a frame, and for the confirmation of an outcome. */
+  private static final long GATEWAY_TIMEOUT_NS = SECONDS.toNanos(5);
+
+  /** For the log's answer to a logon. Longer than a restart of all replicas. */
+  private static final long PENDING_TIMEOUT_NS = SECONDS.toNanos(15);
+
+  private final IngressConfig config;
+  private final SlotCloser closer;
+  private final ReplyWriter replies;
+  private final LeaderLink leader;
+  private final IngressMonitor monitor;
+  private final List<GatewaySession> sessions = new ArrayList<>();
+  private final Long2ObjectHashMap<GatewaySession> sessionsById = new Long2ObjectHashMap<>();
+  private final @Nullable GatewaySession[] establishedByGatewayId =
+      new GatewaySession[Limits.MAX_GATEWAY_COUNT];
+
+  SessionTable(
+      IngressConfig config,
+      SlotCloser closer,
+      ReplyWriter replies,
+      LeaderLink leader,
+      IngressMonitor monitor) {
+    this.config = config;
+    this.closer = closer;
+    this.replies = replies;
+    this.leader = leader;
+    this.monitor = monitor;
+  }
+
+  /** Returns the pending and established sessions; closing a session modifies the list. */
+  List<GatewaySession> getSessions() {
+    return sessions;
+  }
+
+  @Nullable GatewaySession findEstablished(int gatewayId) {
+    return establishedByGatewayId[gatewayId];
+  }
+
+  /** Creates a pending session for an authorized logon, and asks the leader to log it. */
+  GatewaySession openSession(
+      Connection connection, Logon logon, Firm firm, GatewayLimits limits, long nowNs) {
+    var session =
+        new GatewaySession(
+            connection,
+            logon,
+            firm,
+            config.random().nextLong(1, Long.MAX_VALUE),
+            limits,
+            new GatewayClockEstimator(logon.gatewayId(), config.clockSettings()),
+            closer.addWindow(firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
+    session.lastFrameTimeNs = nowNs;
+    session.lastReplyTimeNs = nowNs;
+    session.tradingUntilTimeNs = nowNs;
+    limits.applyFirmLimit(firm);
+    sessions.add(session);
+    sessionsById.put(session.sessionId, session);
+    leader.sendLogonRequest(session);
+    return session;
+  }
+
+  /** Establishes the session that the log accepted, if it is still pending. */
+  void establishSession(LogonAcceptedDecoder message, long nowNs) {
+    GatewaySession session = sessionsById.get(message.sessionId());
+    if (session == null || session.isEstablished) {
+      return;
+    }
+    GatewaySession previous = establishedByGatewayId[session.gatewayId];
+    if (previous != null) {
+      boolean isSameClient = previous.logon.clientInstanceId() == session.logon.clientInstanceId();
+      closeSession(previous, isSameClient ? CloseReason.STALE : CloseReason.REPLACED, nowNs);
+    }
+    establishedByGatewayId[session.gatewayId] = session;
+    session.isEstablished = true;
+    session.nextGatewaySequence = message.nextGatewaySequence();
+    session.logonGatewaySequence = session.nextGatewaySequence;
+    session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
+    session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
+    session.closedThroughNs = message.closedThroughNs();
+    session.lastFrameTimeNs = nowNs;
+    session.confirmationDueTimeNs = nowNs;
+    session.tradingUntilTimeNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
+    session.summaryDueTimeNs = nowNs + config.random().nextLong(FramePacer.TRADING_PERIOD_NS);
+    session.estimator.startSession();
+    var summary = new UnsafeBuffer();
+    message.wrapSummary(summary);
+    if (summary.capacity() > 0) {
+      session.estimator.restore(ClockSummary.decode(summary, 0, summary.capacity()));
+    }
+    session.clockStatus = session.estimator.getStatus();
+    config.marketClock().advanceTo(session.closedThroughNs);
+    awaitFirstFrame(session, nowNs);
+    replies.sendLogonAccepted(session);
+    replies.sendReply(session, nowNs);
+  }
+
+  /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
+  void resumeSessions(LongHashSet loggedSessionIds, long nowNs) {
+    for (GatewaySession session : List.copyOf(sessions)) {
+      if (!session.isEstablished) {
+        leader.sendLogonRequest(session);
+      } else if (!loggedSessionIds.contains(session.sessionId)) {
+        closeSession(session, CloseReason.EVICTED, nowNs);
+      }
+    }
+  }
+
+  /** Closes the session that the log closed or rejected, if it is still open. */
+  void closeSession(long sessionId, CloseReason reason, long nowNs) {
+    GatewaySession session = sessionsById.get(sessionId);
+    if (session != null) {
+      closeSession(session, reason, nowNs);
+    }
+  }
+
+  /** Applies changed rate limits, and closes the sessions of revoked credentials. */
+  void applyRegistry(FirmRegistry registry, long nowNs) {
+    for (GatewaySession session : List.copyOf(sessions)) {
+      Firm firm = registry.revalidate(session.firm);
+      if (firm == null) {
+        disconnect(session, DisconnectCode.NOT_AUTHENTICATED, "the credentials were revoked", nowNs);
+      } else {
+        session.firm = firm;
+        session.limits.applyFirmLimit(firm);
+      }
+    }
+  }
+
+  /**
+   * Closes the sessions that exceed a timeout.
+   *
+   * @param drainTimeNs every message that arrived before this time has been processed
+   */
+  void closeExpiredSessions(long drainTimeNs) {
+    for (int index = sessions.size() - 1; index >= 0; index--) {
+      GatewaySession session = sessions.get(index);
+      long silenceNs = drainTimeNs - session.lastFrameTimeNs;
+      if (session.isReadPaused) {
+        session.lastFrameTimeNs = drainTimeNs;
+        session.confirmationDueTimeNs = drainTimeNs + GATEWAY_TIMEOUT_NS;
+      } else if (!session.isEstablished) {
+        if (silenceNs > PENDING_TIMEOUT_NS) {
+          disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", drainTimeNs);
+        }
+      } else if (silenceNs > GATEWAY_TIMEOUT_NS) {
+        disconnectAfterTimeout(session, "sent no frame", drainTimeNs);
+      } else if (drainTimeNs - session.confirmationDueTimeNs >= 0) {
+        checkConfirmation(session, drainTimeNs);
+      }
+    }
+  }
+
+  void disconnectAll(DisconnectCode code, String reason, long nowNs) {
+    while (!sessions.isEmpty()) {
+      disconnect(sessions.getLast(), code, reason, nowNs);
+    }
+  }
+
+  /** Tells the gateway the cause, after its remaining outcomes, and closes its connection. */
+  void disconnect(GatewaySession session, DisconnectCode code, String reason, long nowNs) {
+    if (removeSession(session)) {
+      monitor.recordDisconnect(session, code, reason, nowNs);
+      replies.sendOutcomes(session);
+      replies.sendDisconnect(session.connection, code, reason);
+    }
+  }
+
+  /** Forgets {@code session}; returns false if it was already removed. */
+  boolean removeSession(GatewaySession session) {
+    if (sessionsById.remove(session.sessionId) == null) {
+      return false;
+    }
+    sessions.remove(session);
+    closer.removeWindow(session.window);
+    if (session.isEstablished) {
+      establishedByGatewayId[session.gatewayId] = null;
+    }
+    return true;
+  }
+
+  /** Keeps slots open for the orders that a gateway stamps as soon as it learns of its logon. */
+  private void awaitFirstFrame(GatewaySession session, long nowNs) {
+    if (!session.isPublisher()) {
+      session.window.watermarkNs = closer.getClosedThroughNs();
+      session.window.dueNs =
+          config.marketClock().toMarketTimeNs(nowNs) + config.settings().slackNs();
+      session.window.isAwaited = true;
+    }
+  }
+
+  /** Unconfirmed outcomes occupy memory on every replica, so a gateway must confirm them. */
+  private void checkConfirmation(GatewaySession session, long nowNs) {
+    if (session.confirmedGatewaySequence + 1 < session.requiredConfirmationSequence) {
+      disconnectAfterTimeout(session, "did not confirm its outcomes", nowNs);
+    } else {
+      session.requiredConfirmationSequence = session.nextOutcomeSequence;
+      session.confirmationDueTimeNs = nowNs + GATEWAY_TIMEOUT_NS;
+    }
+  }
+
+  private void disconnectAfterTimeout(GatewaySession session, String cause, long nowNs) {
+    String reason = "the gateway " + cause + " for " + NANOSECONDS.toSeconds(GATEWAY_TIMEOUT_NS);
+    disconnect(session, DisconnectCode.TIMEOUT, reason + " s", nowNs);
+  }
+
+  private void closeSession(GatewaySession session, CloseReason reason, long nowNs) {
+    switch (reason) {
+      case REPLACED ->
+          disconnect(
+              session,
+              DisconnectCode.FENCED,
+              "another client logged on as gateway " + session.gatewayId,
+              nowNs);
+      case STALE ->
+          disconnect(session, DisconnectCode.UNAVAILABLE, "the client logged on again", nowNs);
+      default ->
+          disconnect(session, DisconnectCode.UNAVAILABLE, "the log closed the session", nowNs);
+    }
+  }
+}

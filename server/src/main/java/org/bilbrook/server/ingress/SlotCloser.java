@@ -1,0 +1,149 @@
+package org.bilbrook.server.ingress;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.ArrayListUtil;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Closes a slot when the watermark of every awaited gateway has passed it.
+ *
+ * <p>Waiting for a late gateway delays the whole market, so it is charged: to the gateway, which is
+ * dropped after {@code max_window}, and to its firm's credit, which lets one firm stall the market
+ * for only a small share of the time. When n firms are late together the cause is probably the
+ * exchange's network or a shared host, and each is charged 1/n² of the wait. See
+ * journal/window-closing.md.
+ */
+final class SlotCloser {
+  /** Credit earned by a firm in each second. */
+  private static final long CREDIT_NS_PER_SECOND = 5_000_000;
+
+  private static final int CREDIT_CAPACITY_IN_WINDOWS = 4;
+
+  /** A firm's remaining entitlement to be waited for. */
+  static final class FirmCredit {
+    private final TokenBucket creditNs;
+    private long countedInScan;
+
+    private FirmCredit(TokenBucket creditNs) {
+      this.creditNs = creditNs;
+    }
+  }
+
+  private final IngressSettings settings;
+  private final long maxWindowNs;
+  private final Int2ObjectHashMap<FirmCredit> creditsByFirmId = new Int2ObjectHashMap<>();
+  private final ArrayList<GatewayWindow> windows = new ArrayList<>();
+  private final List<GatewayWindow> lateWindows = new ArrayList<>();
+  private long closedThroughNs;
+  private long scanNumber;
+  private long previousDrainTimeNs;
+  private long graceEndNs;
+  private long expiredWaitCount;
+
+  SlotCloser(IngressSettings settings, long maxWindowNs) {
+    this.settings = settings;
+    this.maxWindowNs = maxWindowNs;
+  }
+
+  /** Returns the time below which orders are refused. */
+  long getClosedThroughNs() {
+    return closedThroughNs;
+  }
+
+  /** Returns how often slots were closed without a late gateway's watermark. */
+  long getExpiredWaitCount() {
+    return expiredWaitCount;
+  }
+
+  /** Adds a window, which is awaited from its first watermark on. */
+  GatewayWindow addWindow(int firmId, long nowNs) {
+    long capacityNs = CREDIT_CAPACITY_IN_WINDOWS * maxWindowNs;
+    var window =
+        new GatewayWindow(
+            creditsByFirmId.computeIfAbsent(
+                firmId,
+                _ -> new FirmCredit(new TokenBucket(CREDIT_NS_PER_SECOND, capacityNs, nowNs))));
+    windows.add(window);
+    return window;
+  }
+
+  void removeWindow(GatewayWindow window) {
+    ArrayListUtil.fastUnorderedRemove(windows, window);
+  }
+
+  /**
+   * Closes the slots that no gateway holds open, and returns whether there were any.
+   *
+   * @param drainTimeNs every frame that arrived before this time has been processed. Lateness is
+   *     judged by it, so that a stall of this thread is not blamed on a gateway
+   */
+  boolean closeSlots(long drainTimeNs, long nowNs) {
+    long horizonNs = nowNs;
+    boolean isInGrace = drainTimeNs < graceEndNs;
+    for (int index = 0; index < windows.size(); index++) {
+      GatewayWindow window = windows.get(index);
+      if (!window.isAwaited) {
+        continue;
+      }
+      if (drainTimeNs > window.dueNs) {
+        lateWindows.add(window);
+      } else if (window.idleAllowanceNs == 0 || isInGrace) {
+        horizonNs = Math.min(horizonNs, window.watermarkNs);
+      } else {
+        long expiredThroughNs = drainTimeNs - window.idleAllowanceNs;
+        horizonNs = Math.min(horizonNs, Math.max(window.watermarkNs, expiredThroughNs));
+      }
+    }
+    if (!lateWindows.isEmpty()) {
+      horizonNs = Math.min(horizonNs, chargeLateWindows(drainTimeNs));
+      lateWindows.clear();
+    }
+    previousDrainTimeNs = drainTimeNs;
+    if (horizonNs < closedThroughNs + settings.slotNs()) {
+      return false;
+    }
+    closedThroughNs = horizonNs - horizonNs % settings.slotNs();
+    return true;
+  }
+
+  /** Returns the lowest watermark among the late gateways that are still awaited. */
+  private long chargeLateWindows(long drainTimeNs) {
+    long lateFirmCount = countLateFirms();
+    if (lateFirmCount > 1) {
+      // Idle gateways may be in the same stall, and their orders may arrive last.
+      graceEndNs = drainTimeNs + settings.slackNs();
+    }
+    long horizonNs = Long.MAX_VALUE;
+    for (int index = 0; index < lateWindows.size(); index++) {
+      GatewayWindow window = lateWindows.get(index);
+      long latenessNs = drainTimeNs - window.dueNs;
+      long waitedNs = Math.min(latenessNs, drainTimeNs - previousDrainTimeNs);
+      long chargeNs = Math.ceilDiv(waitedNs, lateFirmCount * lateFirmCount);
+      window.stallChargeNs += chargeNs;
+      window.isAwaited =
+          window.firmCredit.creditNs.takeTokens(chargeNs, drainTimeNs) == chargeNs
+              && window.stallChargeNs <= maxWindowNs
+              && latenessNs <= Math.max(maxWindowNs, settings.maxSharedStallNs());
+      if (window.isAwaited) {
+        horizonNs = Math.min(horizonNs, window.watermarkNs);
+      } else {
+        expiredWaitCount++;
+      }
+    }
+    return horizonNs;
+  }
+
+  private int countLateFirms() {
+    scanNumber++;
+    int firmCount = 0;
+    for (int index = 0; index < lateWindows.size(); index++) {
+      FirmCredit credit = lateWindows.get(index).firmCredit;
+      if (credit.countedInScan != scanNumber) {
+        credit.countedInScan = scanNumber;
+        firmCount++;
+      }
+    }
+    return firmCount;
+  }
+}
