@@ -30,7 +30,7 @@
 
   <!-- Ingress to gateway -->
 
-  <sbe:message name="LogonAccepted" id="10" description="A Status follows, and then any unconfirmed outcomes">
+  <sbe:message name="LogonAccepted" id="10" description="A Status precedes it, and any unconfirmed outcomes follow">
     <field name="nextGatewaySequence" id="1" type="int64" description="The log has no order from this number on"/>
     <field name="firstUnconfirmedGatewaySequence" id="2" type="int64" description="Outcomes are sent from this number on"/>
   </sbe:message>

@@ -20,6 +20,10 @@ final class Frame {
   long baseStampNs;
   boolean isWatermark;
   int orderCount;
+
+  /** Orders whose stamp differs from their predecessor's; a basket shares one clock reading. */
+  int stampCount;
+
   int recordsOffset;
   int recordsLength;
   int minTimeOffsetNs;
@@ -31,7 +35,8 @@ final class Frame {
     if (templateId != FrameDecoder.TEMPLATE_ID) {
       throw new FormatException("templateId is " + templateId + ", expected a Frame");
     }
-    int blockOffset = GatewayMessages.checkBlock(message, offset, length, FrameDecoder.BLOCK_LENGTH);
+    int blockOffset =
+        GatewayMessages.checkBlock(message, offset, length, FrameDecoder.BLOCK_LENGTH);
     decoder.wrap(message, blockOffset, FrameDecoder.BLOCK_LENGTH, FrameDecoder.SCHEMA_VERSION);
     buffer = message;
     firstGatewaySequence = decoder.firstGatewaySequence();
@@ -50,6 +55,8 @@ final class Frame {
     int position = recordsOffset;
     int minOffsetNs = Integer.MAX_VALUE;
     int maxOffsetNs = Integer.MIN_VALUE;
+    int previousOffsetNs = 0;
+    int changeCount = 0;
     for (int index = 0; index < orderCount; index++) {
       if (position + OrderRecord.HEADER_LENGTH > limit) {
         throw new FormatException("the frame ends before order " + index + " of " + orderCount);
@@ -60,6 +67,8 @@ final class Frame {
             "payloadLength is " + payloadLength + ", above " + Limits.MAX_PAYLOAD_LENGTH);
       }
       int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
+      changeCount += index == 0 || timeOffsetNs != previousOffsetNs ? 1 : 0;
+      previousOffsetNs = timeOffsetNs;
       minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
       maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
       position += OrderRecord.HEADER_LENGTH + payloadLength;
@@ -69,6 +78,7 @@ final class Frame {
           "%d orders take %d bytes, but the frame has %d"
               .formatted(orderCount, position - recordsOffset, recordsLength));
     }
+    stampCount = changeCount;
     minTimeOffsetNs = minOffsetNs;
     maxTimeOffsetNs = maxOffsetNs;
   }

@@ -83,7 +83,8 @@ final class FrameProcessor {
     if (frame.confirmedGatewaySequence
         >= Math.max(session.nextOutcomeSequence, session.logonGatewaySequence)) {
       throw new FormatException(
-          "confirmedGatewaySequence %d has no outcome yet".formatted(frame.confirmedGatewaySequence));
+          "confirmedGatewaySequence %d has no outcome yet"
+              .formatted(frame.confirmedGatewaySequence));
     }
   }
 
@@ -108,20 +109,19 @@ final class FrameProcessor {
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
     } else if (frame.isWatermark) {
-      advanceWatermark(session, probe.getReadingNs(), receiveTimeNs, marketTimeNs);
+      advanceWatermark(session, receiveTimeNs, marketTimeNs);
     }
   }
 
-  private void advanceWatermark(
-      GatewaySession session, long readingNs, long receiveTimeNs, long marketTimeNs) {
+  private void advanceWatermark(GatewaySession session, long receiveTimeNs, long marketTimeNs) {
     GatewayClockEstimator estimator = session.estimator;
     long delayNs = Math.clamp(estimator.getOneWayDelayNs(), 0, maxWindowNs);
     long uncertaintyNs =
-        Math.clamp(estimator.getJitterExtentNs(), 0, maxWindowNs) + WATERMARK_MARGIN_NS;
-    long sendTimeNs = Math.clamp(readingNs - estimator.getCorrectionNs(), 0, marketTimeNs - delayNs);
+        Math.clamp(estimator.getJitterExtentNs() / 2, 0, maxWindowNs) + WATERMARK_MARGIN_NS;
+    long watermarkNs = Math.clamp(estimator.getWatermarkNs(), 0, marketTimeNs - delayNs);
     long transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs) + settings.slackNs();
     session.window.advanceWatermark(
-        sendTimeNs - uncertaintyNs,
+        watermarkNs - WATERMARK_MARGIN_NS,
         replies.selectFrameIntervalNs(session, receiveTimeNs) + transitNs,
         session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + transitNs);
     session.hasWatermark = true;

@@ -23,12 +23,16 @@ final class GatewaySession {
 
   // Orders
   long nextGatewaySequence;
+
   /** Market time below which the leader requires this session's orders to be refused. */
   long closedThroughNs;
+
   /** Orders refused while nothing could be retained; they end at {@link #nextGatewaySequence}. */
   int deferredRefusalCount;
+
   /** Length of the orders offered in the current period of {@link LoadShedder}. */
   long offeredBytes;
+
   boolean isReadPaused;
 
   // Frames and clock
@@ -36,8 +40,10 @@ final class GatewaySession {
   long tradingUntilTimeNs;
   long lastProbeMonotonicNs;
   long lastProbeReadingNs;
+
   /** False while the frames still carry orders that were stamped before this session. */
   boolean hasWatermark;
+
   ClockStatus clockStatus = ClockStatus.COLD;
   long summaryDueTimeNs;
 
@@ -46,13 +52,18 @@ final class GatewaySession {
   int unsentOutcomesLength;
   long lastReplyTimeNs;
   long announcedFrameIntervalNs;
+
   /** The first order whose outcome has not been forwarded. */
   long nextOutcomeSequence;
+
   /** The first order that had no outcome at logon. */
   long logonGatewaySequence;
+
   long confirmedGatewaySequence;
+
   /** The gateway must confirm the outcomes below this by {@link #confirmationDueTimeNs}. */
   long requiredConfirmationSequence;
+
   long confirmationDueTimeNs;
 
   GatewaySession(

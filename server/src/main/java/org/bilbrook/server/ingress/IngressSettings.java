@@ -37,7 +37,11 @@ public record IngressSettings(
   public IngressSettings {
     checkRange("slot", slotNs, MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(50), " ns");
     checkRange(
-        "frame_interval", frameIntervalNs, MICROSECONDS.toNanos(100), MILLISECONDS.toNanos(20), " ns");
+        "frame_interval",
+        frameIntervalNs,
+        MICROSECONDS.toNanos(100),
+        MILLISECONDS.toNanos(20),
+        " ns");
     checkRange("max_frames_per_second", maxFramesPerSecond, 1000, 10_000_000, "");
     checkRange("slack", slackNs, 0, MILLISECONDS.toNanos(1000), " ns");
     checkRange("max_shared_stall", maxSharedStallNs, 0, MILLISECONDS.toNanos(5000), " ns");

@@ -96,7 +96,7 @@ public final class IngressWorker implements Agent {
 
   /** Returns the address at which the worker accepts gateways. */
   public InetSocketAddress getAddress() {
-    return listener.getAddress();
+    return listener.getLocalAddress();
   }
 
   /** Returns a snapshot that is at most 100 ms old. Thread-safe. */

@@ -67,9 +67,8 @@ final class LeaderLink {
   private final OutcomesDecoder outcomesDecoder = new OutcomesDecoder();
   private final ReplicaHeartbeatDecoder heartbeatDecoder = new ReplicaHeartbeatDecoder();
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
-  private final ExpandableArrayBuffer heartbeat = new ExpandableArrayBuffer();
+  private final SourceHeartbeatEncoder heartbeat = new SourceHeartbeatEncoder();
   private final List<Replica> replicas = new ArrayList<>();
-  private final int heartbeatLength;
   private final long incarnation;
   private final long silenceTimeoutNs;
   private final NanoClock clock;
@@ -78,6 +77,7 @@ final class LeaderLink {
   private @Nullable Replica leader;
   private long leaderTerm;
   private boolean isAccepted;
+  private long observedCommitIndex;
   private long lastAcceptedTimeNs;
   private long heartbeatDueNs;
 
@@ -86,11 +86,10 @@ final class LeaderLink {
     clock = network.getClock();
     incarnation = config.random().nextLong();
     silenceTimeoutNs = 2 * config.settings().silenceTimeoutNs();
-    heartbeatLength =
-        new SourceHeartbeatEncoder()
-            .wrapAndApplyHeader(heartbeat, 0, headerEncoder)
-            .sourceId(config.sourceId())
-            .limit();
+    heartbeat
+        .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, headerEncoder)
+        .sourceId(config.sourceId())
+        .observedCommitIndex(0);
     heartbeatDueNs = clock.nanoTime();
     lastAcceptedTimeNs = heartbeatDueNs;
     for (IngressConfig.Replica replica : config.replicas()) {
@@ -131,7 +130,7 @@ final class LeaderLink {
       ReconnectingLink link = replicas.get(index).link;
       workCount += link.doWork();
       if (isHeartbeatDue) {
-        link.send(heartbeat, 0, heartbeatLength);
+        link.send(heartbeat.buffer(), 0, heartbeat.limit());
       }
     }
     return workCount;
@@ -209,6 +208,8 @@ final class LeaderLink {
     switch (headerDecoder.templateId()) {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+        observedCommitIndex = Math.max(observedCommitIndex, outcomesDecoder.commitIndex());
+        heartbeat.observedCommitIndex(observedCommitIndex);
         listener.onOutcomes(
             outcomesDecoder.resolvedFragmentNumber(),
             buffer,
@@ -250,7 +251,7 @@ final class LeaderLink {
     public void onConnected(Connection connection) {
       wasSilent = false;
       lastMessageTimeNs = clock.nanoTime();
-      connection.send(heartbeat, 0, heartbeatLength);
+      connection.send(heartbeat.buffer(), 0, heartbeat.limit());
     }
 
     @Override

@@ -149,7 +149,9 @@ final class OrderAdmission {
       int maxOffsetNs) {
     if (session.hasWatermark) {
       session.estimator.observeOrders(
-          count, frame.baseStampNs + minOffsetNs, frame.baseStampNs + maxOffsetNs);
+          Math.min(count, frame.stampCount),
+          frame.baseStampNs + minOffsetNs,
+          frame.baseStampNs + maxOffsetNs);
     }
     long correctionNs = frame.baseStampNs - baseTimeNs;
     long boundNs = session.estimator.getBoundNs();
@@ -157,7 +159,13 @@ final class OrderAdmission {
     FragmentWriter writer = startRun(session, count);
     if (minOffsetNs >= floorOffsetNs) {
       writer.addOrders(
-          count, frame.baseStampNs, correctionNs, clampToInt(boundNs), frame.buffer, offset, length);
+          count,
+          frame.baseStampNs,
+          correctionNs,
+          clampToInt(boundNs),
+          frame.buffer,
+          offset,
+          length);
     } else {
       // The stamps may be honest and submitted late, so the bound covers the distance moved.
       copyFlooredRecords(frame.buffer, offset, length, floorOffsetNs);

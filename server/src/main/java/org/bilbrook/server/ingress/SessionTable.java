@@ -112,8 +112,9 @@ final class SessionTable {
     session.clockStatus = session.estimator.getStatus();
     config.marketClock().advanceTo(session.closedThroughNs);
     awaitFirstFrame(session, nowNs);
-    replies.sendLogonAccepted(session);
+    // The status goes first, so that the first frame has a timestamp to echo.
     replies.sendReply(session, nowNs);
+    replies.sendLogonAccepted(session);
   }
 
   /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
@@ -140,7 +141,8 @@ final class SessionTable {
     for (GatewaySession session : List.copyOf(sessions)) {
       Firm firm = registry.revalidate(session.firm);
       if (firm == null) {
-        disconnect(session, DisconnectCode.NOT_AUTHENTICATED, "the credentials were revoked", nowNs);
+        disconnect(
+            session, DisconnectCode.NOT_AUTHENTICATED, "the credentials were revoked", nowNs);
       } else {
         session.firm = firm;
         session.limits.applyFirmLimit(firm);

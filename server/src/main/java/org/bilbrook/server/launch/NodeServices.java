@@ -2,6 +2,7 @@ package org.bilbrook.server.launch;
 
 import java.io.IOException;
 import org.bilbrook.server.admin.ConfigurationStore;
+import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.NodeRuntime;
 
@@ -14,7 +15,7 @@ final class NodeServices {
     ConfigurationStore store = null;
     switch (runtime.getNode().role()) {
       case REPLICA -> {} // store = ReplicaService.start(runtime);
-      case INGRESS -> {} // IngressService.start(runtime);
+      case INGRESS -> IngressService.start(runtime);
       case RELAY -> {} // RelayService.start(runtime);
     }
     ControlService.start(runtime, store);

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.log.LogSettings;
 import org.bilbrook.server.node.HttpSettings;
 import org.bilbrook.server.sequencer.SequencerSettings;
@@ -15,6 +16,7 @@ public final class SettingsTables {
       List.of(
           LogSettings.DEFAULTS,
           ClockSettings.DEFAULTS,
+          IngressSettings.DEFAULTS,
           SequencerSettings.DEFAULTS,
           HttpSettings.DEFAULTS);
 

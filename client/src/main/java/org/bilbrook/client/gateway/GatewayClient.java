@@ -1,0 +1,306 @@
+package org.bilbrook.client.gateway;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.ControlledMessageHandler;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
+import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.clock.ClockSource;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+
+/**
+ * A thread-safe gateway client with its own thread, on which it calls the listener. It moves to
+ * another ingress on a failure and resends orders without duplicates, until it is closed, fenced or
+ * rejected.
+ */
+public final class GatewayClient implements AutoCloseable {
+  /** Result of {@code submit} while the send buffer is full. The order was not accepted. */
+  public static final long BACKPRESSURE = EmbeddedGatewayClient.BACKPRESSURE;
+
+  private static final int HANDOFF_CAPACITY = 1 << 20;
+  private static final int ORDER_TYPE_ID = 1;
+
+  private final Object lock = new Object();
+  private final OneToOneRingBuffer handoff =
+      new OneToOneRingBuffer(
+          new UnsafeBuffer(
+              ByteBuffer.allocateDirect(HANDOFF_CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)));
+  private final ControlledMessageHandler handoffHandler = this::transferOrder;
+  private final ClockSource clockSource;
+  private final Network network;
+  private final EmbeddedGatewayClient client;
+  private final EventLoop loop;
+
+  // Guarded by lock.
+  private GatewayState state = GatewayState.CONNECTING;
+  private String stateReason = "no connection attempt has ended";
+  private long nextSequence;
+  private long nextOutcomeSequence;
+
+  private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
+    this.network = network;
+    clockSource = settings.clockSource();
+    var driver = new Driver(listener);
+    client = new EmbeddedGatewayClient(settings, network, driver, new SecureRandom());
+    client.setOrderSupplier(this::transferStampedOrders);
+    loop =
+        EventLoop.start(
+            client.roleName(), network, settings.idlePolicy(), driver::onError, List.of(driver));
+  }
+
+  /** Like {@link #connect(GatewaySettings, GatewayListener)}, with the default settings. */
+  public static GatewayClient connect(Credentials credentials, GatewayListener listener)
+      throws GatewayException, InterruptedException {
+    return connect(GatewaySettings.create(credentials), listener);
+  }
+
+  /**
+   * Starts a client and waits for its first logon, which fences any other client of the gateway.
+   *
+   * @throws GatewayException if the logon is rejected or {@code logonTimeout} elapses
+   */
+  public static GatewayClient connect(GatewaySettings settings, GatewayListener listener)
+      throws GatewayException, InterruptedException {
+    var gateway = new GatewayClient(settings, listener, new NioNetwork());
+    try {
+      gateway.awaitLogon(settings.logonTimeout());
+      return gateway;
+    } catch (GatewayException | InterruptedException e) {
+      gateway.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Stamps an order and queues it. Exactly one outcome follows, unless the client stops first.
+   *
+   * @return the order's gateway sequence number, or {@link #BACKPRESSURE}
+   * @throws GatewayException if the client is closed, fenced or rejected
+   * @throws IllegalArgumentException if the payload exceeds {@link Limits#MAX_PAYLOAD_LENGTH}
+   */
+  public long submit(byte[] payload) throws GatewayException {
+    return submit(new UnsafeBuffer(payload), 0, payload.length);
+  }
+
+  /** Like {@link #submit(byte[])}, without allocation. */
+  public long submit(DirectBuffer payload, int offset, int length) throws GatewayException {
+    long gatewaySequence;
+    synchronized (lock) {
+      gatewaySequence = enqueueOrder(clockSource.getTimeNs(), payload, offset, length);
+    }
+    network.wakeup();
+    return gatewaySequence;
+  }
+
+  /**
+   * Like {@link #submit(byte[])}, with a stamp that the caller has just read from the clock source.
+   * If a frame leaves between that reading and this call, the order can be moved later or refused.
+   */
+  public long submit(long stampNs, DirectBuffer payload, int offset, int length)
+      throws GatewayException {
+    long gatewaySequence;
+    synchronized (lock) {
+      gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
+    }
+    network.wakeup();
+    return gatewaySequence;
+  }
+
+  /**
+   * Waits until the listener has received the outcome of every order submitted so far, including
+   * those of an earlier process of this gateway. Must not be called from the listener.
+   *
+   * @throws GatewayException if the client stops first
+   */
+  public void awaitOutcomes(Duration timeout)
+      throws GatewayException, InterruptedException, TimeoutException {
+    synchronized (lock) {
+      long endSequence = nextSequence;
+      if (!waitUntil(() -> nextOutcomeSequence >= endSequence, timeout)) {
+        throw new TimeoutException(
+            "%d orders have no outcome after %d ms; the client is %s: %s"
+                .formatted(
+                    endSequence - nextOutcomeSequence, timeout.toMillis(), state, stateReason));
+      }
+    }
+  }
+
+  /** Returns the gateway sequence number of the next submitted order. */
+  public long getNextGatewaySequence() {
+    synchronized (lock) {
+      return nextSequence;
+    }
+  }
+
+  public GatewayState getState() {
+    synchronized (lock) {
+      return state;
+    }
+  }
+
+  /**
+   * Disconnects and ends the thread, without waiting for outcomes. The gateway's next client
+   * receives those that are outstanding.
+   */
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void awaitLogon(Duration timeout) throws GatewayException, InterruptedException {
+    synchronized (lock) {
+      if (!waitUntil(() -> nextSequence > 0, timeout)) {
+        throw new GatewayException("no logon within " + timeout.toMillis() + " ms; " + stateReason);
+      }
+    }
+  }
+
+  /** The caller holds the lock. */
+  private boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws GatewayException, InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      checkRunning();
+      long remainingNs = deadlineNs - System.nanoTime();
+      if (remainingNs <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(lock, remainingNs);
+    }
+    return true;
+  }
+
+  private void checkRunning() throws GatewayException {
+    if (state.isFinal()) {
+      throw new GatewayException("the client is " + state + ": " + stateReason);
+    }
+  }
+
+  /** The caller holds the lock. */
+  private long enqueueOrder(long stampNs, DirectBuffer payload, int offset, int length)
+      throws GatewayException {
+    EmbeddedGatewayClient.checkPayloadLength(length);
+    payload.boundsCheck(offset, length);
+    checkRunning();
+    int index = handoff.tryClaim(ORDER_TYPE_ID, Long.BYTES + length);
+    if (index < 0) {
+      return BACKPRESSURE;
+    }
+    handoff.buffer().putLong(index, stampNs);
+    handoff.buffer().putBytes(index + Long.BYTES, payload, offset, length);
+    handoff.commit(index);
+    return nextSequence++;
+  }
+
+  /** Orders are stamped under the lock, so holding it makes every stamped order visible. */
+  private void transferStampedOrders() {
+    synchronized (lock) {
+      // One read stops at the end of the ring buffer, and the second continues from its start.
+      handoff.controlledRead(handoffHandler);
+      handoff.controlledRead(handoffHandler);
+    }
+  }
+
+  private ControlledMessageHandler.Action transferOrder(
+      int typeId, DirectBuffer buffer, int index, int length) {
+    long result =
+        client.submit(buffer.getLong(index), buffer, index + Long.BYTES, length - Long.BYTES);
+    return result < 0
+        ? ControlledMessageHandler.Action.ABORT
+        : ControlledMessageHandler.Action.CONTINUE;
+  }
+
+  /** Runs the embedded client, and publishes its progress to the application's threads. */
+  private final class Driver implements Agent, GatewayListener {
+    private final GatewayListener listener;
+    private long publishedOutcomeSequence;
+    private String publishedFailure = "";
+
+    Driver(GatewayListener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public int doWork() {
+      int workCount = handoff.controlledRead(handoffHandler) + client.doWork();
+      long outcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
+      String failure = client.getLastFailure();
+      if (outcomeSequence != publishedOutcomeSequence || !failure.equals(publishedFailure)) {
+        publishedOutcomeSequence = outcomeSequence;
+        publishedFailure = failure;
+        synchronized (lock) {
+          nextOutcomeSequence = outcomeSequence;
+          if (state == GatewayState.CONNECTING) {
+            stateReason = failure;
+          }
+          lock.notifyAll();
+        }
+      }
+      return workCount;
+    }
+
+    @Override
+    public String roleName() {
+      return client.roleName();
+    }
+
+    @Override
+    public void onClose() {
+      client.close();
+    }
+
+    void onError(Throwable error) {
+      onStateChanged(GatewayState.CLOSED, "the client's thread failed: " + error);
+    }
+
+    @Override
+    public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+      listener.onAcknowledged(gatewaySequence, sequence, declaredBoundNs);
+    }
+
+    @Override
+    public void onRefused(long gatewaySequence, RefusalReason reason) {
+      listener.onRefused(gatewaySequence, reason);
+    }
+
+    @Override
+    public void onLoggedOn(long nextGatewaySequence) {
+      synchronized (lock) {
+        nextSequence = nextGatewaySequence;
+      }
+      listener.onLoggedOn(nextGatewaySequence);
+    }
+
+    @Override
+    public void onClockStatus(ClockStatus status) {
+      listener.onClockStatus(status);
+    }
+
+    @Override
+    public void onStateChanged(GatewayState newState, String reason) {
+      synchronized (lock) {
+        if (state.isFinal()) {
+          return;
+        }
+        state = newState;
+        stateReason = reason;
+        lock.notifyAll();
+      }
+      listener.onStateChanged(newState, reason);
+    }
+  }
+}
