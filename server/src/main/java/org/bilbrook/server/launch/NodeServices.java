@@ -5,13 +5,14 @@ import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.time.TimeService;
 
 /** Starts the services of a node's role. */
 final class NodeServices {
   private NodeServices() {}
 
   static void startServices(NodeRuntime runtime) throws IOException {
-    // runtime.setMarketClock(TimeService.start(runtime));
+    runtime.setMarketClock(TimeService.start(runtime));
     ConfigurationStore store = null;
     switch (runtime.getNode().role()) {
       case REPLICA -> {} // store = ReplicaService.start(runtime);
