@@ -31,6 +31,10 @@ public final class SimulatedPath {
         random);
   }
 
+  public boolean hasUplinkDelay() {
+    return uplinkDelayNs > 0 || meanExtraDelayNs > 0;
+  }
+
   /** Draws the delay of one message to the service. */
   public long drawUplinkDelayNs() {
     return uplinkDelayNs + drawExtraDelayNs();

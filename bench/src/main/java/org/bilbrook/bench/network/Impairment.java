@@ -1,0 +1,22 @@
+package org.bilbrook.bench.network;
+
+/** The state of an {@link ImpairedNetwork}, in order of increasing severity. */
+public enum Impairment {
+  /** Path delays only. */
+  NONE,
+
+  /** Reads at a tenth of the rate at which bytes arrived before. */
+  SLOW_READ,
+
+  /** Reads nothing, like a stopped process. Messages in flight to the peer still arrive. */
+  READ_PAUSED,
+
+  /**
+   * No message, connect or close passes in either direction, and neither side is told. As with TCP
+   * retransmission, a connection that both sides keep open loses nothing when the partition ends.
+   */
+  PARTITIONED,
+
+  /** Every connection is closed, and each new one fails. */
+  DISCONNECTED
+}
