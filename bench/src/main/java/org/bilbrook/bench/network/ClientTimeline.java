@@ -22,7 +22,7 @@ public final class ClientTimeline implements NanoClock {
   private final long oscillatorStartNs;
   private final boolean isLagging;
   private long lagNs;
-  private long timeNs = Long.MIN_VALUE;
+  private long timeNs;
 
   private ClientTimeline(
       NanoClock trueClock,
@@ -36,6 +36,7 @@ public final class ClientTimeline implements NanoClock {
     this.oscillatorStartNs = oscillatorStartNs;
     this.isLagging = isLagging;
     lagNs = isLagging ? path.drawUplinkDelayNs() : 0;
+    timeNs = trueClock.nanoTime() - lagNs;
   }
 
   /** Creates a timeline that injects the uplink delay by running behind {@code trueClock}. */
@@ -64,6 +65,11 @@ public final class ClientTimeline implements NanoClock {
   /** Returns the true time at the client. It never decreases. */
   public long getTimeNs() {
     return advanceTo(trueClock.nanoTime());
+  }
+
+  /** Returns the latest result of {@link #getTimeNs()} without reading a clock. */
+  public long getLastTimeNs() {
+    return timeNs;
   }
 
   /** Like {@link #getTimeNs()}, for a reading that the caller took from the true clock. */

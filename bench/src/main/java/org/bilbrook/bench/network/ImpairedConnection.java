@@ -221,16 +221,17 @@ final class ImpairedConnection implements Connection {
   }
 
   private void deliverDueMessages() {
-    long trueClockNs = network.getTrueClockNs();
-    if (throttledUntilNs > trueClockNs) {
-      timer.schedule(throttledUntilNs);
-    } else if (throttledUntilNs != Long.MIN_VALUE) {
-      throttledUntilNs = Long.MIN_VALUE;
-      updateRealReadState();
+    if (throttledUntilNs != Long.MIN_VALUE) {
+      if (throttledUntilNs > network.getTrueClockNs()) {
+        timer.schedule(throttledUntilNs);
+      } else {
+        throttledUntilNs = Long.MIN_VALUE;
+        updateRealReadState();
+      }
     }
     while (!heldMessages.isEmpty() && canDeliver()) {
       long dueTimeNs = heldMessages.getFirstDueTimeNs();
-      if (dueTimeNs > timeline.advanceTo(trueClockNs)) {
+      if (dueTimeNs > timeline.getTimeNs()) {
         timer.schedule(timeline.toTrueClockNs(dueTimeNs));
         return;
       }
@@ -279,7 +280,7 @@ final class ImpairedConnection implements Connection {
       if (heldMessages.isEmpty()
           && isEstablished
           && canDeliver()
-          && dueTimeNs <= timeline.advanceTo(readTimeNs)) {
+          && dueTimeNs <= timeline.getTimeNs()) {
         deliverMessage(buffer, offset, length, dueTimeNs);
       } else {
         heldMessages.append(buffer, offset, length, dueTimeNs);

@@ -1,5 +1,7 @@
 package org.bilbrook.bench.network;
 
+import org.bilbrook.bench.scenario.Scenario.Fault;
+
 /** The state of an {@link ImpairedNetwork}, in order of increasing severity. */
 public enum Impairment {
   /** Path delays only. */
@@ -18,5 +20,16 @@ public enum Impairment {
   PARTITIONED,
 
   /** Every connection is closed, and each new one fails. */
-  DISCONNECTED
+  DISCONNECTED;
+
+  /** Returns what a fault of {@code kind} does to the network of a process that still exists. */
+  public static Impairment forFault(Fault.Kind kind) {
+    return switch (kind) {
+      case SLOW_READ -> SLOW_READ;
+      case PAUSE -> READ_PAUSED;
+      case PARTITION -> PARTITIONED;
+      case DISCONNECT -> DISCONNECTED;
+      case KILL, WIPE_DISK, RESTORE_OLD_DISK -> NONE;
+    };
+  }
 }

@@ -110,7 +110,11 @@ public record Scenario(
       WIPE_DISK,
       RESTORE_OLD_DISK,
       SLOW_READ,
-      DISCONNECT
+      DISCONNECT;
+
+      public boolean killsProcess() {
+        return this == KILL || this == WIPE_DISK || this == RESTORE_OLD_DISK;
+      }
     }
 
     /** The class of node or client that a fault hits. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.bilbrook.bench.scenario.Scenario.ClockEvent;
 import org.bilbrook.bench.scenario.Scenario.ClockGroup;
@@ -76,6 +77,19 @@ public final class Workload {
 
   public MonotonicOscillator createGatewayOscillator(int gatewayId) {
     return MonotonicOscillator.draw(createRandom("gateway oscillator", gatewayId));
+  }
+
+  /** Creates a clock from the clock groups; empty without {@code use_clock_groups}. */
+  public Optional<SimulatedClock> createParticipantClock(int participantIndex) {
+    if (!scenario.participants().useClockGroups()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SimulatedClock(
+            participantGroups.get(participantIndex),
+            List.of(),
+            -scenario.warmupNs(),
+            createRandom("participant clock", participantIndex)));
   }
 
   /** Creates a path from the clock groups, or a direct one without {@code use_clock_groups}. */

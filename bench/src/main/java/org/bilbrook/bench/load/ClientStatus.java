@@ -1,0 +1,23 @@
+package org.bilbrook.bench.load;
+
+/**
+ * The state of one simulated client at one moment.
+ *
+ * @param index the gateway's identifier or the participant's index
+ * @param nodeName the ingress or relay that the client uses or tries; empty while it is killed
+ * @param isReady whether a gateway is logged on, or a participant is live
+ * @param outstandingCount a gateway's orders without an outcome
+ * @param lastSequence the highest sequence number acknowledged or delivered, or 0
+ * @param maxScheduleLagNs the longest time from an order's true time to its submission, after
+ *     warm-up
+ */
+public record ClientStatus(
+    int index,
+    String nodeName,
+    boolean isReady,
+    long submittedCount,
+    long acknowledgedCount,
+    long refusedCount,
+    long outstandingCount,
+    long lastSequence,
+    long maxScheduleLagNs) {}

@@ -1,0 +1,190 @@
+package org.bilbrook.bench.load;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.bench.check.DeliveryRecorder;
+import org.bilbrook.bench.check.GatewayRecorder;
+import org.bilbrook.bench.check.RunRecorder;
+import org.bilbrook.bench.scenario.Scenario.Fault;
+import org.bilbrook.bench.scenario.Workload;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.participant.BatchDecryptor;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.transport.NioNetwork;
+
+/** The load threads of one process. Thread-safe once constructed. */
+public final class LoadGenerator implements AutoCloseable {
+  private static final int MAX_CLIENT_ERROR_COUNT = 20;
+
+  /**
+   * The clients that one process drives.
+   *
+   * @param gateways credentials by gateway identifier
+   * @param participants credentials by participant index
+   * @param participantsNamedByFault indexes of participants that get a separate thread
+   * @param startSequence where participants start; see {@code ParticipantSettings}
+   */
+  public record Clients(
+      Map<Integer, Credentials> gateways,
+      Map<Integer, Credentials> participants,
+      Set<Integer> participantsNamedByFault,
+      long startSequence) {}
+
+  private record Placement(LoadThread<?> thread, SimulatedClient client) {}
+
+  private final Workload workload;
+  private final TrueClock trueClock;
+  private final List<LoadThread<SimulatedGateway>> gatewayThreads = new ArrayList<>();
+  private final List<LoadThread<SimulatedParticipant>> participantThreads = new ArrayList<>();
+  private final Map<Integer, Placement> gatewayPlacements = new HashMap<>();
+  private final Map<Integer, Placement> participantPlacements = new HashMap<>();
+  private final BlockingQueue<String> clientErrors =
+      new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
+  private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
+
+  /** Starts the threads, on which all clients start to log on. */
+  public LoadGenerator(
+      Workload workload,
+      TrueClock trueClock,
+      Clients clients,
+      int gatewayThreadCount,
+      int participantThreadCount) {
+    this.workload = workload;
+    this.trueClock = trueClock;
+    try {
+      ThreadAssignment.assignParticipants(
+              clients.participants(), clients.participantsNamedByFault(), participantThreadCount)
+          .forEach(indexes -> startParticipantThread(clients, indexes));
+      ThreadAssignment.assignGateways(workload, clients.gateways().keySet(), gatewayThreadCount)
+          .forEach(gatewayIds -> startGatewayThread(clients, gatewayIds));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Starts recording, and schedules warm-up so that it ends at {@code measurementStartNs}. */
+  public void startLoad(long measurementStartNs, RunRecorder recorder) {
+    var feedTap = new FeedTap(recorder.getFeedRecorder());
+    for (LoadThread<SimulatedParticipant> thread : participantThreads) {
+      DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
+      thread.startLoad(measurementStartNs, deliveries::flush);
+      thread.execute(
+          () -> thread.getClients().forEach(client -> client.startRecording(deliveries, feedTap)));
+    }
+    for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
+      GatewayRecorder orders = recorder.createGatewayRecorder();
+      thread.startLoad(measurementStartNs, orders::flush);
+      thread.execute(() -> thread.getClients().forEach(client -> client.startLoad(orders)));
+    }
+  }
+
+  /** Starts or ends {@code fault} on one client; does nothing if another process drives it. */
+  public void setFaultActive(Fault fault, int clientIndex, boolean isActive) {
+    Placement placement =
+        (fault.target() == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
+            .get(clientIndex);
+    if (placement != null) {
+      placement.thread().execute(() -> placement.client().setFaultActive(fault.kind(), isActive));
+    }
+  }
+
+  /**
+   * Asks every thread for the state of its clients.
+   *
+   * @throws IllegalStateException if a load thread has failed
+   */
+  public LoadStatus getStatus() throws InterruptedException {
+    return new LoadStatus(collectStatuses(gatewayThreads), collectStatuses(participantThreads));
+  }
+
+  /** Returns the first messages about clients that have ended by themselves. */
+  public List<String> getClientErrors() {
+    return List.copyOf(clientErrors);
+  }
+
+  /** Stops all threads, after which no recorder is called. */
+  @Override
+  public void close() {
+    CloseHelper.closeAll(gatewayThreads);
+    CloseHelper.closeAll(participantThreads);
+  }
+
+  private void startGatewayThread(Clients clients, List<Integer> gatewayIds) {
+    ThreadContext context = createContext();
+    var payloadBuffer = new UnsafeBuffer(new byte[Limits.MAX_PAYLOAD_LENGTH]);
+    List<SimulatedGateway> gateways = new ArrayList<>();
+    for (int gatewayId : gatewayIds) {
+      Credentials credentials = Objects.requireNonNull(clients.gateways().get(gatewayId));
+      gateways.add(new SimulatedGateway(gatewayId, credentials, context, payloadBuffer));
+    }
+    gatewayThreads.add(
+        startThread(
+            "gateways-" + gatewayThreads.size(), context, gatewayIds, gateways, gatewayPlacements));
+  }
+
+  private void startParticipantThread(Clients clients, List<Integer> indexes) {
+    ThreadContext context = createContext();
+    var decryptor = new BatchDecryptor();
+    List<SimulatedParticipant> participants = new ArrayList<>();
+    for (int index : indexes) {
+      Credentials credentials = Objects.requireNonNull(clients.participants().get(index));
+      participants.add(
+          new SimulatedParticipant(
+              index, credentials, clients.startSequence(), context, decryptor));
+    }
+    String name = "participants-" + participantThreads.size();
+    participantThreads.add(
+        startThread(name, context, indexes, participants, participantPlacements));
+  }
+
+  private <C extends SimulatedClient> LoadThread<C> startThread(
+      String name,
+      ThreadContext context,
+      List<Integer> indexes,
+      List<C> clients,
+      Map<Integer, Placement> placements) {
+    var thread = new LoadThread<>(name, context, clients, threadFailure::completeExceptionally);
+    for (int position = 0; position < indexes.size(); position++) {
+      placements.put(indexes.get(position), new Placement(thread, clients.get(position)));
+    }
+    return thread;
+  }
+
+  private ThreadContext createContext() {
+    return new ThreadContext(workload, new NioNetwork(trueClock), clientErrors::offer);
+  }
+
+  private List<ClientStatus> collectStatuses(List<? extends LoadThread<?>> threads)
+      throws InterruptedException {
+    List<ClientStatus> statuses = new ArrayList<>();
+    try {
+      for (LoadThread<?> thread : threads) {
+        CompletableFuture<List<ClientStatus>> reply;
+        try {
+          reply = thread.requestStatuses();
+        } catch (RejectedExecutionException e) {
+          reply = CompletableFuture.failedFuture(threadFailure.handle((_, cause) -> cause).get());
+        }
+        CompletableFuture.anyOf(reply, threadFailure).get();
+        statuses.addAll(reply.get());
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a load thread failed", e.getCause());
+    }
+    statuses.sort(Comparator.comparingInt(ClientStatus::index));
+    return statuses;
+  }
+}

@@ -1,0 +1,107 @@
+package org.bilbrook.bench.load;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.agrona.ErrorHandler;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+
+/** One thread that drives many simulated clients over one real network. */
+final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
+  /** The network is polled after this many clients have sent, so that reads stay timely. */
+  private static final int MAX_SENDS_PER_POLL = 2;
+
+  private final ThreadContext context;
+  private final List<C> clients;
+  private final EventLoop eventLoop;
+  private Runnable recorderFlusher = () -> {};
+
+  /** Starts the thread, on which the clients start to log on. */
+  LoadThread(String name, ThreadContext context, List<C> clients, ErrorHandler errorHandler) {
+    this.context = context;
+    this.clients = List.copyOf(clients);
+    eventLoop =
+        EventLoop.start(
+            name,
+            context.getRealNetwork(),
+            IdlePolicy.LOW_LATENCY,
+            errorHandler,
+            List.of(new DutyCycle(name)));
+  }
+
+  /** Returns the clients, which only a task passed to {@link #execute} may use. */
+  List<C> getClients() {
+    return clients;
+  }
+
+  /** Sets the time base of the scenario, and the action that publishes recorded events. */
+  void startLoad(long measurementStartNs, Runnable newRecorderFlusher) {
+    execute(
+        () -> {
+          context.setMeasurementStartNs(measurementStartNs);
+          recorderFlusher = newRecorderFlusher;
+        });
+  }
+
+  void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  CompletableFuture<List<ClientStatus>> requestStatuses() {
+    Supplier<List<ClientStatus>> reader =
+        () -> clients.stream().map(SimulatedClient::getStatus).toList();
+    return CompletableFuture.supplyAsync(reader, eventLoop);
+  }
+
+  @Override
+  public void close() {
+    eventLoop.close();
+  }
+
+  private final class DutyCycle implements Agent {
+    private final String name;
+    private final SimulatedClient[] clientArray = clients.toArray(new SimulatedClient[0]);
+    private int nextIndex;
+
+    DutyCycle(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void onStart() {
+      clients.forEach(SimulatedClient::start);
+    }
+
+    @Override
+    public int doWork() {
+      int workCount = context.getTimerQueue().runDueTimers();
+      long nowNs = context.getTrueClock().nanoTime();
+      int sendCount = 0;
+      int index = nextIndex;
+      for (int count = clientArray.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
+        if (clientArray[index].doWork(nowNs) > 0) {
+          sendCount++;
+          nowNs = context.getTrueClock().nanoTime();
+        }
+        index = index + 1 == clientArray.length ? 0 : index + 1;
+      }
+      nextIndex = index;
+      if (context.takeUnflushedEvents()) {
+        recorderFlusher.run();
+      }
+      return workCount + sendCount;
+    }
+
+    @Override
+    public void onClose() {
+      recorderFlusher.run();
+    }
+
+    @Override
+    public String roleName() {
+      return name;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package org.bilbrook.bench.load;
+
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.bench.check.GatewayRecorder;
+import org.bilbrook.bench.network.ClientTimeline;
+import org.bilbrook.bench.network.ImpairedNetwork;
+import org.bilbrook.bench.scenario.GatewaySchedule;
+import org.bilbrook.bench.scenario.OrderPayloads;
+import org.bilbrook.bench.scenario.SimulatedClock;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.EmbeddedGatewayClient;
+import org.bilbrook.client.gateway.GatewayListener;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** Submits one gateway's schedule through the client library and records every outcome. */
+final class SimulatedGateway extends SimulatedClient implements GatewayListener {
+  private final int gatewayId;
+  private final GatewaySettings settings;
+  private final GatewaySchedule schedule;
+  private final SimulatedClock clock;
+  private final UnsafeBuffer payloadBuffer;
+
+  private @Nullable EmbeddedGatewayClient client;
+  private @Nullable GatewayRecorder recorder;
+  private long nextArrivalNs = GatewaySchedule.END;
+  private long firstGatewaySequence = -1;
+  private boolean isAvailable = true;
+  private boolean isFlagged;
+  private long orderIndex;
+  private long submittedCount;
+  private long acknowledgedCount;
+  private long refusedCount;
+  private long lastSequence;
+  private long maxScheduleLagNs;
+
+  /** {@code payloadBuffer} is scratch space that the gateways of one thread share. */
+  SimulatedGateway(
+      int gatewayId, Credentials credentials, ThreadContext context, UnsafeBuffer payloadBuffer) {
+    super(
+        context,
+        ClientTimeline.createLagging(
+            context.getTrueClock(),
+            context.getWorkload().createGatewayPath(gatewayId),
+            context.getWorkload().createGatewayOscillator(gatewayId)));
+    this.gatewayId = gatewayId;
+    this.payloadBuffer = payloadBuffer;
+    schedule = context.getWorkload().createSchedule(gatewayId);
+    clock = context.getWorkload().createGatewayClock(gatewayId);
+    settings =
+        GatewaySettings.create(credentials, gatewayId)
+            .withClockSource(new SimulatedClockSource(clock, timeline, context));
+  }
+
+  /** Starts the schedule, once the context has the measurement's start time. */
+  void startLoad(GatewayRecorder newRecorder) {
+    recorder = newRecorder;
+    if (isFlagged) {
+      getRecorder().onFlagChanged(gatewayId, true, timeline.getTimeNs());
+    }
+    updateNextArrival();
+  }
+
+  @Override
+  int doWork(long trueClockNs) {
+    if (client == null || !isRunning()) {
+      return 0;
+    }
+    long nowNs = timeline.advanceTo(trueClockNs);
+    submitArrivals(nowNs);
+    return client.doWork(timeline.toMonotonicNs(nowNs));
+  }
+
+  @Override
+  ClientStatus getStatus() {
+    return new ClientStatus(
+        gatewayId,
+        client == null ? "" : client.getIngressName(),
+        client != null && client.getState() == GatewayState.LOGGED_ON,
+        submittedCount,
+        acknowledgedCount,
+        refusedCount,
+        client == null ? 0 : client.getOutstandingCount(),
+        lastSequence,
+        maxScheduleLagNs);
+  }
+
+  @Override
+  void startLibrary(ImpairedNetwork network) {
+    // Not seeded: the instance identifier must differ from that of any earlier run.
+    client = new EmbeddedGatewayClient(settings, network, this, new SplittableRandom());
+    client.setOrderSupplier(() -> submitArrivals(timeline.getTimeNs()));
+  }
+
+  @Override
+  void dropLibrary() {
+    client = null;
+  }
+
+  /** A gateway that a fault has stopped schedules no orders. */
+  @Override
+  void beforeFaultChange() {
+    long nowNs = timeline.getTimeNs();
+    if (isRunning()) {
+      submitArrivals(nowNs);
+      return;
+    }
+    while (nextArrivalNs <= nowNs) {
+      schedule.advance();
+      updateNextArrival();
+    }
+  }
+
+  @Override
+  void afterFaultChange() {
+    if (isAvailable == hasActiveFault()) {
+      isAvailable = !hasActiveFault();
+      getRecorder().onAvailabilityChanged(gatewayId, isAvailable, timeline.getTimeNs());
+    }
+  }
+
+  @Override
+  public void onLoggedOn(long nextGatewaySequence) {
+    if (firstGatewaySequence < 0) {
+      firstGatewaySequence = nextGatewaySequence;
+    } else {
+      getRecorder().onRestarted(gatewayId, nextGatewaySequence, timeline.getTimeNs());
+    }
+  }
+
+  /**
+   * Outcomes below the first sequence number belong to an earlier run on the same cluster. The
+   * outcomes of one message share a clock reading, taken when the message was delivered.
+   */
+  @Override
+  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+    if (gatewaySequence >= firstGatewaySequence) {
+      acknowledgedCount++;
+      lastSequence = Math.max(lastSequence, sequence);
+      getRecorder()
+          .onAcknowledged(
+              gatewayId, gatewaySequence, sequence, declaredBoundNs, timeline.getLastTimeNs());
+    }
+  }
+
+  @Override
+  public void onRefused(long gatewaySequence, RefusalReason reason) {
+    if (gatewaySequence >= firstGatewaySequence) {
+      refusedCount++;
+      getRecorder().onRefused(gatewayId, gatewaySequence, reason.name(), timeline.getLastTimeNs());
+    }
+  }
+
+  @Override
+  public void onClockStatus(ClockStatus status) {
+    isFlagged = status.isFlagged();
+    if (recorder != null) {
+      getRecorder().onFlagChanged(gatewayId, isFlagged, timeline.getTimeNs());
+    }
+  }
+
+  @Override
+  public void onStateChanged(GatewayState state, String reason) {
+    if (state.isFinal()) {
+      context.reportClientError("gateway " + gatewayId + " is " + state + ": " + reason);
+    }
+  }
+
+  private void submitArrivals(long nowNs) {
+    if (nextArrivalNs > nowNs) {
+      return;
+    }
+    if (nextArrivalNs >= context.getMeasurementStartNs()) {
+      maxScheduleLagNs = Math.max(maxScheduleLagNs, nowNs - nextArrivalNs);
+    }
+    EmbeddedGatewayClient library = Objects.requireNonNull(client);
+    GatewayRecorder target = getRecorder();
+    do {
+      submitArrival(library, target);
+      schedule.advance();
+      updateNextArrival();
+    } while (nextArrivalNs <= nowNs);
+  }
+
+  private void submitArrival(EmbeddedGatewayClient library, GatewayRecorder target) {
+    long scenarioTimeNs = schedule.getTimeNs();
+    long meanErrorNs = clock.getMeanErrorNs(scenarioTimeNs);
+    long stampNs = nextArrivalNs + meanErrorNs + clock.drawStampDeviationNs(scenarioTimeNs);
+    long reportedBoundNs = clock.getReportedBoundNs(scenarioTimeNs);
+    int raceId = schedule.getRaceId();
+    for (int remainingCount = schedule.getOrderCount(); remainingCount > 0; remainingCount--) {
+      int length = schedule.drawPayloadLength();
+      OrderPayloads.write(gatewayId, orderIndex, payloadBuffer, length);
+      long gatewaySequence = library.submit(stampNs, payloadBuffer, 0, length);
+      if (gatewaySequence < 0) {
+        target.onNotSubmitted(gatewayId, nextArrivalNs);
+        continue;
+      }
+      submittedCount++;
+      target.onSubmitted(
+          gatewayId,
+          gatewaySequence,
+          orderIndex++,
+          length,
+          nextArrivalNs,
+          stampNs,
+          meanErrorNs,
+          reportedBoundNs,
+          raceId);
+    }
+  }
+
+  private void updateNextArrival() {
+    long timeNs = schedule.getTimeNs();
+    nextArrivalNs =
+        timeNs == GatewaySchedule.END ? timeNs : context.getMeasurementStartNs() + timeNs;
+  }
+
+  private GatewayRecorder getRecorder() {
+    context.markUnflushedEvents();
+    return Objects.requireNonNull(recorder);
+  }
+}

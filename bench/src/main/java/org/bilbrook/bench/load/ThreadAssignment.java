@@ -1,0 +1,94 @@
+package org.bilbrook.bench.load;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.bilbrook.bench.scenario.Workload;
+import org.bilbrook.client.Credentials;
+
+/** Divides clients among load threads. No result has an empty list. */
+public final class ThreadAssignment {
+  /** Measured cost of one frame with its share of replies; see journal/load-threads.md. */
+  private static final double FRAME_COST_NS = 9_000;
+
+  private static final double ORDER_COST_NS = 90;
+  private static final double IDLE_FRAMES_PER_SECOND = 50;
+  private static final double MAX_FRAMES_PER_SECOND = 1_000;
+
+  private ThreadAssignment() {}
+
+  /** Estimates the frames per second of a gateway, which batches its orders under load. */
+  public static double estimateFramesPerSecond(Workload workload, int gatewayId) {
+    double arrivalsPerSecond =
+        workload.getOrdersPerSecond(gatewayId)
+            / workload.getScenario().load().basketOrders().getMean();
+    return Math.min(MAX_FRAMES_PER_SECOND, IDLE_FRAMES_PER_SECOND + 2 * arrivalsPerSecond);
+  }
+
+  /** Estimates the cores that driving one gateway takes. */
+  public static double estimateCoreCount(Workload workload, int gatewayId) {
+    return (estimateFramesPerSecond(workload, gatewayId) * FRAME_COST_NS
+            + workload.getOrdersPerSecond(gatewayId) * ORDER_COST_NS)
+        / 1e9;
+  }
+
+  /** Gives each gateway, busiest first, to the thread with the least estimated load. */
+  static List<List<Integer>> assignGateways(
+      Workload workload, Collection<Integer> gatewayIds, int threadCount) {
+    List<List<Integer>> threads = createLists(threadCount);
+    double[] loads = new double[threadCount];
+    for (int gatewayId : gatewayIds.stream().sorted().toList()) {
+      int leastIndex = 0;
+      for (int index = 1; index < threadCount; index++) {
+        leastIndex = loads[index] < loads[leastIndex] ? index : leastIndex;
+      }
+      threads.get(leastIndex).add(gatewayId);
+      loads[leastIndex] += estimateCoreCount(workload, gatewayId);
+    }
+    threads.removeIf(List::isEmpty);
+    return threads;
+  }
+
+  /**
+   * Gives the participants of one relay worker to one thread, which then reads each key while the
+   * worker sends the next. Participants that a fault names get a thread of their own: on separate
+   * machines, their replay and TLS handshakes would not take processor time from the others.
+   */
+  static List<List<Integer>> assignParticipants(
+      Map<Integer, Credentials> participants, Set<Integer> namedByFault, int threadCount) {
+    Map<String, List<Integer>> byWorker = new TreeMap<>();
+    List<Integer> isolated = new ArrayList<>();
+    new TreeMap<>(participants)
+        .forEach(
+            (index, credentials) -> {
+              String worker = credentials.relays().getFirst().toString();
+              (namedByFault.contains(index)
+                      ? isolated
+                      : byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()))
+                  .add(index);
+            });
+    List<List<Integer>> threads = createLists(threadCount);
+    int threadsPerWorker = Math.max(1, threadCount / Math.max(1, byWorker.size()));
+    for (List<Integer> indexes : byWorker.values()) {
+      threads.sort(Comparator.comparingInt(List::size));
+      for (int position = 0; position < indexes.size(); position++) {
+        threads.get(position % threadsPerWorker).add(indexes.get(position));
+      }
+    }
+    threads.add(isolated);
+    threads.removeIf(List::isEmpty);
+    return threads;
+  }
+
+  private static List<List<Integer>> createLists(int count) {
+    List<List<Integer>> lists = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      lists.add(new ArrayList<>());
+    }
+    return lists;
+  }
+}
