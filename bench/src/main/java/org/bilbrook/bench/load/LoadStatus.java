@@ -25,10 +25,11 @@ public record LoadStatus(List<ClientStatus> gateways, List<ClientStatus> partici
         && getReadyParticipantCount() == participants.size();
   }
 
-  /** Returns whether every gateway is logged on and has the outcome of each of its orders. */
+  /** Returns whether every gateway is logged on and has the outcomes of its whole schedule. */
   public boolean isEveryOrderResolved() {
     return getReadyGatewayCount() == gateways.size()
-        && sumGateways(ClientStatus::outstandingCount) == 0;
+        && gateways.stream()
+            .allMatch(status -> status.isScheduleComplete() && status.outstandingCount() == 0);
   }
 
   /** Returns the highest sequence number that any client has seen. */
@@ -41,6 +42,12 @@ public record LoadStatus(List<ClientStatus> gateways, List<ClientStatus> partici
   /** Returns the number of participants that have not received {@code sequence}. */
   public long countParticipantsBefore(long sequence) {
     return participants.stream().filter(status -> status.lastSequence() < sequence).count();
+  }
+
+  /** Returns a count that grows with every outcome and every delivery. */
+  public long getProgressCount() {
+    return sumGateways(status -> status.acknowledgedCount() + status.refusedCount())
+        + participants.stream().mapToLong(ClientStatus::lastSequence).sum();
   }
 
   /** Returns the longest time from an order's true time to its submission, after warm-up. */

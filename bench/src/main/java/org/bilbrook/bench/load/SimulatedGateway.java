@@ -82,6 +82,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
         gatewayId,
         client == null ? "" : client.getIngressName(),
         client != null && client.getState() == GatewayState.LOGGED_ON,
+        schedule.getTimeNs() == GatewaySchedule.END,
         submittedCount,
         acknowledgedCount,
         refusedCount,

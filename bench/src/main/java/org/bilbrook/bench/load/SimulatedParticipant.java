@@ -80,6 +80,7 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
         index,
         client == null ? "" : client.getRelayName(),
         client != null && client.getState() == FeedState.LIVE,
+        true,
         0,
         0,
         0,

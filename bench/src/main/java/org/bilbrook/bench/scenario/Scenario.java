@@ -1,6 +1,7 @@
 package org.bilbrook.bench.scenario;
 
 import java.util.List;
+import org.bilbrook.protocol.BatchView;
 
 /** A validated scenario file. All durations and times are in nanoseconds of scenario time. */
 public record Scenario(
@@ -46,7 +47,13 @@ public record Scenario(
       IntRange payloadBytes,
       IntRange basketOrders,
       List<Surge> surges,
-      Races races) {}
+      Races races) {
+
+    /** Returns the rate of the feed, and of the log, outside surges. */
+    public double getFeedBytesPerSecond() {
+      return ordersPerSecond * (payloadBytes.getMean() + BatchView.RECORD_LENGTH);
+    }
+  }
 
   /** A period in which the arrival rate is multiplied. Overlapping surges multiply. */
   public record Surge(long startNs, long durationNs, double multiplier) {}

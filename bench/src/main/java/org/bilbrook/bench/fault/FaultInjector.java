@@ -1,0 +1,165 @@
+package org.bilbrook.bench.fault;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.bilbrook.bench.load.LoadGenerator;
+import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.scenario.Scenario.Fault;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each fault of a plan on its own thread, so that a slow one does not delay another. */
+public final class FaultInjector implements AutoCloseable {
+  /** The leader is looked up this long before a fault, so that the fault itself is on time. */
+  private static final long LEADER_LOOKUP_LEAD_NS = 150_000_000;
+
+  /** Scenario times at which disk images are updated; the last update copies little. */
+  private static final long[] IMAGE_UPDATE_TIMES_NS = {
+    -3_000_000_000L, -1_200_000_000L, -400_000_000L
+  };
+
+  private final FaultPlan plan;
+  private final TrueClock clock;
+  private final long measurementStartNs;
+  private final LoadGenerator load;
+  private final @Nullable NodeFaults nodeFaults;
+  private final Consumer<String> eventLog;
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("fault-", 0).daemon().factory());
+  private final List<Future<?>> imageTasks = new ArrayList<>();
+  private final List<Future<?>> tasks = new ArrayList<>();
+
+  /**
+   * Schedules the faults on the clients of {@code load} and the nodes of {@code nodeFaults}.
+   *
+   * @param nodeFaults null if this process has started no node
+   * @param eventLog receives one line for the start and the end of each fault
+   */
+  public FaultInjector(
+      FaultPlan plan,
+      TrueClock clock,
+      long measurementStartNs,
+      LoadGenerator load,
+      @Nullable NodeFaults nodeFaults,
+      Consumer<String> eventLog) {
+    this.plan = plan;
+    this.clock = clock;
+    this.measurementStartNs = measurementStartNs;
+    this.load = load;
+    this.nodeFaults = nodeFaults;
+    this.eventLog = eventLog;
+    if (nodeFaults != null) {
+      nodeFaults.selectNodesToImage(plan).forEach(node -> imageTasks.add(submitImaging(node)));
+    }
+    tasks.addAll(imageTasks);
+    for (int index = 0; index < plan.entries().size(); index++) {
+      int faultIndex = index;
+      Callable<Void> task =
+          () -> {
+            runFault(faultIndex);
+            return null;
+          };
+      tasks.add(executor.submit(task));
+    }
+  }
+
+  /**
+   * Returns whether every fault has ended.
+   *
+   * @throws IOException if a fault could not be applied, which makes the run void
+   */
+  public boolean isFinished() throws IOException {
+    for (Future<?> task : tasks) {
+      if (task.state() == Future.State.FAILED) {
+        throw new IOException(
+            "cannot inject a fault: " + task.exceptionNow().getMessage(), task.exceptionNow());
+      }
+    }
+    return tasks.stream().allMatch(Future::isDone);
+  }
+
+  /** Cancels the remaining faults; no node is started after this returns. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private Future<?> submitImaging(FaultableNode node) {
+    return executor.submit(
+        () -> {
+          for (long timeNs : IMAGE_UPDATE_TIMES_NS) {
+            sleepUntil(timeNs);
+            node.updateDiskImage();
+          }
+          return null;
+        });
+  }
+
+  private void runFault(int faultIndex) throws Exception {
+    FaultPlan.Entry entry = plan.entries().get(faultIndex);
+    Fault fault = entry.fault();
+    if (fault.target().isClient()) {
+      runClientFault(entry);
+    } else if (nodeFaults != null && nodeFaults.hasCandidate(fault.target())) {
+      runNodeFault(entry, faultIndex, nodeFaults);
+    }
+  }
+
+  private void runClientFault(FaultPlan.Entry entry) throws InterruptedException {
+    Fault fault = entry.fault();
+    sleepUntil(fault.startNs());
+    entry.clientIndexes().forEach(index -> load.setFaultActive(fault, index, true));
+    eventLog.accept("fault: " + entry.getDescription());
+    sleepUntil(fault.getEndNs());
+    entry.clientIndexes().forEach(index -> load.setFaultActive(fault, index, false));
+    eventLog.accept("fault ends: " + entry.getDescription());
+  }
+
+  private void runNodeFault(FaultPlan.Entry entry, int faultIndex, NodeFaults faults)
+      throws Exception {
+    Fault fault = entry.fault();
+    sleepUntil(fault.startNs() - LEADER_LOOKUP_LEAD_NS);
+    List<String> victimNames = faults.resolveVictims(entry, faultIndex);
+    List<FaultableNode> victims = faults.selectOwnNodes(victimNames);
+    if (victims.isEmpty()) {
+      return;
+    }
+    String description = entry.getDescription() + " (" + String.join(", ", victimNames) + ")";
+    // After waiting for an election the fault starts late, and still lasts its full duration.
+    long startNs = Math.max(fault.startNs(), clock.nanoTime() - measurementStartNs);
+    sleepUntil(startNs);
+    for (FaultableNode victim : victims) {
+      victim.startFault(fault.kind());
+    }
+    eventLog.accept("fault: " + description);
+    if (fault.kind().killsProcess()) {
+      for (Future<?> imageTask : imageTasks) {
+        imageTask.get();
+      }
+    }
+    for (FaultableNode victim : victims) {
+      victim.damageDisk(fault.kind(), countRestores() > 1);
+    }
+    sleepUntil(startNs + fault.durationNs());
+    for (FaultableNode victim : victims) {
+      victim.endFault(fault.kind());
+    }
+    eventLog.accept("fault ends: " + description);
+  }
+
+  private long countRestores() {
+    return plan.entries().stream()
+        .filter(entry -> entry.fault().kind() == Fault.Kind.RESTORE_OLD_DISK)
+        .count();
+  }
+
+  private void sleepUntil(long scenarioTimeNs) throws InterruptedException {
+    clock.sleepUntil(measurementStartNs + scenarioTimeNs);
+  }
+}

@@ -1,0 +1,105 @@
+package org.bilbrook.bench.fault;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.bilbrook.bench.scenario.Scenario;
+import org.bilbrook.bench.scenario.Scenario.Fault;
+import org.bilbrook.bench.scenario.Scenario.Fault.Target;
+import org.bilbrook.bench.scenario.Workload;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.launch.NodeMain;
+
+/** Resolves the targets of faults to nodes, and applies faults to the nodes of this process. */
+public final class NodeFaults {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Workload workload;
+  private final NodeControl control;
+  private final Map<String, FaultableNode> nodes = new HashMap<>();
+
+  public NodeFaults(Workload workload, NodeControl control) throws IOException {
+    this.workload = workload;
+    this.control = control;
+    for (LocalNode node : control.nodes()) {
+      nodes.put(node.getName(), new FaultableNode(node, control.config().getFile()));
+    }
+  }
+
+  /** Returns the main class that the nodes need for the faults of {@code scenario}. */
+  public static Class<?> selectMainClass(Scenario scenario) {
+    boolean impairsNetwork =
+        scenario.faults().stream()
+            .anyMatch(
+                fault ->
+                    !fault.target().isClient()
+                        && !fault.kind().killsProcess()
+                        && fault.kind() != Fault.Kind.PAUSE);
+    return impairsNetwork ? ImpairedNodeMain.class : NodeMain.class;
+  }
+
+  /** Returns the names of the nodes that {@code entry} hits now; waits for a leader if needed. */
+  List<String> resolveVictims(FaultPlan.Entry entry, int faultIndex) throws IOException {
+    Fault fault = entry.fault();
+    return switch (fault.target()) {
+      case LEADER -> List.of(findLeaderName());
+      case ALL_REPLICAS -> getReplicaNames(faultIndex);
+      case FOLLOWER -> {
+        List<String> followers = new ArrayList<>(getReplicaNames(faultIndex));
+        followers.remove(findLeaderName());
+        // A second fault on a follower that is already down would test nothing.
+        followers.sort(Comparator.comparing(this::hasActiveFault));
+        yield followers.subList(0, Math.min(fault.count(), followers.size()));
+      }
+      default -> entry.nodeNames();
+    };
+  }
+
+  /** Returns those of {@code nodeNames} that this process has started. */
+  List<FaultableNode> selectOwnNodes(List<String> nodeNames) {
+    return nodeNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the nodes of this process that a {@code restore_old_disk} fault can hit. */
+  List<FaultableNode> selectNodesToImage(FaultPlan plan) {
+    return selectOwnNodes(
+        plan.entries().stream()
+            .filter(entry -> entry.fault().kind() == Fault.Kind.RESTORE_OLD_DISK)
+            .flatMap(
+                entry ->
+                    (entry.fault().target().isReplica() ? getReplicaNames(0) : entry.nodeNames())
+                        .stream())
+            .distinct()
+            .toList());
+  }
+
+  /** Returns whether this process has a node that a fault on {@code target} can hit. */
+  boolean hasCandidate(Target target) {
+    return !target.isReplica() || !selectOwnNodes(getReplicaNames(0)).isEmpty();
+  }
+
+  private boolean hasActiveFault(String nodeName) {
+    return selectOwnNodes(List.of(nodeName)).stream().anyMatch(FaultableNode::hasActiveFault);
+  }
+
+  private String findLeaderName() throws IOException {
+    return control.adminClient().findLeader(LEADER_TIMEOUT).name();
+  }
+
+  /** Returns the replicas in an order that is drawn for this fault. */
+  private List<String> getReplicaNames(int faultIndex) {
+    List<NodeConfig> replicas = control.config().getNodes(NodeRole.REPLICA);
+    return Arrays.stream(
+            workload.createRandom("replica order", faultIndex).drawPermutation(replicas.size()))
+        .mapToObj(index -> replicas.get(index).name())
+        .toList();
+  }
+}

@@ -1,0 +1,220 @@
+package org.bilbrook.bench.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.bilbrook.bench.check.RunRecorder;
+import org.bilbrook.bench.fault.FaultInjector;
+import org.bilbrook.bench.fault.NodeControl;
+import org.bilbrook.bench.fault.NodeFaults;
+import org.bilbrook.bench.load.ClientStatus;
+import org.bilbrook.bench.load.LoadGenerator;
+import org.bilbrook.bench.load.LoadStatus;
+import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.scenario.Scenario;
+import org.bilbrook.bench.scenario.Workload;
+import org.bilbrook.server.launch.LocalNode;
+import org.jspecify.annotations.Nullable;
+
+/** One process's part of a run: logon, load with faults and progress, and the final drain. */
+public final class LoadSession {
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(120);
+
+  /** Draining ends without success after this long without a new outcome or delivery. */
+  private static final Duration DRAIN_IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Tells a draining process what the other load processes have reached. */
+  @FunctionalInterface
+  public interface DrainTarget {
+    /** Returns whether the whole run has drained, given this process's {@code status}. */
+    boolean isDrained(LoadStatus status);
+  }
+
+  private final Workload workload;
+  private final TrueClock clock;
+  private final LoadGenerator load;
+  private final @Nullable NodeControl nodeControl;
+  private final List<LocalNode> nodes;
+  private final PrintWriter output;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private final List<String> summaryLines = new ArrayList<>();
+  private long measurementStartNs;
+
+  /** {@code nodeControl} is null if this process has started no node. */
+  public LoadSession(
+      Workload workload,
+      TrueClock clock,
+      LoadGenerator load,
+      @Nullable NodeControl nodeControl,
+      PrintWriter output) {
+    this.workload = workload;
+    this.clock = clock;
+    this.load = load;
+    this.nodeControl = nodeControl;
+    this.output = output;
+    nodes = nodeControl == null ? List.of() : nodeControl.nodes();
+  }
+
+  /** Waits until every gateway is logged on and every participant is live. */
+  public LoadStatus awaitLogons() throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + LOGON_TIMEOUT.toNanos();
+    while (true) {
+      LoadStatus status = load.getStatus();
+      collectProblems();
+      if (!problems.isEmpty()) {
+        throw new IOException("the run cannot start: " + problems.iterator().next());
+      }
+      if (status.isEveryClientReady()) {
+        return status;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            "after " + LOGON_TIMEOUT.toSeconds() + " s, only " + describeReadiness(status));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
+  public void runLoad(RunPlan plan, RunRecorder recorder, DrainTarget drainTarget)
+      throws IOException, InterruptedException {
+    measurementStartNs = plan.measurementStartNs();
+    NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
+    load.startLoad(measurementStartNs, recorder);
+    try (var injector =
+        new FaultInjector(
+            plan.drawFaultPlan(workload),
+            clock,
+            measurementStartNs,
+            load,
+            nodeFaults,
+            this::printEvent)) {
+      reportProgress(injector);
+      while (!injector.isFinished()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    drain(drainTarget);
+    collectProblems();
+  }
+
+  /** Returns lines about processor use, and about nodes and clients that failed by themselves. */
+  public List<String> getSummaryLines() {
+    List<String> lines = new ArrayList<>(summaryLines);
+    lines.add(problems.isEmpty() ? "Unplanned node or client failures: none" : "Problems:");
+    problems.forEach(problem -> lines.add("  " + problem));
+    return lines;
+  }
+
+  private void reportProgress(FaultInjector injector) throws IOException, InterruptedException {
+    Scenario scenario = workload.getScenario();
+    LoadStatus previous = load.getStatus();
+    long previousNs = -scenario.warmupNs();
+    CpuMonitor cpuMonitor = null;
+    while (previousNs < scenario.durationNs()) {
+      if (previousNs == 0) {
+        cpuMonitor = new CpuMonitor(nodes);
+      }
+      long nextSecondNs = (Math.floorDiv(previousNs, SECOND_NS) + 1) * SECOND_NS;
+      long timeNs = Math.min(nextSecondNs, scenario.durationNs());
+      clock.sleepUntil(measurementStartNs + timeNs);
+      LoadStatus status = load.getStatus();
+      if (cpuMonitor != null) {
+        cpuMonitor.sample();
+      }
+      printProgress(previous, status, timeNs - previousNs, timeNs <= 0);
+      collectProblems();
+      injector.isFinished();
+      previous = status;
+      previousNs = timeNs;
+    }
+    if (cpuMonitor != null) {
+      summaryLines.add(cpuMonitor.describe());
+    }
+    if (!previous.gateways().isEmpty()) {
+      summaryLines.add(
+          String.format(
+              Locale.ROOT,
+              "Load generator: submitted every order at most %.2f ms after its true time",
+              previous.getMaxScheduleLagNs() / 1e6));
+    }
+  }
+
+  private void drain(DrainTarget target) throws InterruptedException {
+    LoadStatus status = load.getStatus();
+    long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+    while (!target.isDrained(status)) {
+      Thread.sleep(POLL_INTERVAL);
+      LoadStatus previous = status;
+      status = load.getStatus();
+      if (status.getProgressCount() != previous.getProgressCount()) {
+        deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+      } else if (System.nanoTime() - deadlineNs > 0) {
+        problems.add(
+            "no progress for %d s after the load: %d orders have no outcome, %d participants lack the last batch, %s"
+                .formatted(
+                    DRAIN_IDLE_TIMEOUT.toSeconds(),
+                    status.sumGateways(ClientStatus::outstandingCount),
+                    status.countParticipantsBefore(status.getLastSequence()),
+                    describeReadiness(status)));
+        return;
+      }
+    }
+  }
+
+  private void collectProblems() throws IOException {
+    List<String> found = new ArrayList<>(load.getClientErrors());
+    for (LocalNode node : nodes) {
+      var exitStatus = node.getUnexpectedExitStatus();
+      if (exitStatus.isPresent()) {
+        found.add(
+            "%s exited with status %d: %s"
+                .formatted(node.getName(), exitStatus.getAsInt(), node.describeExit()));
+      }
+    }
+    for (String problem : found) {
+      if (problems.add(problem) && measurementStartNs != 0) {
+        printEvent(problem);
+      }
+    }
+  }
+
+  private void printProgress(
+      LoadStatus previous, LoadStatus status, long elapsedNs, boolean isWarmup) {
+    long acknowledgedCount =
+        status.sumGateways(ClientStatus::acknowledgedCount)
+            - previous.sumGateways(ClientStatus::acknowledgedCount);
+    printEvent(
+        String.format(
+            Locale.ROOT,
+            "%,.0f acknowledged/s, %,d refused, %,d outstanding, %s%s",
+            acknowledgedCount * 1e9 / elapsedNs,
+            status.sumGateways(ClientStatus::refusedCount),
+            status.sumGateways(ClientStatus::outstandingCount),
+            describeReadiness(status),
+            isWarmup ? " (warm-up)" : ""));
+  }
+
+  private static String describeReadiness(LoadStatus status) {
+    return "%d/%d gateways on, %d/%d participants live"
+        .formatted(
+            status.getReadyGatewayCount(),
+            status.gateways().size(),
+            status.getReadyParticipantCount(),
+            status.participants().size());
+  }
+
+  private void printEvent(String message) {
+    output.println(
+        String.format(
+            Locale.ROOT, "%6.1f s  %s", (clock.nanoTime() - measurementStartNs) / 1e9, message));
+    output.flush();
+  }
+}
