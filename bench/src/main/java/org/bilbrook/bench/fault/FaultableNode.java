@@ -48,7 +48,8 @@ final class FaultableNode {
     Files.createDirectories(scratchDirectory);
     if (Files.exists(node.getDataDirectory())) {
       Files.move(
-          node.getDataDirectory(), Files.createTempDirectory(scratchDirectory, "discarded").resolve("data"));
+          node.getDataDirectory(),
+          Files.createTempDirectory(scratchDirectory, "discarded").resolve("data"));
     }
     if (kind == Fault.Kind.RESTORE_OLD_DISK) {
       diskImage.restore(keepsImage);

@@ -18,6 +18,7 @@ public record ThreadLayout(
   /** The replicas' sequencer and log threads, and the checker. */
   private static final int FIXED_THREAD_COUNT = 8;
 
+  private static final int MAX_THREAD_COUNT = 1024;
   private static final int MIN_NODE_COUNT = 2;
   private static final double TARGET_UTILIZATION = 0.75;
   private static final double INGRESS_FRAME_COST_NS = 6_000;
@@ -26,6 +27,16 @@ public record ThreadLayout(
   private static final int MAX_SMALL_RELAY_COUNT = 4;
   private static final int PARTICIPANTS_PER_LARGE_RELAY = 60;
   private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.5e9;
+
+  /** Validates the counts. */
+  public ThreadLayout {
+    if (IntStream.of(
+            gatewayThreadCount, ingressWorkerCount, relayWorkerCount, participantThreadCount)
+        .anyMatch(count -> count < 1 || count > MAX_THREAD_COUNT)) {
+      throw new IllegalArgumentException(
+          "every thread and worker count must be in [1, " + MAX_THREAD_COUNT + "]");
+    }
+  }
 
   /** Sizes each tier for its load, and shrinks all of them in proportion to fit the cores. */
   public static ThreadLayout compute(Workload workload, int coreCount) {
