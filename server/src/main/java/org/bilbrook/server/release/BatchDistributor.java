@@ -17,7 +17,10 @@ public interface BatchDistributor extends Agent {
   /** Ends the leadership and discards the keys of batches that have not committed. */
   void onLeadershipLost();
 
-  /** Copies a batch ({@code BatchView} layout) that this leader has appended to the log. */
+  /**
+   * Copies a batch ({@code BatchView} layout). Call it before the log append: the release time is
+   * capped relative to this call, which must therefore precede any successor's leadership.
+   */
   void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length);
 
   /** Reports the commit of a batch that was proposed in the current leadership, in order. */

@@ -1,0 +1,135 @@
+package org.bilbrook.server.relay;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.ProgressEntryDecoder;
+import org.bilbrook.protocol.sbe.feed.ReleaseEntryDecoder;
+import org.bilbrook.protocol.sbe.feed.ReplayEntryDecoder;
+
+/** Reads the delivery record of a relay, which may be running, in constant memory. */
+public final class DeliveryRecordReader {
+  /** What an {@link Event} records. */
+  public enum Kind {
+    /** The relay sent a key that it did not mark late. */
+    ON_TIME,
+    /** The relay sent a key that it marked late. */
+    LATE,
+    /** The relay replayed the batches. */
+    REPLAY,
+    /** The participant reported its last delivered batch and its largest lag since its last report. */
+    REPORT
+  }
+
+  /**
+   * One fact about one firm.
+   *
+   * @param timeNs market time of the send or of the report's arrival
+   * @param releaseTimeNs the batch's release time; 0 unless a key was sent
+   * @param lagNs for a key, its expected arrival minus the release time; for a report, the
+   *     participant's own measurement; 0 for replay
+   */
+  public record Event(
+      Kind kind,
+      int firmId,
+      long firstBatchNumber,
+      long lastBatchNumber,
+      long timeNs,
+      long releaseTimeNs,
+      long lagNs) {}
+
+  private static final String SUFFIX = ".deliveries";
+
+  private DeliveryRecordReader() {}
+
+  /** Returns the directory of the record of the relay with {@code dataDirectory}. */
+  public static Path getDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("deliveries");
+  }
+
+  /** Passes every event to {@code consumer}, oldest segment first. A torn last entry is skipped. */
+  public static void readEvents(Path directory, Consumer<Event> consumer) throws IOException {
+    var codec = new FeedCodec();
+    for (Path segment : listSegments(directory)) {
+      try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
+        for (byte[] entry = readEntry(input); entry.length > 0; entry = readEntry(input)) {
+          decodeEntry(codec, entry, consumer);
+        }
+      }
+    }
+  }
+
+  static List<Path> listSegments(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> getName(file).matches("\\d{12}\\" + SUFFIX)).sorted().toList();
+    }
+  }
+
+  static Path getSegment(Path directory, long number) {
+    return directory.resolve("%012d".formatted(number) + SUFFIX);
+  }
+
+  static long getNumber(Path segment) {
+    return Long.parseLong(getName(segment).replace(SUFFIX, ""));
+  }
+
+  private static String getName(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+
+  /** Returns an empty array at the end of the segment. */
+  private static byte[] readEntry(InputStream input) throws IOException {
+    byte[] prefix = input.readNBytes(Integer.BYTES);
+    if (prefix.length < Integer.BYTES) {
+      return new byte[0];
+    }
+    int length = new UnsafeBuffer(prefix).getInt(0, ByteOrder.LITTLE_ENDIAN);
+    byte[] entry = input.readNBytes(Math.max(0, length));
+    return entry.length == length ? entry : new byte[0];
+  }
+
+  private static void decodeEntry(FeedCodec codec, byte[] entry, Consumer<Event> consumer) {
+    switch (codec.readHeader(new UnsafeBuffer(entry), 0, entry.length)) {
+      case ReleaseEntryDecoder.TEMPLATE_ID -> {
+        var release = new ReleaseEntryDecoder();
+        release.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        for (ReleaseEntryDecoder.DeliveriesDecoder delivery : release.deliveries()) {
+          consumer.accept(
+              new Event(
+                  delivery.isLate() == 0 ? Kind.ON_TIME : Kind.LATE,
+                  delivery.firmId(),
+                  release.batchNumber(),
+                  release.batchNumber(),
+                  release.releaseTimeNs() + delivery.sendOffsetNs(),
+                  release.releaseTimeNs(),
+                  (long) delivery.sendOffsetNs() + delivery.pathCompensationNs()));
+        }
+      }
+      case ProgressEntryDecoder.TEMPLATE_ID -> {
+        var report = new ProgressEntryDecoder();
+        report.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        long last = report.nextBatchNumber() - 1;
+        consumer.accept(
+            new Event(
+                Kind.REPORT, report.firmId(), last, last, report.timeNs(), 0, report.maxLagNs()));
+      }
+      case ReplayEntryDecoder.TEMPLATE_ID -> {
+        var replay = new ReplayEntryDecoder();
+        replay.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        long first = replay.firstBatchNumber();
+        long last = first + replay.batchCount() - 1;
+        consumer.accept(
+            new Event(Kind.REPLAY, replay.firmId(), first, last, replay.timeNs(), 0, 0));
+      }
+      default -> throw codec.createUnexpectedMessageError();
+    }
+  }
+}

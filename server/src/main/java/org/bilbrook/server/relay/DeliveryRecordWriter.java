@@ -1,0 +1,131 @@
+package org.bilbrook.server.relay;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends a relay's delivery record to numbered segment files, and deletes the oldest beyond a size
+ * limit. The record is evidence, not state: it is not synced, and an I/O error loses entries but
+ * does not stop the relay.
+ */
+final class DeliveryRecordWriter implements Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryRecordWriter.class);
+  private static final long WRITE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_SEGMENT_LENGTH = 64 << 20;
+  private static final int MIN_SEGMENT_COUNT = 4;
+
+  private final Path directory;
+  private final long maxTotalLength;
+  private final long segmentLength;
+  private final List<DeliveryRecorder> recorders;
+  private final NanoClock clock;
+  private final ExpandableArrayBuffer pending = new ExpandableArrayBuffer();
+  private int pendingLength;
+  private long nextWriteTimeNs;
+  private @Nullable FileChannel segment;
+  private boolean isFailing;
+
+  /** Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries. */
+  DeliveryRecordWriter(
+      Path directory, long maxTotalLength, List<DeliveryRecorder> recorders, NanoClock clock) {
+    this.directory = directory;
+    this.maxTotalLength = maxTotalLength;
+    this.recorders = List.copyOf(recorders);
+    this.clock = clock;
+    segmentLength = Math.min(MAX_SEGMENT_LENGTH, maxTotalLength / MIN_SEGMENT_COUNT);
+    nextWriteTimeNs = clock.nanoTime();
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = clock.nanoTime();
+    if (nowNs - nextWriteTimeNs >= 0) {
+      nextWriteTimeNs = nowNs + WRITE_INTERVAL_NS;
+      writeEntries();
+    }
+    return 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "delivery-record";
+  }
+
+  @Override
+  public void onClose() {
+    writeEntries();
+    closeSegment();
+  }
+
+  private void writeEntries() {
+    pendingLength = 0;
+    for (DeliveryRecorder recorder : recorders) {
+      // A read stops where the ring wraps around.
+      recorder.drainTo(this::appendEntry);
+      recorder.drainTo(this::appendEntry);
+    }
+    if (pendingLength == 0 || maxTotalLength == 0) {
+      return;
+    }
+    try {
+      if (segment == null || segment.position() >= segmentLength) {
+        closeSegment();
+        segment = createSegment();
+      }
+      ByteBuffer bytes = ByteBuffer.wrap(pending.byteArray(), 0, pendingLength);
+      while (bytes.hasRemaining()) {
+        segment.write(bytes);
+      }
+      isFailing = false;
+    } catch (IOException e) {
+      if (!isFailing) {
+        LOGGER.error("cannot write the delivery record in {}: {}", directory, e.toString());
+      }
+      isFailing = true;
+      closeSegment();
+    }
+  }
+
+  private void appendEntry(int templateId, MutableDirectBuffer buffer, int offset, int length) {
+    pending.putInt(pendingLength, length, ByteOrder.LITTLE_ENDIAN);
+    pending.putBytes(pendingLength + Integer.BYTES, buffer, offset, length);
+    pendingLength += Integer.BYTES + length;
+  }
+
+  private FileChannel createSegment() throws IOException {
+    Files.createDirectories(directory);
+    List<Path> segments = DeliveryRecordReader.listSegments(directory);
+    long number = segments.isEmpty() ? 1 : DeliveryRecordReader.getNumber(segments.getLast()) + 1;
+    long totalLength = segmentLength;
+    for (Path existing : segments.reversed()) {
+      long length = Files.size(existing);
+      totalLength += length;
+      if (length == 0 || totalLength > maxTotalLength) {
+        Files.delete(existing);
+      }
+    }
+    return FileChannel.open(DeliveryRecordReader.getSegment(directory, number), CREATE_NEW, WRITE);
+  }
+
+  private void closeSegment() {
+    CloseHelper.quietClose(segment);
+    segment = null;
+  }
+}

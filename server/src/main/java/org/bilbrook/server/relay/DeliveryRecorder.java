@@ -1,0 +1,107 @@
+package org.bilbrook.server.relay;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.MessageHandler;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
+import org.agrona.concurrent.ringbuffer.RingBuffer;
+import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.ProgressEntryEncoder;
+import org.bilbrook.protocol.sbe.feed.ReleaseEntryEncoder;
+import org.bilbrook.protocol.sbe.feed.ReplayEntryEncoder;
+
+/**
+ * Passes one thread's entries of the delivery record to the thread that writes them to disk. When
+ * that thread falls behind, entries are dropped and counted: the disk never delays a key.
+ */
+public final class DeliveryRecorder {
+  private static final int CAPACITY = 2 << 20;
+  private static final int MAX_DELIVERY_COUNT_PER_ENTRY = 4096;
+
+  private final RingBuffer ring =
+      new OneToOneRingBuffer(
+          new UnsafeBuffer(
+              ByteBuffer.allocateDirect(CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)));
+  private final FeedCodec releaseCodec = new FeedCodec();
+  private final FeedCodec codec = new FeedCodec();
+  private final ReleaseEntryEncoder releaseEncoder = new ReleaseEntryEncoder();
+  private final ProgressEntryEncoder progressEncoder = new ProgressEntryEncoder();
+  private final ReplayEntryEncoder replayEncoder = new ReplayEntryEncoder();
+  private final AtomicLong droppedCount = new AtomicLong();
+  private ReleaseEntryEncoder.DeliveriesEncoder deliveries = startEntry(0, 0);
+  private long batchNumber;
+  private long releaseTimeNs;
+  private int deliveryCount;
+
+  /** Returns the number of entries that were lost to a full queue. Thread-safe. */
+  long getDroppedCount() {
+    return droppedCount.get();
+  }
+
+  /** Passes the queued entries to {@code handler}. Called by the writing thread only. */
+  int drainTo(MessageHandler handler) {
+    return ring.read(handler);
+  }
+
+  void startBatch(PendingKey key) {
+    batchNumber = key.batchNumber;
+    releaseTimeNs = key.releaseTimeNs;
+    deliveries = startEntry(batchNumber, releaseTimeNs);
+  }
+
+  void addDelivery(ParticipantSession session, long sendOffsetNs, boolean isLate) {
+    if (deliveryCount == MAX_DELIVERY_COUNT_PER_ENTRY) {
+      finishBatch();
+      deliveries = startEntry(batchNumber, releaseTimeNs);
+    }
+    deliveryCount++;
+    deliveries
+        .next()
+        .firmId(session.getFirmId())
+        .sendOffsetNs(Math.clamp(sendOffsetNs, Integer.MIN_VALUE, Integer.MAX_VALUE))
+        .pathCompensationNs(session.getPlannedCompensationNs())
+        .isLate((short) (isLate ? 1 : 0));
+  }
+
+  void finishBatch() {
+    deliveries.resetCountToIndex();
+    deliveryCount = 0;
+    publishEntry(releaseCodec, ReleaseEntryEncoder.TEMPLATE_ID, releaseEncoder.encodedLength());
+  }
+
+  void recordProgress(int firmId, long nextBatchNumber, long maxLagNs, long timeNs) {
+    progressEncoder
+        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+        .timeNs(timeNs)
+        .nextBatchNumber(nextBatchNumber)
+        .maxLagNs(maxLagNs)
+        .firmId(firmId);
+    publishEntry(codec, ProgressEntryEncoder.TEMPLATE_ID, progressEncoder.encodedLength());
+  }
+
+  void recordReplay(int firmId, long firstBatchNumber, long batchCount, long timeNs) {
+    replayEncoder
+        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+        .timeNs(timeNs)
+        .firstBatchNumber(firstBatchNumber)
+        .batchCount(batchCount)
+        .firmId(firmId);
+    publishEntry(codec, ReplayEntryEncoder.TEMPLATE_ID, replayEncoder.encodedLength());
+  }
+
+  private ReleaseEntryEncoder.DeliveriesEncoder startEntry(long number, long timeNs) {
+    return releaseEncoder
+        .wrapAndApplyHeader(releaseCodec.getSendBuffer(), 0, releaseCodec.getHeaderEncoder())
+        .batchNumber(number)
+        .releaseTimeNs(timeNs)
+        .deliveriesCount(MAX_DELIVERY_COUNT_PER_ENTRY);
+  }
+
+  private void publishEntry(FeedCodec source, int templateId, int encodedLength) {
+    if (!ring.write(templateId, source.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + encodedLength)) {
+      droppedCount.incrementAndGet();
+    }
+  }
+}

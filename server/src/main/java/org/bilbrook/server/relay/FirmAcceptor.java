@@ -1,0 +1,152 @@
+package org.bilbrook.server.relay;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.LogonDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.server.release.LogonTimer;
+import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Security;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates participants on one port, limits their connections, and applies revocations. */
+final class FirmAcceptor {
+  /** What happens when a firm opens more connections than it may. */
+  enum OverflowPolicy {
+    REJECT_NEWEST,
+
+    /** For connections without heartbeats, whose oldest may belong to a vanished peer. */
+    CLOSE_OLDEST
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
+
+  private final TreeNode node;
+  private final Supplier<FirmRegistry> registrySupplier;
+  private final int maxConnectionCount;
+  private final OverflowPolicy overflowPolicy;
+  private final BiFunction<Connection, Firm, ConnectionHandler> sessionFactory;
+  private final FeedCodec codec = new FeedCodec();
+  private final LogonTimer logonTimer = new LogonTimer();
+  private final Map<Connection, Firm> firmsByConnection = new LinkedHashMap<>();
+  private long registryVersion = FirmRegistry.NOT_LOADED.getVersion();
+
+  FirmAcceptor(
+      TreeNode node,
+      int port,
+      Supplier<FirmRegistry> registrySupplier,
+      int maxConnectionCount,
+      OverflowPolicy overflowPolicy,
+      BiFunction<Connection, Firm, ConnectionHandler> sessionFactory) {
+    this.node = node;
+    this.registrySupplier = registrySupplier;
+    this.maxConnectionCount = maxConnectionCount;
+    this.overflowPolicy = overflowPolicy;
+    this.sessionFactory = sessionFactory;
+    node.network()
+        .listen(
+            node.config().getBindAddress(port),
+            Security.forServer(node.tlsMaterial()),
+            this::accept);
+  }
+
+  /** Closes connections that have not logged on in time, or whose firm has been revoked. */
+  void closeExpired(long nowNs) {
+    logonTimer.closeExpired(nowNs);
+    FirmRegistry registry = registrySupplier.get();
+    if (registry.getVersion() == registryVersion) {
+      return;
+    }
+    registryVersion = registry.getVersion();
+    firmsByConnection.forEach(
+        (connection, firm) -> {
+          if (registry.revalidate(firm) == null && !connection.isClosed()) {
+            reject(
+                connection,
+                Status.UNAUTHORIZED,
+                "the credentials of firm " + firm.name() + " have been revoked or replaced");
+          }
+        });
+  }
+
+  private ConnectionHandler accept(Connection connection) {
+    logonTimer.add(connection, node.getMonotonicTimeNs());
+    return this::onFirstMessage;
+  }
+
+  private void onFirstMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (codec.hasOtherVersion(buffer, offset, length)) {
+      reject(
+          connection,
+          Status.UNSUPPORTED_VERSION,
+          "this relay implements feed protocol version " + LogonDecoder.SCHEMA_VERSION);
+      return;
+    }
+    String firmName;
+    String token;
+    try {
+      if (codec.readHeader(buffer, offset, length) != LogonDecoder.TEMPLATE_ID) {
+        throw codec.createUnexpectedMessageError();
+      }
+      var logon =
+          new LogonDecoder().wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+      firmName = logon.firm();
+      token = logon.token();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      reject(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
+      return;
+    }
+    logOn(connection, firmName, token);
+  }
+
+  private void logOn(Connection connection, String firmName, String token) {
+    FirmRegistry registry = registrySupplier.get();
+    Firm firm = registry.authenticate(firmName, token);
+    if (!registry.isLoaded()) {
+      codec.reject(connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
+    } else if (firm == null) {
+      reject(connection, Status.UNAUTHORIZED, "unknown firm, or wrong or revoked token");
+    } else if (!firm.hasRole(FirmRole.PARTICIPANT)) {
+      reject(connection, Status.UNAUTHORIZED, "firm " + firmName + " is not a participant");
+    } else if (admitConnection(connection, firm)) {
+      logonTimer.remove(connection);
+      firmsByConnection.put(connection, firm);
+      connection.setHandler(sessionFactory.apply(connection, firm));
+    }
+  }
+
+  private boolean admitConnection(Connection connection, Firm firm) {
+    firmsByConnection.keySet().removeIf(Connection::isClosed);
+    List<Connection> existing =
+        firmsByConnection.entrySet().stream()
+            .filter(entry -> entry.getValue().id() == firm.id())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (existing.size() < maxConnectionCount) {
+      return true;
+    }
+    boolean isAdmitted = overflowPolicy == OverflowPolicy.CLOSE_OLDEST;
+    reject(
+        isAdmitted ? existing.getFirst() : connection,
+        Status.TOO_MANY_CONNECTIONS,
+        "firm %s has %d connections to this port".formatted(firm.name(), existing.size()));
+    return isAdmitted;
+  }
+
+  private void reject(Connection connection, Status status, String reason) {
+    LOGGER.info("rejected the participant at {}: {}", connection.getRemoteAddress(), reason);
+    codec.reject(connection, status, reason);
+  }
+}

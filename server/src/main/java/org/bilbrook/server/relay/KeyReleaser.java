@@ -1,0 +1,185 @@
+package org.bilbrook.server.relay;
+
+import java.util.List;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.client.feed.PooledQueue;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.server.release.CiphertextFanout;
+import org.bilbrook.server.release.ReleaseSettings;
+import org.bilbrook.server.release.SendCost;
+import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.server.time.MarketClock;
+
+/**
+ * Holds committed keys until their release time and sends them, and fills the time in between with
+ * ciphertext. It also maintains the worker's released watermark.
+ */
+final class KeyReleaser {
+  /** The thread polls instead of sleeping when a key is due within this time. */
+  private static final long POLLING_LEAD_NS = 200_000;
+
+  /** Bounds the queue while the clock is not synchronized; participants replay what is dropped. */
+  private static final int MAX_PENDING_KEY_COUNT = 16_384;
+
+  private final ReleaseSettings settings;
+  private final MarketClock marketClock;
+  private final CiphertextFanout fanout;
+  private final List<ParticipantSession> sessions;
+  private final ReleasedWatermark nodeWatermark;
+  private final WorkerMeasurements measurements;
+  private final DeliveryRecorder recorder;
+  private final PooledQueue<PendingKey> keys = new PooledQueue<>(PendingKey::new);
+  private final SendPlan plan = new SendPlan();
+  private final SendCost sendCost = new SendCost();
+
+  private boolean isPlanned;
+  private long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long sentBatchNumber;
+  private long sentWindowEndNs;
+
+  KeyReleaser(
+      TreeNode node,
+      CiphertextFanout fanout,
+      List<ParticipantSession> sessions,
+      ReleasedWatermark nodeWatermark,
+      WorkerMeasurements measurements,
+      DeliveryRecorder recorder) {
+    this.settings = node.settings();
+    this.marketClock = node.marketClock();
+    this.fanout = fanout;
+    this.sessions = sessions;
+    this.nodeWatermark = nodeWatermark;
+    this.measurements = measurements;
+    this.recorder = recorder;
+  }
+
+  void addKey(TreeKeyDecoder message) {
+    if (keys.getSize() < MAX_PENDING_KEY_COUNT) {
+      PendingKey key = keys.addLast();
+      key.copyFrom(message);
+      measurements.recordKeyArrival(key, marketClock.getTimeNs());
+    }
+  }
+
+  /** Records the watermark that came down the tree, behind all keys that it covers. */
+  void setLeaderWatermark(long batchNumber) {
+    leaderBatchNumber = Math.max(leaderBatchNumber, batchNumber);
+    advanceWatermark(batchNumber);
+  }
+
+  /** Returns the watermark for child relays. */
+  long getReleasedBatchNumber() {
+    return releasedBatchNumber;
+  }
+
+  /** Returns the watermark for participants, who replay whatever it covers without a key. */
+  long getSettledBatchNumber() {
+    PendingKey first = keys.peekFirst();
+    return first == null
+        ? releasedBatchNumber
+        : Math.min(releasedBatchNumber, first.batchNumber - 1);
+  }
+
+  long getSendCostNs() {
+    return sendCost.getMeanNs();
+  }
+
+  /** Returns whether keys are being sent or about to be, so that other work should wait. */
+  boolean isBusy() {
+    return isPlanned && plan.hasStarted();
+  }
+
+  int doWork() {
+    PendingKey key = keys.peekFirst();
+    if (key == null && sentBatchNumber <= releasedBatchNumber) {
+      return sendCiphertext();
+    }
+    long nowNs = marketClock.getTimeNs();
+    if (sentBatchNumber > releasedBatchNumber
+        && marketClock.isSynchronized()
+        && nowNs - marketClock.getBoundNs() >= sentWindowEndNs) {
+      advanceWatermark(sentBatchNumber);
+    }
+    if (key == null) {
+      return sendCiphertext();
+    }
+    if (!isPlanned) {
+      if (!isReady(key, nowNs)) {
+        return sendCiphertext();
+      }
+      measurements.recordReadiness(key, nowNs);
+      plan.prepare(key, sessions);
+      isPlanned = true;
+    }
+    return sendDueKeys(key, nowNs);
+  }
+
+  /**
+   * A key waits for its ciphertext to be sent, or the order of the ciphertexts would decide who is
+   * first. Without a synchronized clock it waits for the leader's watermark.
+   */
+  private boolean isReady(PendingKey key, long nowNs) {
+    if (!marketClock.isSynchronized()) {
+      return key.batchNumber <= leaderBatchNumber;
+    }
+    return fanout.getLastSentId() >= key.ciphertextId
+        || nowNs > key.releaseTimeNs + settings.spreadTargetNs();
+  }
+
+  private int sendDueKeys(PendingKey key, long startNs) {
+    boolean isImmediate = settings.trustedHold() || key.batchNumber <= leaderBatchNumber;
+    long nowNs = startNs;
+    while (plan.hasNext()) {
+      long waitNs = key.releaseTimeNs + plan.getNextOffsetNs() - nowNs;
+      if (waitNs > 0 && !isImmediate) {
+        boolean hasTimeForData = !plan.hasStarted() && waitNs > 2 * fanout.getSendCostNs();
+        return (hasTimeForData ? sendCiphertext() : 0) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
+      }
+      if (!plan.hasStarted()) {
+        recorder.startBatch(key);
+      }
+      nowNs = sendKey(key, plan.takeNext(), nowNs);
+    }
+    if (plan.hasStarted()) {
+      recorder.finishBatch();
+    }
+    measurements.recordCompletion(key, nowNs);
+    sentBatchNumber = key.batchNumber;
+    sentWindowEndNs = key.releaseTimeNs + key.sendWindowNs;
+    keys.removeFirst();
+    isPlanned = false;
+    return 1;
+  }
+
+  /** Returns the market time after the write. */
+  private long sendKey(PendingKey key, ParticipantSession session, long nowNs) {
+    boolean isLate = session.queueKey(key, nowNs, measurements.isDegraded(nowNs));
+    recorder.addDelivery(session, nowNs - key.releaseTimeNs, isLate);
+    measurements.countDelivery(isLate);
+    // In a backlog, the keys of all overdue batches share one write.
+    PendingKey last = keys.peekLast();
+    if (isLate && last != null && last.batchNumber != key.batchNumber) {
+      return nowNs;
+    }
+    session.flush();
+    long endNs = marketClock.getTimeNs();
+    sendCost.addSample(endNs - nowNs);
+    return endNs;
+  }
+
+  private int sendCiphertext() {
+    long previousId = fanout.getLastSentId();
+    int workCount = fanout.sendNext();
+    if (fanout.getLastSentId() != previousId) {
+      measurements.recordCiphertextsSent(
+          previousId, fanout.getLastSentId(), marketClock.getTimeNs());
+    }
+    return workCount;
+  }
+
+  private void advanceWatermark(long batchNumber) {
+    releasedBatchNumber = Math.max(releasedBatchNumber, batchNumber);
+    nodeWatermark.advanceTo(batchNumber);
+  }
+}

@@ -1,0 +1,27 @@
+package org.bilbrook.server.relay;
+
+import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+
+/** A reusable copy of a {@code TreeKey} message that waits for its release time. */
+final class PendingKey {
+  final byte[] bytes = new byte[BatchCipher.KEY_LENGTH];
+  long ciphertextId;
+  long batchNumber;
+  long proposeTimeNs;
+  long commitTimeNs;
+  long releaseTimeNs;
+  long sendWindowNs;
+  long shuffleSeed;
+
+  void copyFrom(TreeKeyDecoder message) {
+    message.getKey(bytes, 0, bytes.length);
+    ciphertextId = message.ciphertextId();
+    batchNumber = message.batchNumber();
+    proposeTimeNs = message.proposeTimeNs();
+    commitTimeNs = message.commitTimeNs();
+    releaseTimeNs = message.releaseTimeNs();
+    sendWindowNs = message.sendWindowNs();
+    shuffleSeed = message.shuffleSeed();
+  }
+}

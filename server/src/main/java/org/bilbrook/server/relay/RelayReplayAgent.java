@@ -1,0 +1,92 @@
+package org.bilbrook.server.relay;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.release.ReplayAccount;
+import org.bilbrook.server.release.ReplayServer;
+import org.bilbrook.server.release.TreeNode;
+
+/** The replay thread of a relay: serves firms up to the released watermark, at a limited rate. */
+public final class RelayReplayAgent implements Agent {
+  /** A firm may run this far ahead of its rate, which covers the thread's timer resolution. */
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final TreeNode node;
+  private final DeliveryRecorder recorder;
+  private final ReplicaBatchSource source;
+  private final ReplayServer server;
+  private final FirmAcceptor acceptor;
+  private final Int2ObjectHashMap<FirmAccount> accounts = new Int2ObjectHashMap<>();
+  private final AtomicLong replayedBatchCount = new AtomicLong();
+
+  /** Listens on the relay's replay port, on the network of {@code node}. */
+  public RelayReplayAgent(
+      TreeNode node,
+      Supplier<FirmRegistry> registry,
+      ReleasedWatermark watermark,
+      DeliveryRecorder recorder) {
+    this.node = node;
+    this.recorder = recorder;
+    source = new ReplicaBatchSource(node, watermark);
+    server = new ReplayServer(source, node.network().getClock());
+    acceptor =
+        new FirmAcceptor(
+            node,
+            node.config().ports().getReplayPort(),
+            registry,
+            2 * node.settings().maxConnectionsPerFirm() * node.config().threadCount(),
+            FirmAcceptor.OverflowPolicy.CLOSE_OLDEST,
+            (connection, firm) ->
+                server.addSession(
+                    connection, accounts.computeIfAbsent(firm.id(), FirmAccount::new)));
+  }
+
+  /** Returns the number of batches replayed to firms. Thread-safe. */
+  public long getReplayedBatchCount() {
+    return replayedBatchCount.get();
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = node.getMonotonicTimeNs();
+    acceptor.closeExpired(nowNs);
+    return server.doWork() + source.doWork(nowNs);
+  }
+
+  @Override
+  public String roleName() {
+    return "relay-replay";
+  }
+
+  private final class FirmAccount implements ReplayAccount {
+    private final int firmId;
+    private long nextSendTimeNs = node.getMonotonicTimeNs();
+
+    FirmAccount(int firmId) {
+      this.firmId = firmId;
+    }
+
+    @Override
+    public boolean hasAllowance(long nowNs) {
+      return nextSendTimeNs - nowNs < BURST_NS;
+    }
+
+    @Override
+    public void charge(int byteCount, long nowNs) {
+      long costNs = byteCount * TimeUnit.SECONDS.toNanos(1) / node.settings().replayRateBytes();
+      nextSendTimeNs = (nextSendTimeNs - nowNs > 0 ? nextSendTimeNs : nowNs) + costNs;
+    }
+
+    @Override
+    public void recordReply(long firstBatchNumber, long batchCount) {
+      if (batchCount > 0) {
+        replayedBatchCount.addAndGet(batchCount);
+        recorder.recordReplay(firmId, firstBatchNumber, batchCount, node.marketClock().getTimeNs());
+      }
+    }
+  }
+}

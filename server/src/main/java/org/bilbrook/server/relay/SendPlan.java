@@ -1,0 +1,68 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * When each participant of a worker is sent one key.
+ *
+ * <p>A firm's offset in the send window is a hash of the batch's secret seed and the firm. Seed and
+ * window are the same on every worker, so each firm has one uniform draw per batch, whichever
+ * relays it uses, however many connections it opens and however full its worker is.
+ */
+final class SendPlan {
+  private static final int INDEX_BIT_COUNT = 24;
+
+  private final List<ParticipantSession> sessions = new ArrayList<>();
+
+  /** Offsets from the release time in the high bits, indexes into the sessions in the low bits. */
+  private long[] entries = new long[0];
+
+  private int position;
+
+  /** Plans the key for the sessions that were sent its ciphertext. */
+  void prepare(PendingKey key, List<ParticipantSession> candidates) {
+    if (entries.length < candidates.size()) {
+      entries = new long[2 * candidates.size()];
+    }
+    sessions.clear();
+    for (int i = 0; i < candidates.size(); i++) {
+      ParticipantSession session = candidates.get(i);
+      if (session.getSubscription().hasReceived(key.ciphertextId)) {
+        long offsetNs =
+            drawOffsetNs(key.shuffleSeed, session.getFirmId(), key.sendWindowNs)
+                - session.fixCompensationNs();
+        entries[sessions.size()] = offsetNs << INDEX_BIT_COUNT | sessions.size();
+        sessions.add(session);
+      }
+    }
+    Arrays.sort(entries, 0, sessions.size());
+    position = 0;
+  }
+
+  boolean hasNext() {
+    return position < sessions.size();
+  }
+
+  boolean hasStarted() {
+    return position > 0;
+  }
+
+  /** Returns the next send time, relative to the release time. */
+  long getNextOffsetNs() {
+    return entries[position] >> INDEX_BIT_COUNT;
+  }
+
+  ParticipantSession takeNext() {
+    return sessions.get((int) (entries[position++] & ((1 << INDEX_BIT_COUNT) - 1)));
+  }
+
+  /** Returns a uniform value in {@code [0, windowNs)}, from the output function of SplitMix64. */
+  static long drawOffsetNs(long seed, int firmId, long windowNs) {
+    long hash = seed + firmId * 0x9e3779b97f4a7c15L;
+    hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
+    hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
+    return Math.unsignedMultiplyHigh(hash ^ (hash >>> 31), windowNs);
+  }
+}

@@ -1,0 +1,94 @@
+package org.bilbrook.server.release;
+
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.sequencer.BatchArchive;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's committed batches, released or not, and therefore for relays only. It answers {@code
+ * UNAVAILABLE} for what it has not committed, since another replica may be further ahead.
+ */
+final class ArchiveBatchSource implements BatchSource {
+  private final BatchArchive archive;
+
+  ArchiveBatchSource(BatchArchive archive) {
+    this.archive = archive;
+  }
+
+  @Override
+  public long getLastBatchNumber() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public @Nullable BatchView getBatch(long batchNumber) {
+    EntryView entry = archive.readBatch(batchNumber);
+    return entry == null ? null : entry.getBatch();
+  }
+
+  @Override
+  public void startLookup(BatchLookup lookup) {
+    if (lookup.getBatchNumber() == 0) {
+      locateSequence(lookup);
+    } else {
+      failAsMissing(lookup, lookup.getBatchNumber());
+    }
+  }
+
+  private void locateSequence(BatchLookup lookup) {
+    long sequence = lookup.getSequence();
+    long lastBatchNumber = lookup.getLastBatchNumber();
+    long endSequence = 1;
+    if (lastBatchNumber > 0) {
+      EntryView last = archive.readBatch(lastBatchNumber);
+      if (last == null) {
+        failAsMissing(lookup, lastBatchNumber);
+        return;
+      }
+      endSequence = last.getNextSequence();
+    }
+    if (sequence > endSequence) {
+      lookup.fail(
+          Status.BEYOND_END,
+          "sequence number %d is beyond the next one to be released, %d"
+              .formatted(sequence, endSequence));
+    } else if (sequence == endSequence) {
+      lookup.complete(lastBatchNumber + 1);
+    } else {
+      EntryView found = archive.readBatchWithSequence(sequence);
+      if (found != null) {
+        lookup.complete(found.getBatchNumber());
+        return;
+      }
+      EntryView first = archive.readFirstBatch();
+      if (first != null && sequence < first.getFirstSequence()) {
+        failAsExpired(lookup, "sequence number " + sequence, first);
+      } else {
+        lookup.fail(Status.UNAVAILABLE, "sequence number " + sequence + " cannot be read");
+      }
+    }
+  }
+
+  private void failAsMissing(BatchLookup lookup, long batchNumber) {
+    EntryView first = archive.readFirstBatch();
+    if (first != null && batchNumber < first.getBatchNumber()) {
+      failAsExpired(lookup, "batch " + batchNumber, first);
+    } else {
+      lookup.fail(Status.UNAVAILABLE, "this replica does not have batch " + batchNumber + " yet");
+    }
+  }
+
+  private static void failAsExpired(BatchLookup lookup, String position, EntryView first) {
+    lookup.fail(
+        Status.BEFORE_START,
+        "%s is not retained; the log starts at sequence number %d"
+            .formatted(position, first.getFirstSequence()));
+  }
+}

@@ -1,0 +1,56 @@
+package org.bilbrook.server.release;
+
+/** Derives release times, the send window and the batch interval from the tree's measurements. */
+final class ReleaseSchedule {
+  /** Keeps the send times of different firms distinct even when sending costs nothing. */
+  private static final long MIN_SEND_WINDOW_NS = 10_000;
+
+  /** The relays are kept at two thirds of their capacity, so that a backlog drains. */
+  private static final double INTERVAL_PER_COST = 1.5;
+
+  private final ReleaseSettings settings;
+  private TreeTiming timing = TreeTiming.EMPTY;
+  private long earliestReleaseTimeNs;
+
+  ReleaseSchedule(ReleaseSettings settings) {
+    this.settings = settings;
+  }
+
+  void setTiming(TreeTiming newTiming) {
+    timing = newTiming;
+  }
+
+  /** Postpones all releases until {@code timeNs}. */
+  void postponeUntil(long timeNs) {
+    earliestReleaseTimeNs = Math.max(earliestReleaseTimeNs, timeNs);
+  }
+
+  /**
+   * Returns the release time of the next batch: when both its key and its ciphertext should have
+   * reached every edge, and the previous batch's keys have left. The cap relative to the proposal
+   * is what lets a new leader outwait every key of its predecessors, however long those paused.
+   */
+  long selectReleaseTimeNs(long proposeTimeNs, long commitTimeNs) {
+    long maxTreeDelayNs = settings.getMaxTreeDelayNs();
+    long readyTimeNs =
+        Math.max(
+            commitTimeNs + Math.min(timing.keyDelayNs(), maxTreeDelayNs),
+            proposeTimeNs + Math.min(timing.dataDelayNs(), maxTreeDelayNs));
+    long releaseTimeNs =
+        Math.min(
+            Math.max(readyTimeNs + timing.pathCompensationNs(), earliestReleaseTimeNs),
+            proposeTimeNs + settings.maxReleaseDelayNs());
+    postponeUntil(releaseTimeNs + getSendWindowNs());
+    return releaseTimeNs;
+  }
+
+  /** Returns the period after a release time over which every worker spreads its keys. */
+  long getSendWindowNs() {
+    return Math.clamp(timing.sendWindowNs(), MIN_SEND_WINDOW_NS, settings.spreadTargetNs() * 3 / 4);
+  }
+
+  long getMinBatchIntervalNs() {
+    return Math.min(
+        (long) (INTERVAL_PER_COST * timing.batchCostNs()), settings.maxBatchIntervalNs());
+  }
+}

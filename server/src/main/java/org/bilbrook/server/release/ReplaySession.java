@@ -1,0 +1,208 @@
+package org.bilbrook.server.release;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.feed.ReplayBatchEncoder;
+import org.bilbrook.protocol.sbe.feed.ReplayEndEncoder;
+import org.bilbrook.protocol.sbe.feed.ReplayRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/** One replay connection, and the request that it is serving. */
+final class ReplaySession implements ConnectionHandler {
+  /**
+   * How long a request beyond the watermark waits. A participant may have the preceding batch from
+   * a relay whose watermark is slightly ahead of this one's.
+   */
+  private static final long WATERMARK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Bytes per turn, and the send queue length at which a session yields to the others. */
+  private static final int TURN_LENGTH = 256 << 10;
+
+  private final Connection connection;
+  private final BatchSource source;
+  private final ReplayAccount account;
+  private final Consumer<ReplaySession> onRequest;
+  private final FeedCodec codec = new FeedCodec();
+  private final ReplayRequestDecoder request = new ReplayRequestDecoder();
+  private final ReplayBatchEncoder batchEncoder = new ReplayBatchEncoder();
+  private final ReplayEndEncoder endEncoder = new ReplayEndEncoder();
+
+  private boolean isActive;
+  private long firstBatchNumber;
+  private long nextBatchNumber;
+  private long fromSequence;
+  private long lastBatchNumber;
+  private int remainingLength;
+  private long waitEndTimeNs;
+  private @Nullable BatchLookup lookup;
+  private boolean hasWaited;
+
+  /** {@code onRequest} runs when the session becomes active. */
+  ReplaySession(
+      Connection connection, BatchSource source, ReplayAccount account, Consumer<ReplaySession> onRequest) {
+    this.connection = connection;
+    this.source = source;
+    this.account = account;
+    this.onRequest = onRequest;
+  }
+
+  @Override
+  public void onMessage(
+      Connection sender, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (codec.readHeader(buffer, offset, length) != ReplayRequestDecoder.TEMPLATE_ID || isActive) {
+      throw codec.createUnexpectedMessageError();
+    }
+    request.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+    firstBatchNumber = request.fromBatchNumber();
+    nextBatchNumber = firstBatchNumber;
+    fromSequence = request.fromSequence();
+    lastBatchNumber = request.lastBatchNumber();
+    remainingLength = request.maxLength();
+    if (firstBatchNumber < 0 || (firstBatchNumber == 0 && fromSequence < 1)) {
+      throw new FormatException(
+          "fromBatchNumber %d and fromSequence %d select no batch; both count from 1"
+              .formatted(firstBatchNumber, fromSequence));
+    }
+    waitEndTimeNs = receiveTimeNs + WATERMARK_WAIT_NS;
+    hasWaited = false;
+    lookup = null;
+    isActive = true;
+    onRequest.accept(this);
+  }
+
+  boolean isActive() {
+    return isActive && !connection.isClosed();
+  }
+
+  /** Takes one turn, and returns the work count. */
+  int serveRequest(long nowNs) {
+    if (connection.getQueuedBytes() >= TURN_LENGTH || !account.hasAllowance(nowNs)) {
+      return 0;
+    }
+    int workCount = nextBatchNumber == 0 ? locateSequence(nowNs) : sendBatches(nowNs);
+    connection.flush();
+    return workCount;
+  }
+
+  private int locateSequence(long nowNs) {
+    if (lookup == null) {
+      long watermark = source.getLastBatchNumber();
+      if (watermark == FeedCodec.UNKNOWN_BATCH_NUMBER) {
+        return endBeyondWatermark(nowNs);
+      }
+      lookup = startLookup(0, Math.min(watermark, lastBatchNumber), nowNs);
+    }
+    Status status = lookup.getStatus();
+    if (status == null) {
+      return 0;
+    }
+    if (status == Status.OK) {
+      firstBatchNumber = lookup.getBatchNumber();
+      nextBatchNumber = firstBatchNumber;
+      lookup = null;
+    } else if (status != Status.BEYOND_END || source.getLastBatchNumber() == Long.MAX_VALUE) {
+      endRequest(status, lookup.getReason());
+    } else if (hasWaited) {
+      endRequest(source.isCurrent() ? status : Status.UNAVAILABLE, lookup.getReason());
+    } else if (nowNs - waitEndTimeNs < 0) {
+      return 0;
+    } else {
+      hasWaited = true;
+      lookup = null;
+    }
+    return 1;
+  }
+
+  private int sendBatches(long nowNs) {
+    int sentLength = 0;
+    while (sentLength < TURN_LENGTH) {
+      if (remainingLength <= 0 || nextBatchNumber > lastBatchNumber) {
+        return endRequest(Status.OK, "");
+      }
+      if (nextBatchNumber > source.getLastBatchNumber()) {
+        return nextBatchNumber > firstBatchNumber
+            ? endRequest(Status.OK, "")
+            : endBeyondWatermark(nowNs);
+      }
+      BatchView batch = source.getBatch(nextBatchNumber);
+      if (batch == null) {
+        return sentLength + awaitBatch(nowNs);
+      }
+      batchEncoder.wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());
+      int length = batch.getLength();
+      if (!connection.send(
+          codec.getSendBuffer(),
+          0,
+          FeedCodec.HEADER_LENGTH,
+          batch.getBuffer(),
+          batch.getOffset(),
+          length)) {
+        break;
+      }
+      account.charge(length, nowNs);
+      sentLength += length;
+      remainingLength -= length;
+      nextBatchNumber++;
+    }
+    return sentLength;
+  }
+
+  private int awaitBatch(long nowNs) {
+    if (lookup == null) {
+      lookup = startLookup(nextBatchNumber, source.getLastBatchNumber(), nowNs);
+    }
+    Status status = lookup.getStatus();
+    if (status == null) {
+      return 0;
+    }
+    if (status != Status.OK && lookup.getBatchNumber() == nextBatchNumber) {
+      boolean hasSent = nextBatchNumber > firstBatchNumber;
+      endRequest(hasSent ? Status.OK : status, hasSent ? "" : lookup.getReason());
+    }
+    lookup = null;
+    return 1;
+  }
+
+  /** A lookup can cost a search on disk, so it is charged like a full turn. */
+  private BatchLookup startLookup(long batchNumber, long limit, long nowNs) {
+    var started = new BatchLookup(batchNumber, fromSequence, limit);
+    account.charge(TURN_LENGTH, nowNs);
+    source.startLookup(started);
+    return started;
+  }
+
+  private int endBeyondWatermark(long nowNs) {
+    if (nowNs - waitEndTimeNs < 0) {
+      return 0;
+    }
+    long watermark = source.getLastBatchNumber();
+    if (!source.isCurrent()) {
+      return endRequest(Status.UNAVAILABLE, "the relay has no contact with a leader");
+    }
+    return nextBatchNumber == watermark + 1
+        ? endRequest(Status.OK, "")
+        : endRequest(
+            Status.BEYOND_END,
+            "batch %d is beyond the next one to be released, %d"
+                .formatted(nextBatchNumber, watermark + 1));
+  }
+
+  private int endRequest(Status status, String reason) {
+    isActive = false;
+    account.recordReply(firstBatchNumber, nextBatchNumber - firstBatchNumber);
+    endEncoder
+        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+        .nextBatchNumber(nextBatchNumber)
+        .status(status)
+        .reason(reason);
+    codec.send(connection, endEncoder.encodedLength());
+    return 1;
+  }
+}
