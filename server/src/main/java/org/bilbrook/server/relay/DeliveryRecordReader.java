@@ -25,7 +25,9 @@ public final class DeliveryRecordReader {
     LATE,
     /** The relay replayed the batches. */
     REPLAY,
-    /** The participant reported its last delivered batch and its largest lag since its last report. */
+    /**
+     * The participant reported its last delivered batch and its largest lag since its last report.
+     */
     REPORT
   }
 

@@ -100,7 +100,8 @@ public final class DeliveryRecorder {
   }
 
   private void publishEntry(FeedCodec source, int templateId, int encodedLength) {
-    if (!ring.write(templateId, source.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + encodedLength)) {
+    if (!ring.write(
+        templateId, source.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + encodedLength)) {
       droppedCount.incrementAndGet();
     }
   }

@@ -85,7 +85,9 @@ final class WorkerMeasurements {
     return missedReleaseCount;
   }
 
-  /** A delay for which the leader would never wait, such as a pause, says nothing about the next. */
+  /**
+   * A delay for which the leader would never wait, such as a pause, says nothing about the next.
+   */
   private void addDelay(DelayTail tail, long delayNs) {
     if (delayNs <= settings.getMaxTreeDelayNs()) {
       tail.addSample(delayNs);

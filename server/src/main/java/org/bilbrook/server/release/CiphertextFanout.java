@@ -192,7 +192,12 @@ public final class CiphertextFanout {
     connection.setHandler(
         new ConnectionHandler() {
           @Override
-          public void onMessage(Connection source, DirectBuffer extra, int extraOffset, int extraLength, long timeNs) {
+          public void onMessage(
+              Connection source,
+              DirectBuffer extra,
+              int extraOffset,
+              int extraLength,
+              long timeNs) {
             source.close("a data connection takes no message after Attach");
           }
 

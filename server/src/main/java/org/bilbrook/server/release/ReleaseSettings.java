@@ -33,7 +33,15 @@ public record ReleaseSettings(
     long deliveryRecordBytes) {
   public static final ReleaseSettings DEFAULTS =
       new ReleaseSettings(
-          2_000_000, 1_000_000, 30_000_000, 10_000_000, false, true, 10, 1L << 30, 64L << 20,
+          2_000_000,
+          1_000_000,
+          30_000_000,
+          10_000_000,
+          false,
+          true,
+          10,
+          1L << 30,
+          64L << 20,
           4L << 30);
 
   private static final long ONE_SECOND_NS = 1_000_000_000;

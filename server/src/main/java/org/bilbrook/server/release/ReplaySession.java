@@ -46,7 +46,10 @@ final class ReplaySession implements ConnectionHandler {
 
   /** {@code onRequest} runs when the session becomes active. */
   ReplaySession(
-      Connection connection, BatchSource source, ReplayAccount account, Consumer<ReplaySession> onRequest) {
+      Connection connection,
+      BatchSource source,
+      ReplayAccount account,
+      Consumer<ReplaySession> onRequest) {
     this.connection = connection;
     this.source = source;
     this.account = account;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The data connection of one participant or child relay. Ciphertexts for which it has no room are
- * skipped, so a slow reader costs a bounded amount of memory and no time; it replays what it missed.
+ * skipped, so a slow reader costs a bounded amount of memory and no time; it replays what it
+ * missed.
  */
 public final class Subscription {
   private static final long SUSPENDED = Long.MAX_VALUE;

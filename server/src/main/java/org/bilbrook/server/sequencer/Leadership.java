@@ -145,9 +145,9 @@ final class Leadership {
           || (closedThroughNs != lastClosedThroughNs && merger.hasOrders())) {
         lastClosedThroughNs = closedThroughNs;
         writeEntry(closedThroughNs);
-    if (batchLength > 0) {
-      distributor.onProposed(nextBatchNumber - 1, entry, EntryView.HEADER_LENGTH, batchLength);
-    }
+        if (batchLength > 0) {
+          distributor.onProposed(nextBatchNumber - 1, entry, EntryView.HEADER_LENGTH, batchLength);
+        }
       }
     }
     if (entryLength == 0 || !log.append(term, entry, 0, entryLength)) {
