@@ -5,6 +5,7 @@ import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.server.time.TimeService;
 
 /** Starts the services of a node's role. */
@@ -17,7 +18,7 @@ final class NodeServices {
     switch (runtime.getNode().role()) {
       case REPLICA -> {} // store = ReplicaService.start(runtime);
       case INGRESS -> IngressService.start(runtime);
-      case RELAY -> {} // RelayService.start(runtime);
+      case RELAY -> RelayService.start(runtime);
     }
     ControlService.start(runtime, store);
   }

@@ -7,6 +7,7 @@ import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.log.LogSettings;
 import org.bilbrook.server.node.HttpSettings;
+import org.bilbrook.server.release.ReleaseSettings;
 import org.bilbrook.server.sequencer.SequencerSettings;
 
 /** The settings tables of the cluster file. */
@@ -14,6 +15,7 @@ public final class SettingsTables {
   /** The defaults of every table. */
   public static final List<Record> DEFAULTS =
       List.of(
+          ReleaseSettings.DEFAULTS,
           LogSettings.DEFAULTS,
           ClockSettings.DEFAULTS,
           IngressSettings.DEFAULTS,

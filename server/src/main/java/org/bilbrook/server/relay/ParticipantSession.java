@@ -140,7 +140,7 @@ final class ParticipantSession implements ConnectionHandler {
             .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
             .ciphertextId(key.ciphertextId)
             .batchNumber(key.batchNumber)
-            .putKey(key.bytes, 0)
+            .putKey(key.bytes, 0, key.bytes.length)
             .releaseTimeNs(key.releaseTimeNs)
             .pathCompensationNs(plannedCompensationNs)
             .clockBoundNs((int) Math.min(marketClock.getBoundNs(), Integer.MAX_VALUE));

@@ -138,7 +138,7 @@ final class ReleaseCoordinator {
         .term(term)
         .ciphertextId(proposal.ciphertextId)
         .batchNumber(proposal.batchNumber)
-        .putKey(proposal.key, 0)
+        .putKey(proposal.key, 0, proposal.key.length)
         .proposeTimeNs(proposal.proposeTimeNs)
         .commitTimeNs(commitTimeNs)
         .releaseTimeNs(releaseTimeNs)
