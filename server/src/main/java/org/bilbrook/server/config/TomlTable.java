@@ -154,7 +154,7 @@ public final class TomlTable {
     return children
         .computeIfAbsent(
             key,
-            unused ->
+            _ ->
                 List.of(
                     createChild(key, hasKey(key) ? getValue(key) : Toml.parse(""), getLine(key))))
         .getFirst();

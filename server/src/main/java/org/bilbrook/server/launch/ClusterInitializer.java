@@ -26,8 +26,6 @@ public final class ClusterInitializer {
       # A Bilbrook cluster. Every node reads the same copy of this file when it starts.
       # docs/configuration.md describes each key. A commented-out setting shows its default.
 
-      version = %d
-      name = "%s"
       """;
 
   private static final String NODES_COMMENT =
@@ -101,7 +99,9 @@ public final class ClusterInitializer {
 
   private static String formatCluster(
       String name, List<NodeConfig> nodes, Map<String, String> values) {
-    var text = new StringBuilder(HEADER.formatted(ClusterConfig.FORMAT_VERSION, name));
+    var text = new StringBuilder(HEADER);
+    text.append("version = ").append(ClusterConfig.FORMAT_VERSION).append('\n');
+    text.append(formatString("name", name));
     for (Record defaults : SettingsTables.DEFAULTS) {
       String table = SettingsBinder.getTableName(defaults);
       text.append("\n# %s\n[%s]\n".formatted(TABLE_COMMENTS.get(table), table));

@@ -25,7 +25,7 @@ import org.bilbrook.server.config.NodeRole;
  */
 public final class LocalCluster implements AutoCloseable {
   /** Enough for a whole cluster to start on two busy cores. */
-  public static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
 
