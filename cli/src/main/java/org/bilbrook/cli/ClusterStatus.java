@@ -1,0 +1,170 @@
+package org.bilbrook.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.admin.NodeHealth;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of all nodes, summarized. Its JSON form is the output of {@code status --json}.
+ *
+ * @param ready whether a replica leads and every node is ready
+ * @param leader name of the leading replica with the highest term
+ * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
+ * @param lateParticipants firms that are replaying, silent or beyond the spread target
+ */
+record ClusterStatus(
+    String cluster,
+    boolean ready,
+    @Nullable String leader,
+    List<JsonNode> degradedGateways,
+    Set<String> lateParticipants,
+    List<Node> nodes) {
+
+  /**
+   * The status of one node.
+   *
+   * @param replicaLag log entries that the leader has committed and this replica does not hold
+   * @param details the node's own status sections; missing if it did not reply
+   */
+  record Node(
+      String name,
+      String role,
+      String zone,
+      String state,
+      List<String> unmetConditions,
+      @Nullable Long replicaLag,
+      JsonNode details) {}
+
+  static ClusterStatus summarize(String cluster, Map<NodeConfig, AdminClient.Reply> replies) {
+    var leader =
+        replies.entrySet().stream()
+            .filter(entry -> getHealth(entry.getValue()).isLeader())
+            .max(Comparator.comparingLong(entry -> getLog(entry.getValue()).path("term").asLong()));
+    JsonNode leaderLog = leader.map(entry -> getLog(entry.getValue())).orElse(MissingNode.getInstance());
+    List<JsonNode> degradedGateways = new ArrayList<>();
+    Set<String> lateParticipants = new TreeSet<>();
+    List<Node> nodes = new ArrayList<>();
+    replies.forEach(
+        (node, reply) -> {
+          JsonNode details = getDetails(reply);
+          for (JsonNode worker : details.path("ingress")) {
+            worker.path("degraded_gateways").forEach(degradedGateways::add);
+          }
+          for (JsonNode worker : details.path("relay")) {
+            worker.path("late_participants").forEach(firm -> lateParticipants.add(firm.asText()));
+          }
+          NodeHealth health = getHealth(reply);
+          nodes.add(
+              new Node(
+                  node.name(),
+                  node.role().toString(),
+                  node.zone(),
+                  getState(node, health, getLog(reply)),
+                  health.unmetConditions(),
+                  getReplicaLag(node, leaderLog),
+                  details));
+        });
+    return new ClusterStatus(
+        cluster,
+        leader.isPresent() && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
+        leader.map(entry -> entry.getKey().name()).orElse(null),
+        degradedGateways,
+        lateParticipants,
+        nodes);
+  }
+
+  String formatText() {
+    var table = new TextTable("NODE", "ROLE", "ZONE", "STATE", "LAG", "DETAIL");
+    for (Node node : nodes) {
+      Object lag = node.replicaLag() == null ? "-" : node.replicaLag();
+      table.addRow(node.name(), node.role(), node.zone(), node.state(), lag, formatDetail(node));
+    }
+    var text = new StringBuilder();
+    text.append("Cluster %s is %s. Leader: %s.\n\n".formatted(cluster, ready ? "ready" : "not ready", leader == null ? "none" : leader));
+    text.append(table).append("\nDegraded gateways: ");
+    if (degradedGateways.isEmpty()) {
+      text.append("none\n");
+    } else {
+      text.append(degradedGateways.size()).append('\n').append(formatGateways());
+    }
+    text.append("Late participants: ");
+    text.append(lateParticipants.isEmpty() ? "none" : String.join(", ", lateParticipants));
+    return text.append('\n').toString();
+  }
+
+  private TextTable formatGateways() {
+    var table = new TextTable("GATEWAY", "FIRM", "CAUSE", "CORRECTION", "BOUND");
+    for (JsonNode gateway : degradedGateways) {
+      table.addRow(
+          gateway.path("gateway_id").asInt(),
+          gateway.path("firm").asText(),
+          gateway.path("status").asText().toLowerCase(Locale.ROOT),
+          gateway.path("correction_ns").asLong() / 1000 + "us",
+          gateway.path("bound_ns").asLong() / 1000 + "us");
+    }
+    return table;
+  }
+
+  private static String formatDetail(Node node) {
+    JsonNode details = node.details();
+    JsonNode log = details.path("log");
+    if (!node.unmetConditions().isEmpty()) {
+      String cause = log.path("detail").asText();
+      return "waiting until: " + String.join("; ", node.unmetConditions()) + (cause.isEmpty() ? "" : " (" + cause + ")");
+    } else if (details.has("ingress")) {
+      return sumField(details.path("ingress"), "gateway_count") + " gateways";
+    } else if (details.has("relay")) {
+      return sumField(details.path("relay"), "participant_count") + " participants";
+    }
+    return "term %d, commit index %d, %d GiB free"
+        .formatted(log.path("term").asLong(), log.path("commit_index").asLong(), log.path("free_bytes").asLong() >> 30);
+  }
+
+  private static long sumField(JsonNode workers, String field) {
+    return workers.valueStream().mapToLong(worker -> worker.path(field).asLong()).sum();
+  }
+
+  private static String getState(NodeConfig node, NodeHealth health, JsonNode log) {
+    if (!health.isReachable()) {
+      return "unreachable";
+    } else if (node.role() == NodeRole.REPLICA) {
+      return log.path("role").asText().toLowerCase(Locale.ROOT);
+    }
+    return health.unmetConditions().isEmpty() ? "ready" : "not ready";
+  }
+
+  /** Uses the leader's view alone, because two nodes' indexes are sampled at different times. */
+  private static @Nullable Long getReplicaLag(NodeConfig node, JsonNode leaderLog) {
+    for (JsonNode follower : leaderLog.path("followers")) {
+      if (follower.path("name").asText().equals(node.name())) {
+        return Math.max(0, leaderLog.path("commit_index").asLong() - follower.path("match_index").asLong());
+      }
+    }
+    return null;
+  }
+
+  private static NodeHealth getHealth(AdminClient.Reply reply) {
+    return reply.result() == null
+        ? NodeHealth.createUnreachable(reply.error())
+        : NodeHealth.fromJson(reply.result().path("health"));
+  }
+
+  private static JsonNode getLog(AdminClient.Reply reply) {
+    return getDetails(reply).path("log");
+  }
+
+  private static JsonNode getDetails(AdminClient.Reply reply) {
+    return reply.result() == null ? MissingNode.getInstance() : reply.result();
+  }
+}

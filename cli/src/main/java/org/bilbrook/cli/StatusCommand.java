@@ -1,0 +1,59 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.admin.AdminJson;
+import org.bilbrook.server.admin.NodeHealth;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.Units;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Shows the leader, replica lag, degraded gateways and late participants.",
+      "Exits with 0 if a replica leads and every node is ready, and otherwise with 1."
+    })
+final class StatusCommand implements Callable<Integer> {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(names = "--json", description = "Prints JSON, with each node's full status.")
+  private boolean isJson;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "Waits up to this long, such as 60s, for the cluster to be ready.")
+  private String timeout = "0s";
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long timeoutNs = Units.parseDurationNs(timeout);
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      long startTimeNs = System.nanoTime();
+      ClusterStatus status = fetchStatus(client);
+      while (!status.ready() && System.nanoTime() - startTimeNs < timeoutNs) {
+        Thread.sleep(POLL_INTERVAL);
+        status = fetchStatus(client);
+      }
+      System.out.print(
+          isJson ? AdminJson.MAPPER.valueToTree(status).toPrettyString() + "\n" : status.formatText());
+      return status.ready() ? 0 : 1;
+    }
+  }
+
+  private static ClusterStatus fetchStatus(AdminClient client) throws IOException {
+    ClusterConfig cluster = client.getCluster();
+    return ClusterStatus.summarize(
+        cluster.getName(),
+        client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT));
+  }
+}
