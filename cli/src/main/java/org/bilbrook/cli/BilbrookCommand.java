@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       LocalCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      StatusCommand.class,
       FirmCommand.class,
       CertificateCommand.class,
       CommandLine.HelpCommand.class,

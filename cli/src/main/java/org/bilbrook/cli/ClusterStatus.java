@@ -51,7 +51,8 @@ record ClusterStatus(
         replies.entrySet().stream()
             .filter(entry -> getHealth(entry.getValue()).isLeader())
             .max(Comparator.comparingLong(entry -> getLog(entry.getValue()).path("term").asLong()));
-    JsonNode leaderLog = leader.map(entry -> getLog(entry.getValue())).orElse(MissingNode.getInstance());
+    JsonNode leaderLog =
+        leader.map(entry -> getLog(entry.getValue())).orElse(MissingNode.getInstance());
     List<JsonNode> degradedGateways = new ArrayList<>();
     Set<String> lateParticipants = new TreeSet<>();
     List<Node> nodes = new ArrayList<>();
@@ -91,7 +92,9 @@ record ClusterStatus(
       table.addRow(node.name(), node.role(), node.zone(), node.state(), lag, formatDetail(node));
     }
     var text = new StringBuilder();
-    text.append("Cluster %s is %s. Leader: %s.\n\n".formatted(cluster, ready ? "ready" : "not ready", leader == null ? "none" : leader));
+    text.append(
+        "Cluster %s is %s. Leader: %s.\n\n"
+            .formatted(cluster, ready ? "ready" : "not ready", leader == null ? "none" : leader));
     text.append(table).append("\nDegraded gateways: ");
     if (degradedGateways.isEmpty()) {
       text.append("none\n");
@@ -121,14 +124,19 @@ record ClusterStatus(
     JsonNode log = details.path("log");
     if (!node.unmetConditions().isEmpty()) {
       String cause = log.path("detail").asText();
-      return "waiting until: " + String.join("; ", node.unmetConditions()) + (cause.isEmpty() ? "" : " (" + cause + ")");
+      return "waiting until: "
+          + String.join("; ", node.unmetConditions())
+          + (cause.isEmpty() ? "" : " (" + cause + ")");
     } else if (details.has("ingress")) {
       return sumField(details.path("ingress"), "gateway_count") + " gateways";
     } else if (details.has("relay")) {
       return sumField(details.path("relay"), "participant_count") + " participants";
     }
     return "term %d, commit index %d, %d GiB free"
-        .formatted(log.path("term").asLong(), log.path("commit_index").asLong(), log.path("free_bytes").asLong() >> 30);
+        .formatted(
+            log.path("term").asLong(),
+            log.path("commit_index").asLong(),
+            log.path("free_bytes").asLong() >> 30);
   }
 
   private static long sumField(JsonNode workers, String field) {
@@ -148,7 +156,8 @@ record ClusterStatus(
   private static @Nullable Long getReplicaLag(NodeConfig node, JsonNode leaderLog) {
     for (JsonNode follower : leaderLog.path("followers")) {
       if (follower.path("name").asText().equals(node.name())) {
-        return Math.max(0, leaderLog.path("commit_index").asLong() - follower.path("match_index").asLong());
+        return Math.max(
+            0, leaderLog.path("commit_index").asLong() - follower.path("match_index").asLong());
       }
     }
     return null;

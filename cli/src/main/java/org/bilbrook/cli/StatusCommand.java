@@ -45,7 +45,9 @@ final class StatusCommand implements Callable<Integer> {
         status = fetchStatus(client);
       }
       System.out.print(
-          isJson ? AdminJson.MAPPER.valueToTree(status).toPrettyString() + "\n" : status.formatText());
+          isJson
+              ? AdminJson.MAPPER.valueToTree(status).toPrettyString() + "\n"
+              : status.formatText());
       return status.ready() ? 0 : 1;
     }
   }
