@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ExplainCommand.class,
       SimulateCommand.class,
+      SubmitCommand.class,
       VerifyCommand.class,
       LocalCommand.class,
       InitCommand.class,

@@ -13,12 +13,14 @@ import org.bilbrook.transport.Security;
  * What an {@link IngressWorker} needs besides its network.
  *
  * @param sourceId unique among the cluster's ingress workers, and stable across restarts
+ * @param workerCount number of workers of this node, which share its memory
  * @param firmAddress where gateways connect
  * @param random supplies the incarnation and the session identifiers, so it must not repeat the
  *     values of another worker or of an earlier process
  */
 public record IngressConfig(
     int sourceId,
+    int workerCount,
     InetSocketAddress firmAddress,
     Security firmSecurity,
     List<Replica> replicas,

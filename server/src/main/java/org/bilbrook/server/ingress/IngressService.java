@@ -46,6 +46,7 @@ public final class IngressService {
     }
     return new IngressConfig(
         context.getCluster().getGlobalWorkerIndex(node, workerIndex),
+        node.threadCount(),
         node.getBindAddress(node.ports().getFirmPort(workerIndex)),
         Security.forServer(context.getTlsMaterial()),
         replicas,

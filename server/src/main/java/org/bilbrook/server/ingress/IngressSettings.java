@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
- * wait for a core for milliseconds, every default duration is four times as long. The measurements
- * behind the defaults are in journal/frame-interval.md and journal/window-closing.md.
+ * wait for a core for milliseconds, the default durations are up to four times as long. The
+ * measurements behind the defaults are in journal/frame-interval.md and journal/window-closing.md.
  *
  * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
  * @param frameIntervalNs time between the frames of a trading gateway. A worker lengthens it when
@@ -16,8 +16,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param maxSharedStallNs longest wait when the gateways of many firms are late together
  * @param silenceTimeoutNs silence after which a gateway leaves its ingress. An ingress leaves a
  *     replica after twice this
- * @param maxRetainedBytes memory of one worker for orders that are not yet committed. The heaviest
- *     senders are refused from half of it on
+ * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
+ *     workers. The heaviest senders are refused from half of it on
  */
 public record IngressSettings(
     long slotNs,
@@ -62,9 +62,10 @@ public record IngressSettings(
         factor * MILLISECONDS.toNanos(1),
         100_000 / factor,
         factor * MILLISECONDS.toNanos(1),
-        factor * MILLISECONDS.toNanos(50),
+        // Below the leader's eviction timeout, which a longer stall would trigger.
+        MILLISECONDS.toNanos(factor == 1 ? 50 : 150),
         factor * MILLISECONDS.toNanos(150),
-        192L << 20);
+        384L << 20);
   }
 
   private static void checkRange(String key, long value, long minimum, long maximum, String unit) {

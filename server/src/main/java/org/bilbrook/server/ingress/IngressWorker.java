@@ -74,7 +74,8 @@ public final class IngressWorker implements Agent {
     long maxWindowNs = config.clockSettings().maxWindowNs();
     monitor = new IngressMonitor(config.sourceId(), nowNs);
     closer = new SlotCloser(config.settings(), maxWindowNs);
-    shedder = new LoadShedder(fragments, config.settings().maxRetainedBytes(), nowNs);
+    long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
+    shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
     pacer = new FramePacer(config.settings());
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());

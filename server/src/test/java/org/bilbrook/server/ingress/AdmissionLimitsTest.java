@@ -1,0 +1,161 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.bilbrook.server.ingress.OrderEntryFixture.PUBLISHER_ID;
+import static org.bilbrook.server.ingress.OrderEntryFixture.SETTINGS;
+import static org.bilbrook.server.ingress.OrderEntryFixture.TOKEN;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.admin.Firm;
+import org.junit.jupiter.api.Test;
+
+/** Credentials, rate limits and overload. All durations are virtual. */
+class AdmissionLimitsTest {
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+  private final OrderEntryFixture fixture =
+      new OrderEntryFixture(
+          1,
+          1,
+          new IngressSettings(
+              SETTINGS.slotNs(),
+              SETTINGS.frameIntervalNs(),
+              SETTINGS.maxFramesPerSecond(),
+              SETTINGS.slackNs(),
+              SETTINGS.maxSharedStallNs(),
+              SETTINGS.silenceTimeoutNs(),
+              MAX_RETAINED_BYTES));
+
+  @Test
+  void rejectsWrongCredentials() {
+    assertRejected(fixture.createSettings("firm0", "guess", 0), "NOT_AUTHENTICATED: firm firm0");
+    assertRejected(fixture.createSettings("no\nbody", TOKEN, 0), "NOT_AUTHENTICATED: firm no?body");
+  }
+
+  @Test
+  void rejectsAnotherFirmsGatewayAndAnotherRole() {
+    assertRejected(fixture.createSettings("firm0", TOKEN, 1), "logs on as GATEWAY 1");
+    assertRejected(fixture.createSettings("firm0", TOKEN, 0).asPublisher(), "as PUBLISHER 0");
+    assertRejected(
+        fixture.createSettings("firm" + PUBLISHER_ID, TOKEN, PUBLISHER_ID), "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void disconnectsRevokedFirm() {
+    fixture.startTrading(2, 1000);
+    fixture.updateFirm(0, Firm.NO_RATE_LIMIT, true);
+    fixture.runMilliseconds(20);
+
+    assertEquals(
+        "REJECTED NOT_AUTHENTICATED: the credentials were revoked",
+        fixture.gateways.get(0).stateChanges.getLast());
+    assertTrue(fixture.gateways.get(1).isLoggedOn());
+  }
+
+  @Test
+  void limitsFirmAtTenTimesItsRate() {
+    fixture.updateFirm(0, 1000, false);
+    fixture.startTrading(2, 10_000);
+    fixture.runMilliseconds(950);
+    fixture.drainAndVerify();
+
+    SimulatedGateway limited = fixture.gateways.get(0);
+    // One second of burst and one second of rate.
+    assertEquals(2000, limited.sequencesByGatewaySequence.size(), 20);
+    assertEquals(Set.of(RefusalReason.RATE_LIMITED), limited.getRefusalReasons());
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+    assertTrue(fixture.gateways.get(1).maxLatencyNs < 4 * MILLISECOND_NS);
+  }
+
+  @Test
+  void isolatesReconnectLoopWithBacklog() {
+    fixture.startTrading(2, 2000);
+    SimulatedGateway looping = fixture.gateways.get(0);
+    for (int count = 0; count < 20; count++) {
+      fixture.simulation.resetConnections("gateway0");
+      fixture.runMilliseconds(1);
+      fixture.runUntil(looping::isLoggedOn);
+      fixture.runMilliseconds(3);
+    }
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+    assertTrue(fixture.gateways.get(1).maxLatencyNs < 4 * MILLISECOND_NS);
+  }
+
+  @Test
+  void refusesHeaviestSenderFirstAndRecovers() {
+    fixture.startTrading(2, 500);
+    SimulatedGateway heavy = fixture.gateways.get(0);
+    SimulatedGateway light = fixture.gateways.get(1);
+    heavy.payloadLength = 1000;
+    heavy.setOrderRate(10_000);
+    fixture.leader.setCommitting(false);
+    fixture.runUntil(() -> getRefusedCount() > 0);
+    fixture.leader.setCommitting(true);
+    fixture.runMilliseconds(200);
+    long order = heavy.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
+    assertEquals(Map.of(), light.refusals);
+    assertFalse(heavy.refusals.containsKey(order));
+  }
+
+  @Test
+  void boundsMemoryWhileNothingCommits() {
+    fixture.startTrading(2, 5000);
+    SimulatedGateway publisher = fixture.logOn(PUBLISHER_ID, GatewaySettings::asPublisher);
+    publisher.payloadLength = 1000;
+    publisher.setOrderRate(5000);
+    fixture.leader.crash();
+    fixture.runMilliseconds(7000);
+    assertTrue(fixture.workers[0].getStatus().retainedBytes() < MAX_RETAINED_BYTES * 1.1);
+
+    fixture.startNextLeader();
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
+    assertEquals(Map.of(), publisher.refusals);
+  }
+
+  @Test
+  void signalsBackpressureWhenClientBufferIsFull() {
+    SimulatedGateway gateway = fixture.logOn(0, settings -> settings.withMaxBufferedBytes(65536));
+    fixture.leader.setCommitting(false);
+    gateway.setOrderRate(20_000);
+    fixture.runMilliseconds(150);
+    assertTrue(gateway.backpressureCount > 0);
+
+    fixture.leader.setCommitting(true);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(), gateway.refusals);
+    assertTrue(gateway.submitOrder(0) > 0);
+  }
+
+  @Test
+  void computesMaxMinFairLimit() {
+    assertEquals(30, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, 0.5));
+    assertEquals(3, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, 0.09));
+    assertEquals(0, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, -1));
+  }
+
+  private long getRefusedCount() {
+    return fixture.workers[0].getStatus().refusedCounts().get(RefusalReason.OVERLOADED);
+  }
+
+  private void assertRejected(GatewaySettings settings, String expectedText) {
+    SimulatedGateway gateway = fixture.startGateway(settings);
+    fixture.runUntil(() -> gateway.client.getState() == GatewayState.REJECTED);
+    String actual = gateway.stateChanges.getLast();
+    assertTrue(actual.contains(expectedText), actual);
+  }
+}

@@ -1,0 +1,154 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.protocol.DisconnectCode.PROTOCOL_ERROR;
+import static org.bilbrook.protocol.DisconnectCode.THROTTLED;
+import static org.bilbrook.protocol.DisconnectCode.TIMEOUT;
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.Function;
+import org.bilbrook.protocol.DisconnectCode;
+import org.junit.jupiter.api.Test;
+
+/** Bad input gets an error that names the cause, and harms no other gateway. */
+class MalformedInputTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(1);
+  private int nextGatewayId = 10;
+
+  @Test
+  void acceptsFrameEncodedFromTheDocumentation() {
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    gateway.send(gateway.createFrame(0, 1024));
+    fixture.runUntil(() -> gateway.outcomesMessageCount > 0);
+
+    assertEquals(2, fixture.leader.readFeed().size());
+  }
+
+  @Test
+  void namesTheDefectOfLogon() {
+    assertLogonError(RawGateway.createLogon(0, 1).limit(5), "below the header length");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 20");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(37), "text field extends beyond");
+    assertLogonError(RawGateway.createLogon(0, 1).putShort(4, (short) 7), "schemaId is 7");
+    assertLogonError(RawGateway.createLogon(0, 1).putShort(6, (short) 9), "format version 9");
+    assertLogonError(RawGateway.createLogon(0, 1).putShort(2, (short) 2), "not Logon");
+  }
+
+  @Test
+  void namesTheDefectOfFrame() {
+    assertFrameError(it -> it.createFrame(1025), "payloadLength is 1025");
+    assertFrameError(it -> it.createFrame(10).limit(90), "1 orders take 16 bytes");
+    assertFrameError(it -> it.createFrame(10).putShort(76, (short) 2), "ends before order 1 of 2");
+    assertFrameError(it -> it.createFrame(10).putLong(8, 5), "is 5, expected 1");
+    assertFrameError(it -> it.createFrame(10).putLong(16, 1), "1 has no outcome yet");
+    assertFrameError(_ -> RawGateway.createLogon(0, 1), "expected a Frame");
+  }
+
+  @Test
+  void closesConnectionOnOversizedFrame() {
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    int[] payloadLengths = new int[33];
+    Arrays.fill(payloadLengths, 1024);
+    gateway.send(gateway.createFrame(payloadLengths));
+    fixture.runMilliseconds(5);
+
+    assertTrue(gateway.connection.isClosed());
+    assertEquals(0, fixture.leader.readFeed().size());
+  }
+
+  @Test
+  void disconnectsIdleConnections() {
+    RawGateway anonymous = new RawGateway(fixture);
+    RawGateway silent = new RawGateway(fixture).logOn(0);
+    fixture.runMilliseconds(4900);
+    assertFalse(anonymous.connection.isClosed() || silent.connection.isClosed());
+
+    assertDisconnected(anonymous, TIMEOUT, "no logon within 5 s");
+    assertDisconnected(silent, TIMEOUT, "sent no frame for 5 s");
+  }
+
+  @Test
+  void disconnectsGatewayThatConfirmsNoOutcome() {
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    for (int count = 0; count < 110; count++) {
+      gateway.send(gateway.createFrame(8));
+      fixture.runMilliseconds(100);
+    }
+
+    assertDisconnected(gateway, TIMEOUT, "did not confirm its outcomes");
+  }
+
+  @Test
+  void throttlesLogonsAndShortFrames() {
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    for (int count = 0; count < 30_000; count++) {
+      gateway.send(gateway.createFrame());
+    }
+    assertDisconnected(gateway, THROTTLED, "short frames a second");
+
+    for (int count = 0; count < 11; count++) {
+      gateway = new RawGateway(fixture).logOn(1);
+    }
+    assertDisconnected(gateway, THROTTLED, "gateway 1 of firm firm1 exceeds 4 logons a second");
+  }
+
+  /** The fixture fails on any exception that escapes a parser or the worker. */
+  @Test
+  void survivesMutatedMessagesWhileOthersTrade() {
+    fixture.startTrading(2, 1000);
+    Random random = fixture.simulation.getRandom();
+    for (int round = 0; round < 300; round++) {
+      int gatewayId = 10 + round % 50;
+      RawGateway anonymous = new RawGateway(fixture);
+      anonymous.send(mutateMessage(RawGateway.createLogon(9, round), random));
+      RawGateway gateway = new RawGateway(fixture).logOn(gatewayId);
+      for (int count = 0; count < 20 && !gateway.connection.isClosed(); count++) {
+        gateway.send(mutateMessage(gateway.createFrame(random.nextInt(9), 3), random));
+        fixture.simulation.runFor(300_000);
+      }
+      anonymous.connection.close("end of round");
+      gateway.connection.close("end of round");
+      fixture.runMilliseconds(1);
+    }
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+    assertTrue(fixture.gateways.getFirst().maxLatencyNs < 30 * MILLISECOND_NS);
+  }
+
+  private static ByteBuffer mutateMessage(ByteBuffer message, Random random) {
+    long[] extremes = {0, -1, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()};
+    return switch (random.nextInt(12)) {
+      case 0 -> message.limit(random.nextInt(message.limit()));
+      case 1, 2, 3 -> message.put(random.nextInt(message.limit()), (byte) random.nextInt());
+      // The 64-bit fields from offset 24 on are times, for which any value is well-formed.
+      default -> {
+        int offset = Math.min(24 + 8 * random.nextInt(6), message.limit() - 8);
+        yield message.putLong(offset, extremes[random.nextInt(extremes.length)]);
+      }
+    };
+  }
+
+  private void assertLogonError(ByteBuffer message, String expectedText) {
+    var gateway = new RawGateway(fixture);
+    gateway.send(message);
+    assertDisconnected(gateway, PROTOCOL_ERROR, expectedText);
+  }
+
+  private void assertFrameError(Function<RawGateway, ByteBuffer> message, String expectedText) {
+    RawGateway gateway = new RawGateway(fixture).logOn(nextGatewayId++);
+    gateway.send(message.apply(gateway));
+    assertDisconnected(gateway, PROTOCOL_ERROR, expectedText);
+  }
+
+  private void assertDisconnected(RawGateway gateway, DisconnectCode code, String expectedText) {
+    fixture.simulation.runUntil(gateway.connection::isClosed, 200 * MILLISECOND_NS);
+    assertEquals(code, gateway.disconnectCode);
+    assertTrue(gateway.disconnectReason.contains(expectedText), gateway.disconnectReason);
+  }
+}

@@ -1,0 +1,91 @@
+package org.bilbrook.server.ingress;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Security;
+
+/**
+ * A connection that encodes messages from the tables of docs/protocol-gateway.md, not the schema.
+ */
+final class RawGateway implements ConnectionHandler {
+  final Connection connection;
+  long nextGatewaySequence;
+  int outcomesMessageCount;
+  DisconnectCode disconnectCode;
+  String disconnectReason;
+  private final OrderEntryFixture fixture;
+  private long echoNs;
+  private long echoReceiveTimeNs;
+
+  RawGateway(OrderEntryFixture fixture) {
+    this.fixture = fixture;
+    connection =
+        fixture
+            .simulation
+            .createAnonymousNetwork("raw")
+            .connect(OrderEntryFixture.createAddress("ingress0"), Security.PLAIN, this);
+  }
+
+  static ByteBuffer createLogon(int gatewayId, long instanceId) {
+    ByteBuffer message = startMessage(20, 1).putLong(instanceId).putLong(1);
+    message.putShort((short) gatewayId).put((byte) 0).put((byte) 0);
+    for (String text : new String[] {"firm" + gatewayId, OrderEntryFixture.TOKEN}) {
+      message.putShort((short) text.length()).put(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return message.flip();
+  }
+
+  /** Returns the next frame, with one order for each of {@code payloadLengths}. */
+  ByteBuffer createFrame(int... payloadLengths) {
+    long readingNs = fixture.marketClock.getTimeNs();
+    long monotonicNs = fixture.simulation.getTimeNs();
+    ByteBuffer message = startMessage(72, 2).putLong(nextGatewaySequence).putLong(0);
+    message.putLong(readingNs).putLong(readingNs).putLong(monotonicNs).putLong(echoNs);
+    message.putLong(monotonicNs - echoReceiveTimeNs).putLong(50_000).putInt(0);
+    message.putShort((short) payloadLengths.length).putShort((short) 1);
+    for (int payloadLength : payloadLengths) {
+      message.putInt(0).putShort((short) payloadLength).put(new byte[payloadLength]);
+    }
+    nextGatewaySequence += payloadLengths.length;
+    return message.flip();
+  }
+
+  RawGateway logOn(int gatewayId) {
+    send(createLogon(gatewayId, fixture.simulation.getRandom().nextLong()));
+    fixture.runUntil(() -> nextGatewaySequence > 0 || connection.isClosed());
+    return this;
+  }
+
+  void send(ByteBuffer message) {
+    connection.send(new UnsafeBuffer(message.array()), 0, message.limit());
+  }
+
+  @Override
+  public void onMessage(
+      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    switch (buffer.getShort(offset + 2)) {
+      case 10 -> nextGatewaySequence = buffer.getLong(offset + 8);
+      case 11 -> {
+        echoNs = buffer.getLong(offset + 8);
+        echoReceiveTimeNs = receiveTimeNs;
+      }
+      case 12 -> outcomesMessageCount++;
+      default -> {
+        disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));
+        disconnectReason = buffer.getStringWithoutLengthUtf8(offset + 11, length - 11);
+      }
+    }
+  }
+
+  private static ByteBuffer startMessage(int blockLength, int templateId) {
+    ByteBuffer message = ByteBuffer.allocate(40_000).order(ByteOrder.LITTLE_ENDIAN);
+    message.putShort((short) blockLength).putShort((short) templateId);
+    return message.putShort((short) 2).putShort((short) 1);
+  }
+}

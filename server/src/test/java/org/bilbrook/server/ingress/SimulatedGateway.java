@@ -1,0 +1,170 @@
+package org.bilbrook.server.ingress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.clock.ClockSource;
+import org.bilbrook.client.gateway.EmbeddedGatewayClient;
+import org.bilbrook.client.gateway.GatewayListener;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.bilbrook.transport.SimulatedNetwork;
+
+/**
+ * A gateway client on its own host, with an open-loop load: an order is stamped with its scheduled
+ * time, even if the host was paused then. Each payload starts with its gateway sequence number.
+ */
+final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
+  final Map<Long, Long> sequencesByGatewaySequence = new TreeMap<>();
+  final Map<Long, RefusalReason> refusals = new TreeMap<>();
+  final List<ClockStatus> clockNotices = new ArrayList<>();
+  final List<String> stateChanges = new ArrayList<>();
+  final SimulatedNetwork network;
+  final EmbeddedGatewayClient client;
+  long clockErrorNs;
+  int payloadLength = 32;
+  long firstGatewaySequence;
+  long backpressureCount;
+  long maxLatencyNs;
+
+  private final OrderEntryFixture fixture;
+  private final int gatewayId;
+  private final UnsafeBuffer payload = new UnsafeBuffer(new byte[Limits.MAX_PAYLOAD_LENGTH]);
+  private final Map<Long, Long> submitTimesNs = new HashMap<>();
+  private long orderIntervalNs;
+  private long nextOrderTimeNs;
+  private long lastOutcomeSequence;
+
+  SimulatedGateway(OrderEntryFixture fixture, GatewaySettings settings, String host) {
+    this.fixture = fixture;
+    gatewayId = settings.gatewayId();
+    network = fixture.simulation.createAnonymousNetwork(host);
+    client =
+        new EmbeddedGatewayClient(
+            settings.withClockSource(this), network, this, fixture.simulation.getRandom());
+    client.setOrderSupplier(this::submitScheduledOrders);
+    fixture.simulation.addAgent(network, this);
+  }
+
+  void setOrderRate(int ordersPerSecond) {
+    orderIntervalNs = ordersPerSecond == 0 ? 0 : 1_000_000_000L / ordersPerSecond;
+    nextOrderTimeNs = fixture.marketClock.getTimeNs();
+  }
+
+  /** Submits an order whose stamp is {@code stampOffsetNs} from the clock's current reading. */
+  long submitOrder(long stampOffsetNs) {
+    payload.putLong(0, client.getNextGatewaySequence());
+    long result = client.submit(getTimeNs() + stampOffsetNs, payload, 0, payloadLength);
+    backpressureCount += result == EmbeddedGatewayClient.BACKPRESSURE ? 1 : 0;
+    submitTimesNs.put(result, fixture.marketClock.getTimeNs());
+    return result;
+  }
+
+  boolean isLoggedOn() {
+    return client.getState() == GatewayState.LOGGED_ON;
+  }
+
+  boolean isDrained() {
+    return network.isClosed() || client.getState().isFinal() || client.getOutstandingCount() == 0;
+  }
+
+  Set<RefusalReason> getRefusalReasons() {
+    return Set.copyOf(refusals.values());
+  }
+
+  void verifyOutcomes(List<Committed> feed) {
+    sequencesByGatewaySequence.forEach(
+        (gatewaySequence, sequence) -> {
+          Committed committed = feed.get((int) (sequence - 1));
+          assertEquals(gatewayId, committed.gatewayId());
+          assertEquals(gatewaySequence, committed.tag());
+        });
+    long previousTag = 0;
+    for (Committed committed : feed) {
+      if (committed.gatewayId() == gatewayId) {
+        assertTrue(committed.tag() > previousTag, "duplicate or reordered " + committed);
+        assertFalse(refusals.containsKey(committed.tag()), "refused but sequenced " + committed);
+        previousTag = committed.tag();
+      }
+    }
+  }
+
+  @Override
+  public int doWork() {
+    submitScheduledOrders();
+    return client.doWork();
+  }
+
+  @Override
+  public String roleName() {
+    return client.roleName();
+  }
+
+  @Override
+  public long getTimeNs() {
+    return fixture.marketClock.getTimeNs() + clockErrorNs;
+  }
+
+  @Override
+  public long getBoundNs() {
+    return 50_000;
+  }
+
+  @Override
+  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+    recordOutcome(gatewaySequence);
+    sequencesByGatewaySequence.put(gatewaySequence, sequence);
+  }
+
+  @Override
+  public void onRefused(long gatewaySequence, RefusalReason reason) {
+    recordOutcome(gatewaySequence);
+    refusals.put(gatewaySequence, reason);
+  }
+
+  @Override
+  public void onLoggedOn(long nextGatewaySequence) {
+    firstGatewaySequence = nextGatewaySequence;
+  }
+
+  @Override
+  public void onClockStatus(ClockStatus status) {
+    clockNotices.add(status);
+  }
+
+  @Override
+  public void onStateChanged(GatewayState state, String reason) {
+    stateChanges.add(state + " " + reason);
+  }
+
+  private void recordOutcome(long gatewaySequence) {
+    if (lastOutcomeSequence > 0) {
+      assertEquals(lastOutcomeSequence + 1, gatewaySequence);
+    }
+    lastOutcomeSequence = gatewaySequence;
+    Long submitTimeNs = submitTimesNs.remove(gatewaySequence);
+    if (submitTimeNs != null) {
+      maxLatencyNs = Math.max(maxLatencyNs, fixture.marketClock.getTimeNs() - submitTimeNs);
+    }
+  }
+
+  private void submitScheduledOrders() {
+    long nowNs = fixture.marketClock.getTimeNs();
+    for (; orderIntervalNs > 0 && nextOrderTimeNs <= nowNs; nextOrderTimeNs += orderIntervalNs) {
+      submitOrder(nextOrderTimeNs - nowNs);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.junit.jupiter.api.Test;
+
+/** When slots close, and which orders that refuses. All durations are virtual. */
+class WindowTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(1);
+
+  @Test
+  void acknowledgesEveryOrderInTimeOrder() {
+    fixture.startTrading(6, 5000);
+    fixture.runMilliseconds(200);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+    List<Committed> feed = fixture.leader.readFeed();
+    assertTrue(feed.size() > 6000);
+    for (int index = 1; index < feed.size(); index++) {
+      Committed previous = feed.get(index - 1);
+      assertTrue(
+          feed.get(index).correctedTimeNs() + previous.declaredBoundNs()
+              >= previous.correctedTimeNs());
+    }
+    assertTrue(fixture.gateways.getLast().maxLatencyNs < 4 * MILLISECOND_NS);
+  }
+
+  @Test
+  void refusesOnlyTheOrdersOutsideTheirWindow() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.runMilliseconds(50);
+
+    gateway.submitOrder(0);
+    long lateOrder = gateway.submitOrder(-20 * MILLISECOND_NS);
+    gateway.submitOrder(0);
+    long futureOrder = gateway.submitOrder(20 * MILLISECOND_NS);
+    long overflowingOrder = gateway.submitOrder(Long.MAX_VALUE / 2);
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(
+        Map.of(
+            lateOrder, RefusalReason.WINDOW_CLOSED,
+            futureOrder, RefusalReason.CLOCK_OUT_OF_RANGE,
+            overflowingOrder, RefusalReason.CLOCK_OUT_OF_RANGE),
+        gateway.refusals);
+  }
+
+  @Test
+  void raisesBackdatedOrderToWatermarkAndWidensItsBound() {
+    SimulatedGateway backdater = fixture.logOn(0);
+    SimulatedGateway stalled = fixture.logOn(1);
+    fixture.runMilliseconds(50);
+    stalled.network.setPaused(true);
+    fixture.runMilliseconds(4);
+
+    long stampNs = fixture.marketClock.getTimeNs() - 3 * MILLISECOND_NS;
+    backdater.submitOrder(-3 * MILLISECOND_NS);
+    fixture.drainAndVerify();
+
+    Committed order = fixture.leader.readFeed().getFirst();
+    long movementNs = order.correctedTimeNs() - stampNs;
+    assertTrue(movementNs > MILLISECOND_NS, "moved by " + movementNs);
+    assertTrue(order.declaredBoundNs() > movementNs);
+  }
+
+  @Test
+  void waitsForGatewayThatStallsWithinMaxWindow() {
+    fixture.startTrading(3, 5000);
+    pauseHosts(fixture.gateways.subList(0, 1), 4);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void waitsOnlyOnceForSilentGateway() {
+    fixture.startTrading(3, 5000);
+    SimulatedGateway silent = fixture.gateways.get(0);
+    SimulatedGateway healthy = fixture.gateways.get(1);
+    silent.network.setPaused(true);
+    fixture.runMilliseconds(20);
+    assertTrue(healthy.maxLatencyNs < 10 * MILLISECOND_NS);
+
+    healthy.maxLatencyNs = 0;
+    fixture.runMilliseconds(80);
+    assertTrue(healthy.maxLatencyNs < 4 * MILLISECOND_NS);
+
+    silent.network.setPaused(false);
+    fixture.runMilliseconds(20);
+    fixture.drainAndVerify();
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), silent.getRefusalReasons());
+    assertEquals(silent.refusals.size(), fixture.countRefusals());
+  }
+
+  @Test
+  void stopsWaitingForFirmThatStallsRepeatedly() {
+    fixture.startTrading(3, 2000);
+    List<SimulatedGateway> staller = fixture.gateways.subList(0, 1);
+    SimulatedGateway healthy = fixture.gateways.get(1);
+    for (int count = 0; count < 20; count++) {
+      pauseHosts(staller, 6);
+    }
+
+    healthy.maxLatencyNs = 0;
+    for (int count = 0; count < 20; count++) {
+      pauseHosts(staller, 6);
+    }
+
+    assertTrue(healthy.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
+    assertEquals(Map.of(), healthy.refusals);
+  }
+
+  @Test
+  void waitsLongerWhenManyFirmsStallTogether() {
+    fixture.startTrading(8, 2000);
+    pauseHosts(fixture.gateways.subList(0, 5), 30);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void refusesNothingAfterItsOwnStall() {
+    fixture.startTrading(2, 5000);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(80);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(20);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void waitsForDistantGatewayWithoutCharge() {
+    fixture.simulation.setDelay("gateway0", "ingress0", 2 * MILLISECOND_NS, 100_000);
+    fixture.simulation.setDelay("ingress0", "gateway0", 2 * MILLISECOND_NS, 100_000);
+    fixture.startTrading(2, 2000);
+    fixture.runMilliseconds(500);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void acceptsOrderOfIdleGatewayThatSendsFewFrames() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.runMilliseconds(1200);
+    long previousFrameCount = fixture.workers[0].getStatus().frameCount();
+    fixture.runMilliseconds(1000);
+    assertEquals(50, fixture.workers[0].getStatus().frameCount() - previousFrameCount, 6);
+
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(), gateway.refusals);
+    assertTrue(gateway.maxLatencyNs < 4 * MILLISECOND_NS);
+  }
+
+  @Test
+  void refusesClockBeyondWindowWithoutDelayingOthers() {
+    fixture.startTrading(3, 2000);
+    SimulatedGateway wrong = fixture.gateways.get(0);
+    SimulatedGateway healthy = fixture.gateways.get(1);
+    healthy.maxLatencyNs = 0;
+
+    wrong.clockErrorNs = -37_000 * MILLISECOND_NS;
+    fixture.runMilliseconds(200);
+
+    assertEquals(Set.of(RefusalReason.CLOCK_OUT_OF_RANGE), wrong.getRefusalReasons());
+    assertEquals(List.of(ClockStatus.OFFSET_BEYOND_WINDOW), wrong.clockNotices);
+    assertEquals("firm0", fixture.workers[0].getStatus().degradedGateways().getFirst().firm());
+    assertTrue(healthy.maxLatencyNs < 4 * MILLISECOND_NS);
+
+    wrong.clockErrorNs = 0;
+    fixture.runUntil(() -> !wrong.clockNotices.getLast().isFlagged());
+    long order = wrong.submitOrder(0);
+    fixture.drainAndVerify();
+    assertFalse(wrong.refusals.containsKey(order));
+  }
+
+  private void pauseHosts(List<SimulatedGateway> gateways, int milliseconds) {
+    gateways.forEach(gateway -> gateway.network.setPaused(true));
+    fixture.runMilliseconds(milliseconds);
+    gateways.forEach(gateway -> gateway.network.setPaused(false));
+    fixture.runMilliseconds(1);
+  }
+}

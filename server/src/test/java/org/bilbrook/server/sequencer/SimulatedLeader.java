@@ -1,0 +1,118 @@
+package org.bilbrook.server.sequencer;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.server.release.BatchDistributor;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+
+/** A real sequencer on an in-memory log, without relays, for the tests of other packages. */
+public final class SimulatedLeader {
+  /** A committed record whose payload starts with a 64-bit {@code tag}. */
+  public record Committed(int gatewayId, long tag, long correctedTimeNs, int declaredBoundNs) {}
+
+  private final InMemoryLog log = new InMemoryLog();
+  private final Simulation simulation;
+  private final MarketClock marketClock;
+  private SimulatedNetwork network;
+
+  public SimulatedLeader(Simulation simulation, MarketClock marketClock) {
+    this.simulation = simulation;
+    this.marketClock = marketClock;
+  }
+
+  /** Starts a leader of a new term at {@code address}, from the committed log. */
+  public void start(InetSocketAddress address) {
+    log.startTerm(0);
+    var sequencer =
+        new Sequencer(
+            new Sequencer.Services(
+                SequencerSettings.DEFAULTS,
+                log,
+                new ImmediateDistributor(),
+                marketClock,
+                simulation.getClock(),
+                Runnable::run,
+                simulation.getRandom()));
+    log.poll(sequencer);
+    network = simulation.createNetwork(address.getHostString());
+    network.listen(address, Security.PLAIN, sequencer::acceptSource);
+    simulation.addAgent(network, sequencer);
+  }
+
+  /** Ends the leader; its uncommitted entries are lost. */
+  public void crash() {
+    network.close();
+  }
+
+  public void setCommitting(boolean isCommitting) {
+    log.isCommitting = isCommitting;
+  }
+
+  /** Returns the total order; the record with sequence number n is at index n - 1. */
+  public List<Committed> readFeed() {
+    List<Committed> feed = new ArrayList<>();
+    for (byte[] bytes : log.committed) {
+      BatchView batch = new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length).getBatch();
+      int offset = batch.getFirstPayloadOffset();
+      for (int index = 0; index < batch.getRecordCount(); index++) {
+        int length = batch.getPayloadLength(index);
+        feed.add(
+            new Committed(
+                batch.getGatewayId(index),
+                length < Long.BYTES ? -1 : batch.getBuffer().getLong(offset),
+                batch.getCorrectedTimeNs(index),
+                batch.getDeclaredBoundNs(index)));
+        offset += length;
+      }
+    }
+    return feed;
+  }
+
+  private static final class ImmediateDistributor implements BatchDistributor {
+    private long committedBatchNumber;
+
+    @Override
+    public void onLeadershipGained(long term, long lastCommittedBatchNumber) {
+      committedBatchNumber = lastCommittedBatchNumber;
+    }
+
+    @Override
+    public void onLeadershipLost() {}
+
+    @Override
+    public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {}
+
+    @Override
+    public void onCommitted(long batchNumber) {
+      committedBatchNumber = batchNumber;
+    }
+
+    @Override
+    public long getReleasedBatchNumber() {
+      return committedBatchNumber;
+    }
+
+    @Override
+    public long getMinBatchIntervalNs() {
+      return 0;
+    }
+
+    @Override
+    public int doWork() {
+      return 0;
+    }
+
+    @Override
+    public String roleName() {
+      return "distributor";
+    }
+  }
+}
