@@ -1,0 +1,102 @@
+package org.bilbrook.bench.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.bilbrook.bench.report.Report;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares published probabilities with observed frequencies, for pairs of healthy base-load orders
+ * under one model. At 2 million orders a second each order has 1,000 earlier partners, so pairs are
+ * drawn at random, by published times only, up to a fixed rate.
+ */
+final class CalibrationStatistics {
+  private static final long MAX_PAIR_DISTANCE_NS = 500_000;
+  private static final long PUBLISHED_NS_PER_PAIR = 2_000;
+  private static final int BIN_COUNT = 10;
+  private static final long MIN_BIN_PAIR_COUNT = 1_000;
+  private static final int WINDOW_LENGTH = 1 << 14;
+
+  private final long[] correctedTimesNs = new long[WINDOW_LENGTH];
+  private final long[] trueTimesNs = new long[WINDOW_LENGTH];
+  private final int[] gatewayIds = new int[WINDOW_LENGTH];
+  private final long[] pairCounts = new long[BIN_COUNT];
+  private final double[] publishedSums = new double[BIN_COUNT];
+  private final double[] observedSums = new double[BIN_COUNT];
+  private final SplittableRandom random = new SplittableRandom(0);
+  private ResidualDistribution @Nullable [] distributions;
+  private long windowStart;
+  private long windowEnd;
+  private long budgetTimeNs;
+
+  void setModel(ResidualDistribution[] distributions) {
+    this.distributions = distributions;
+    windowStart = windowEnd;
+  }
+
+  void record(SequencedOrder order) {
+    ResidualDistribution[] current = distributions;
+    if (current == null) {
+      return;
+    }
+    long pairBudget = (order.correctedNs - budgetTimeNs) / PUBLISHED_NS_PER_PAIR;
+    if (pairBudget > 0) {
+      budgetTimeNs += pairBudget * PUBLISHED_NS_PER_PAIR;
+      windowStart = Math.max(windowStart, windowEnd - WINDOW_LENGTH);
+      while (windowStart < windowEnd
+          && order.correctedNs - correctedTimesNs[toIndex(windowStart)] >= MAX_PAIR_DISTANCE_NS) {
+        windowStart++;
+      }
+      int partnerCount = (int) (windowEnd - windowStart);
+      for (int i = 0; i < Math.min(pairBudget, partnerCount); i++) {
+        int partner = pairBudget >= partnerCount ? i : random.nextInt(partnerCount);
+        recordPair(current, order, toIndex(windowStart + partner));
+      }
+    }
+    int index = toIndex(windowEnd++);
+    correctedTimesNs[index] = order.correctedNs;
+    trueTimesNs[index] = order.trueTimeNs;
+    gatewayIds[index] = order.gatewayId;
+  }
+
+  List<Report.CalibrationBin> getBins() {
+    List<Report.CalibrationBin> bins = new ArrayList<>();
+    for (int i = 0; i < BIN_COUNT; i++) {
+      long count = pairCounts[i];
+      if (count >= MIN_BIN_PAIR_COUNT) {
+        bins.add(
+            new Report.CalibrationBin(publishedSums[i] / count, observedSums[i] / count, count));
+      }
+    }
+    return bins;
+  }
+
+  @Nullable Double getError() {
+    return Ratios.findMax(
+        getBins().stream().map(bin -> Math.abs(bin.published() - bin.observed())).toList());
+  }
+
+  private void recordPair(ResidualDistribution[] current, SequencedOrder order, int index) {
+    long gapNs = order.correctedNs - correctedTimesNs[index];
+    if (gatewayIds[index] == order.gatewayId || Math.abs(gapNs) >= MAX_PAIR_DISTANCE_NS) {
+      return;
+    }
+    double published =
+        current[order.gatewayId].computeProbabilityFirst(current[gatewayIds[index]], gapNs);
+    double observed = 0.5 + 0.5 * Long.signum(trueTimesNs[index] - order.trueTimeNs);
+    addToBin(published, observed);
+    addToBin(1 - published, 1 - observed);
+  }
+
+  private void addToBin(double published, double observed) {
+    int bin = Math.clamp((long) (published * BIN_COUNT), 0, BIN_COUNT - 1);
+    pairCounts[bin]++;
+    publishedSums[bin] += published;
+    observedSums[bin] += observed;
+  }
+
+  private static int toIndex(long position) {
+    return (int) position & (WINDOW_LENGTH - 1);
+  }
+}

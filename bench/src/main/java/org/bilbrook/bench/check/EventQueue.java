@@ -1,0 +1,165 @@
+package org.bilbrook.bench.check;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A single-producer, single-consumer queue of variable-length events in recycled off-heap chunks.
+ *
+ * <p>Unlike a ring buffer it touches only as much memory as its backlog needs, so its limit can be
+ * large enough that a timed thread never waits for the checker. At that limit the producer blocks.
+ */
+final class EventQueue {
+  private static final long BLOCKED_PARK_NS = 100_000;
+
+  private static final class Chunk {
+    final UnsafeBuffer buffer;
+    final AtomicInteger publishedLength = new AtomicInteger();
+    volatile @Nullable Chunk next;
+
+    Chunk(int length) {
+      buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(length));
+    }
+  }
+
+  /** The writing side; a separate object so that the two threads share no cache line of state. */
+  final class Producer {
+    private Chunk chunk;
+    private UnsafeBuffer buffer;
+    private int writeOffset;
+
+    private Producer(Chunk first) {
+      chunk = first;
+      buffer = first.buffer;
+    }
+
+    /** Returns the offset in {@link #getBuffer()} of the next {@code length} bytes. */
+    int claim(int length) {
+      if (writeOffset + length > chunkLength) {
+        startNextChunk();
+      }
+      int offset = writeOffset;
+      writeOffset += BitUtil.align(length, Long.BYTES);
+      return offset;
+    }
+
+    UnsafeBuffer getBuffer() {
+      return buffer;
+    }
+
+    void publish() {
+      chunk.publishedLength.setRelease(writeOffset);
+    }
+
+    private void startNextChunk() {
+      publish();
+      writeOffset = 0;
+      Chunk next = freeChunks.poll();
+      while (next == null) {
+        if (isAbandoned) {
+          return;
+        } else if (chunkCount < maxChunkCount) {
+          next = allocateChunk();
+        } else {
+          LockSupport.parkNanos(BLOCKED_PARK_NS);
+          next = freeChunks.poll();
+        }
+      }
+      chunk.next = next;
+      chunk = next;
+      buffer = next.buffer;
+    }
+  }
+
+  /** The reading side. The event format tells it each event's length. */
+  final class Consumer {
+    private Chunk chunk;
+    private int readOffset;
+    private int readLimit;
+
+    private Consumer(Chunk first) {
+      chunk = first;
+    }
+
+    /** Returns whether an event is at {@link #getOffset()} in {@link #getBuffer()}. */
+    boolean hasEvent() {
+      while (readOffset == readLimit) {
+        // The link is read first: once it is set, the published length is final.
+        Chunk next = chunk.next;
+        readLimit = chunk.publishedLength.getAcquire();
+        if (readOffset < readLimit) {
+          break;
+        } else if (next == null) {
+          return false;
+        }
+        chunk.next = null;
+        chunk.publishedLength.setPlain(0);
+        freeChunks.add(chunk);
+        chunk = next;
+        readOffset = 0;
+        readLimit = 0;
+      }
+      return true;
+    }
+
+    UnsafeBuffer getBuffer() {
+      return chunk.buffer;
+    }
+
+    int getOffset() {
+      return readOffset;
+    }
+
+    void remove(int length) {
+      readOffset += BitUtil.align(length, Long.BYTES);
+    }
+
+    boolean isHalfFull() {
+      return chunkCount - freeChunks.size() > maxChunkCount / 2;
+    }
+  }
+
+  private final int chunkLength;
+  private final int maxChunkCount;
+  private final OneToOneConcurrentArrayQueue<Chunk> freeChunks;
+  private final Producer producer;
+  private final Consumer consumer;
+  private volatile int chunkCount;
+  private volatile boolean isAbandoned;
+
+  EventQueue(int chunkLength, int initialChunkCount, int maxChunkCount) {
+    this.chunkLength = chunkLength;
+    this.maxChunkCount = maxChunkCount;
+    this.freeChunks = new OneToOneConcurrentArrayQueue<>(maxChunkCount);
+    Chunk first = allocateChunk();
+    this.producer = new Producer(first);
+    while (chunkCount < initialChunkCount) {
+      freeChunks.add(allocateChunk());
+    }
+    this.consumer = new Consumer(first);
+  }
+
+  Producer getProducer() {
+    return producer;
+  }
+
+  Consumer getConsumer() {
+    return consumer;
+  }
+
+  /** Makes the producer discard events instead of blocking, once the consumer has stopped. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  private Chunk allocateChunk() {
+    int nextCount = chunkCount + 1;
+    chunkCount = nextCount;
+    return new Chunk(chunkLength);
+  }
+}

@@ -1,0 +1,47 @@
+package org.bilbrook.bench.check;
+
+/** Classifies true times by the measurement period and the fault windows. */
+final class RunPeriods {
+  static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  private final long startNs;
+  private final long endNs;
+  private final RunFacts.Fault[] windowedFaults;
+
+  RunPeriods(RunFacts facts) {
+    startNs = facts.measurementStartNs();
+    endNs = facts.measurementEndNs();
+    windowedFaults =
+        facts.faults().stream()
+            .filter(fault -> fault.windowEndNs() > fault.startNs())
+            .toArray(RunFacts.Fault[]::new);
+  }
+
+  boolean isMeasured(long timeNs) {
+    return timeNs >= startNs && timeNs < endNs;
+  }
+
+  /** An order or batch that is in flight when a fault begins belongs to that fault's window. */
+  boolean overlapsFaultWindow(long fromNs, long toNs) {
+    for (RunFacts.Fault fault : windowedFaults) {
+      if (toNs >= fault.startNs() && fromNs < fault.windowEndNs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the index of the second of a measured time. */
+  int getSecondIndex(long timeNs) {
+    return (int) ((timeNs - startNs) / NANOS_PER_SECOND);
+  }
+
+  int getSecondCount() {
+    return (int) Math.ceilDiv(endNs - startNs, NANOS_PER_SECOND);
+  }
+
+  /** Returns seconds since the end of warm-up. */
+  double toSeconds(long timeNs) {
+    return (double) (timeNs - startNs) / NANOS_PER_SECOND;
+  }
+}
