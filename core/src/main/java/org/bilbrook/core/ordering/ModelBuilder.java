@@ -37,6 +37,9 @@ public final class ModelBuilder {
   /** A model is due when a penalty is off by this share of its gateway's deviation. */
   private static final double MAX_PENALTY_ERROR_RATIO = 0.05;
 
+  /** Limits how far one gateway can steer the others' offsets by sending most of the orders. */
+  private static final double MAX_RATE_SHARE = 0.15;
+
   private static final int MIN_PENALTY_ERROR_NS = 500;
   private static final int MAX_BACKDATING_EXCESS_NS = 1_000_000_000;
 
@@ -178,7 +181,7 @@ public final class ModelBuilder {
     for (Residual residual : residuals) {
       weights.put(
           residual.summary().gatewayId(),
-          0.5 / residuals.size() + 0.5 * residual.getRate() / totalRate);
+          0.5 / residuals.size() + 0.5 * Math.min(MAX_RATE_SHARE, residual.getRate() / totalRate));
     }
     return weights;
   }

@@ -1,8 +1,7 @@
 package org.bilbrook.core.ordering;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Finds the integer locations of the gateways' shapes that minimize the highest probability that a
@@ -42,23 +41,25 @@ final class OffsetSolver {
   private final int count;
 
   /**
-   * Per pair, the quantile at {@link #quantileLevels}. Levels only rise, and quantiles with them.
+   * Per pair, a lower bound on the quantile at {@link #quantileLevels}. Levels only rise, and quantiles with them.
    */
-  private final float[] quantilesNs;
+  private final float[] minQuantilesNs;
 
   private final short[] quantileLevels;
   private final int[] parents;
+  private final boolean[] isPending;
   private int level;
 
   private OffsetSolver(MedianTable table) {
     this.table = table;
     count = table.getShapeCount();
-    quantilesNs = new float[count * count];
+    minQuantilesNs = new float[count * count];
     quantileLevels = new short[count * count];
     parents = new int[count];
+    isPending = new boolean[count];
     for (int row = 0; row < count; row++) {
       for (int column = 0; column < count; column++) {
-        quantilesNs[row * count + column] = table.getMedianNs(row, column);
+        minQuantilesNs[row * count + column] = table.getMedianNs(row, column);
       }
     }
   }
@@ -74,16 +75,14 @@ final class OffsetSolver {
 
   private Solution solve(double[] weights) {
     int[] start = fitLeastSquares(weights);
+    // The first relaxation finds the level. It also drags locations around cycles, so it is redone.
+    relaxConstraints(start.clone(), false);
     int[] lower = start.clone();
-    while (!relaxConstraints(lower, false)) {
-      System.arraycopy(start, 0, lower, 0, count);
-    }
+    relaxConstraints(lower, false);
     // Relaxation only lowers locations. The mirrored problem only raises them, and the floored
     // midpoint of two solutions of integer difference constraints is a solution without that bias.
     int[] negatedUpper = Arrays.stream(start).map(location -> -location).toArray();
-    if (!relaxConstraints(negatedUpper, true)) {
-      throw new IllegalStateException("mirrored constraints are infeasible at level " + level);
-    }
+    relaxConstraints(negatedUpper, true);
     int[] locations = new int[count];
     Arrays.setAll(locations, i -> (lower[i] - negatedUpper[i]) >> 1);
     int[] sorted = locations.clone();
@@ -114,95 +113,83 @@ final class OffsetSolver {
     return Arrays.stream(locations).mapToInt(location -> (int) Math.round(location)).toArray();
   }
 
-  /** Returns true once all constraints hold, or raises the level past a cycle and returns false. */
-  private boolean relaxConstraints(int[] locations, boolean isMirrored) {
+  /**
+   * Lowers {@code locations} until all constraints hold, and raises the level past each negative
+   * cycle. A constraint that holds still holds at a higher level, so no work is repeated.
+   */
+  private void relaxConstraints(int[] locations, boolean isMirrored) {
     Arrays.fill(parents, -1);
-    boolean[] isPending = new boolean[count];
     Arrays.fill(isPending, true);
-    boolean hasChanged = true;
-    while (hasChanged) {
-      hasChanged = false;
-      for (int source = 0; source < count; source++) {
-        if (isPending[source]) {
-          isPending[source] = false;
-          hasChanged |= relaxEdges(source, locations, isPending, isMirrored);
+    int idleCount = 0;
+    for (int source = 0; idleCount < count; source = (source + 1) % count) {
+      idleCount = isPending[source] ? 0 : idleCount + 1;
+      if (isPending[source]) {
+        isPending[source] = false;
+        relaxEdges(source, locations, isMirrored);
+        int[] cycle = findParentCycle(source);
+        if (cycle.length > 0) {
+          raiseLevel(cycle, isMirrored);
+          Arrays.fill(parents, -1);
         }
-      }
-      List<int[]> cycles = findParentCycles();
-      if (!cycles.isEmpty()) {
-        if (!isMirrored) {
-          cycles.forEach(this::raiseLevel);
-        }
-        return false;
       }
     }
-    return true;
   }
 
-  private boolean relaxEdges(int source, int[] locations, boolean[] isPending, boolean isMirrored) {
-    boolean hasChanged = false;
-    Shape shape = table.getShape(source);
+  private void relaxEdges(int source, int[] locations, boolean isMirrored) {
     for (int target = 0; target < count; target++) {
-      int row = isMirrored ? target : source;
-      int column = isMirrored ? source : target;
-      int pair = row * count + column;
-      int difference = locations[target] - locations[source];
-      if (difference <= quantilesNs[pair]) {
-        continue;
-      }
-      if (quantileLevels[pair] != level) {
-        double minRiseNs =
-            (level - quantileLevels[pair])
-                * LEVEL_STEP
-                * shape.getMinDifferenceSlopeNs(table.getShape(target));
-        if (difference + 1 <= quantilesNs[pair] + minRiseNs) {
-          continue;
-        }
-        quantilesNs[pair] = computeQuantileNs(row, column, level);
-        quantileLevels[pair] = (short) level;
-      }
-      int limit = floorQuantile(quantilesNs[pair]);
-      if (difference > limit) {
-        locations[target] = locations[source] + limit;
+      int differenceNs = locations[target] - locations[source];
+      int limitNs =
+          isMirrored
+              ? limitDifference(target, source, differenceNs)
+              : limitDifference(source, target, differenceNs);
+      if (limitNs < differenceNs) {
+        locations[target] = locations[source] + limitNs;
         parents[target] = source;
         isPending[target] = true;
-        hasChanged = true;
       }
     }
-    return hasChanged;
   }
 
-  /** Returns the cycles of the parent graph, each of which has negative weight. */
-  private List<int[]> findParentCycles() {
-    List<int[]> cycles = new ArrayList<>();
-    int[] visitedFrom = new int[count];
-    Arrays.fill(visitedFrom, -1);
-    for (int origin = 0; origin < count; origin++) {
-      int node = origin;
-      while (node >= 0 && visitedFrom[node] < 0) {
-        visitedFrom[node] = origin;
-        node = parents[node];
-      }
-      if (node >= 0 && visitedFrom[node] == origin) {
-        cycles.add(collectCycle(node));
-      }
+  /** Returns the lesser of {@code differenceNs} and the pair's floored quantile at the level. */
+  private int limitDifference(int row, int column, int differenceNs) {
+    int pair = row * count + column;
+    if (differenceNs <= minQuantilesNs[pair]) {
+      return differenceNs;
     }
-    return cycles;
+    Shape rowShape = table.getShape(row);
+    Shape columnShape = table.getShape(column);
+    double slopeNs = rowShape.getMinDifferenceSlopeNs(columnShape);
+    double minRiseNs = (level - quantileLevels[pair]) * LEVEL_STEP * slopeNs;
+    if (differenceNs <= minQuantilesNs[pair] + minRiseNs) {
+      return differenceNs;
+    }
+    quantileLevels[pair] = (short) level;
+    double slack =
+        0.5 + level * LEVEL_STEP - rowShape.getDifferenceProbability(columnShape, differenceNs);
+    if (slack >= 0) {
+      minQuantilesNs[pair] = (float) (differenceNs + slack * slopeNs);
+      return differenceNs;
+    }
+    minQuantilesNs[pair] = computeQuantileNs(row, column, level);
+    return Math.min(differenceNs, floorQuantile(minQuantilesNs[pair]));
   }
 
-  private int[] collectCycle(int firstNode) {
-    int[] nodes = new int[count];
-    int length = 0;
-    int node = firstNode;
+  /**
+   * Returns the cycle of the parent graph through {@code source}, which has negative weight, or an
+   * empty array. Every new cycle passes through the source that was relaxed last.
+   */
+  private int[] findParentCycle(int source) {
+    IntArrayList cycle = new IntArrayList();
+    int node = source;
     do {
-      nodes[length++] = node;
+      cycle.addInt(node);
       node = parents[node];
-    } while (node != firstNode);
-    return Arrays.copyOf(nodes, length);
+    } while (node >= 0 && node != source);
+    return node == source ? cycle.toIntArray() : new int[0];
   }
 
-  private void raiseLevel(int[] cycle) {
-    if (computeCycleWeightNs(cycle, level) >= 0) {
+  private void raiseLevel(int[] cycle, boolean isMirrored) {
+    if (computeCycleWeightNs(cycle, isMirrored, level) >= 0) {
       return;
     }
     if (level == MAX_LEVEL) {
@@ -212,7 +199,7 @@ final class OffsetSolver {
     level = MAX_LEVEL;
     while (level - infeasibleLevel > 1) {
       int middle = (infeasibleLevel + level) / 2;
-      if (computeCycleWeightNs(cycle, middle) < 0) {
+      if (computeCycleWeightNs(cycle, isMirrored, middle) < 0) {
         infeasibleLevel = middle;
       } else {
         level = middle;
@@ -220,10 +207,10 @@ final class OffsetSolver {
     }
   }
 
-  private long computeCycleWeightNs(int[] cycle, int atLevel) {
+  private long computeCycleWeightNs(int[] cycle, boolean isMirrored, int atLevel) {
     long weightNs = 0;
     for (int node : cycle) {
-      weightNs += floorQuantile(computeQuantileNs(parents[node], node, atLevel));
+      weightNs += floorQuantile(isMirrored ? computeQuantileNs(node, parents[node], atLevel) : computeQuantileNs(parents[node], node, atLevel));
     }
     return weightNs;
   }
