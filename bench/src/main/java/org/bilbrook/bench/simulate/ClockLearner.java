@@ -18,8 +18,7 @@ final class ClockLearner {
 
   private final GatewayClockEstimator[] estimators;
   private final ClockStatus[] modelledStatuses;
-  private final long[] previousReadingsNs;
-  private final int[] stepCounts;
+  private final long[] floorsNs;
   private final ModelBuilder builder = new ModelBuilder();
   private final LongArrayList timesNs = new LongArrayList();
   private final LongArrayList boundsNs = new LongArrayList();
@@ -33,8 +32,7 @@ final class ClockLearner {
     Arrays.setAll(estimators, gatewayId -> new GatewayClockEstimator(gatewayId, settings));
     Arrays.stream(estimators).forEach(GatewayClockEstimator::startSession);
     modelledStatuses = new ClockStatus[gatewayCount];
-    previousReadingsNs = new long[gatewayCount];
-    stepCounts = new int[gatewayCount];
+    floorsNs = new long[gatewayCount];
   }
 
   /** Learns from a frame that holds the orders of {@code window} from {@code firstIndex} on. */
@@ -45,29 +43,30 @@ final class ClockLearner {
     estimator.addProbe(probe, receiveTimeNs, 0);
     long minStampNs = Long.MAX_VALUE;
     long maxStampNs = Long.MIN_VALUE;
+    int stampCount = 0;
     for (int index = firstIndex; index < window.getCount(); index++) {
-      minStampNs = Math.min(minStampNs, window.stampsNs.getLong(index));
-      maxStampNs = Math.max(maxStampNs, window.stampsNs.getLong(index));
+      long stampNs = window.stampsNs.getLong(index);
+      minStampNs = Math.min(minStampNs, stampNs);
+      maxStampNs = Math.max(maxStampNs, stampNs);
+      stampCount += index == firstIndex || stampNs != window.stampsNs.getLong(index - 1) ? 1 : 0;
     }
-    if (firstIndex < window.getCount()) {
-      estimator.observeOrders(window.getCount() - firstIndex, minStampNs, maxStampNs);
+    if (stampCount > 0) {
+      estimator.observeOrders(stampCount, minStampNs, maxStampNs);
     }
   }
 
   /** Appends the times and bounds of the frame that {@link #observeFrame} has just seen. */
-  void correctOrders(int gatewayId, Probe probe, OrderWindow window, int firstIndex) {
+  void correctOrders(int gatewayId, OrderWindow window, int firstIndex) {
     GatewayClockEstimator estimator = estimators[gatewayId];
-    long floorNs =
-        probe.getStepCount() == stepCounts[gatewayId]
-            ? previousReadingsNs[gatewayId] - estimator.getJitterExtentNs()
-            : Long.MIN_VALUE;
-    previousReadingsNs[gatewayId] = probe.getReadingNs();
-    stepCounts[gatewayId] = probe.getStepCount();
+    long floorNs = floorsNs[gatewayId];
+    floorsNs[gatewayId] = estimator.getStatus().isBeyondWindow() ? 0 : estimator.getWatermarkNs();
     long correctionNs = estimator.getCorrectionNs();
     long boundNs = estimator.getBoundNs();
     for (int index = firstIndex; index < window.getCount(); index++) {
-      timesNs.addLong(Math.max(floorNs, window.stampsNs.getLong(index)) - correctionNs);
-      boundsNs.addLong(boundNs);
+      long timeNs = window.stampsNs.getLong(index) - correctionNs;
+      long floorShiftNs = Math.max(0, floorNs - timeNs);
+      timesNs.addLong(timeNs + floorShiftNs);
+      boundsNs.addLong(boundNs + floorShiftNs);
     }
   }
 

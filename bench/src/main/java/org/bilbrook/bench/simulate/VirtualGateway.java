@@ -125,7 +125,7 @@ final class VirtualGateway implements ClockSource {
       window.truncate(firstIndex);
     }
     for (ClockLearner learner : learners) {
-      learner.correctOrders(gatewayId, probe, window, firstIndex);
+      learner.correctOrders(gatewayId, window, firstIndex);
     }
     sendReply(frameArrivalNs);
   }

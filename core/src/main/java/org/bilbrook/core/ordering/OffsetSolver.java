@@ -41,7 +41,8 @@ final class OffsetSolver {
   private final int count;
 
   /**
-   * Per pair, a lower bound on the quantile at {@link #quantileLevels}. Levels only rise, and quantiles with them.
+   * Per pair, a lower bound on the quantile at {@link #quantileLevels}. Levels only rise, and
+   * quantiles with them.
    */
   private final float[] minQuantilesNs;
 
@@ -210,7 +211,11 @@ final class OffsetSolver {
   private long computeCycleWeightNs(int[] cycle, boolean isMirrored, int atLevel) {
     long weightNs = 0;
     for (int node : cycle) {
-      weightNs += floorQuantile(isMirrored ? computeQuantileNs(node, parents[node], atLevel) : computeQuantileNs(parents[node], node, atLevel));
+      weightNs +=
+          floorQuantile(
+              isMirrored
+                  ? computeQuantileNs(node, parents[node], atLevel)
+                  : computeQuantileNs(parents[node], node, atLevel));
     }
     return weightNs;
   }

@@ -45,7 +45,8 @@ class BatchOrdererTest {
 
     long[] output = orderEntries(input, MODEL, seed);
 
-    assertArrayEquals(LongStream.of(input).sorted().toArray(), LongStream.of(output).sorted().toArray());
+    assertArrayEquals(
+        LongStream.of(input).sorted().toArray(), LongStream.of(output).sorted().toArray());
     long[] lastKeysNs = new long[GATEWAY_COUNT];
     for (int i = 0; i < output.length; i++) {
       assertTrue(i == 0 || computeProbability(output[i], output[i - 1]) <= 0.50001);
@@ -93,7 +94,8 @@ class BatchOrdererTest {
     for (int i = 0; i < count; i++) {
       int gatewayId = gatewayIds[i];
       long errorNs = ingressBoundsNs[gatewayId] * (random.nextBoolean() ? 1L : -1L);
-      entries[i] = packEntry(trueTimesNs[i] + errorNs - MODEL.getShapeOffsetNs(gatewayId), gatewayId);
+      entries[i] =
+          packEntry(trueTimesNs[i] + errorNs - MODEL.getShapeOffsetNs(gatewayId), gatewayId);
     }
 
     int[] nextIndices = new int[GATEWAY_COUNT];
@@ -147,11 +149,14 @@ class BatchOrdererTest {
     var relabelled =
         PreparedModel.prepare(new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries));
     long[] input =
-        LongStream.range(0, 1000).map(i -> packEntry(50 * i, random.nextInt(GATEWAY_COUNT))).toArray();
+        LongStream.range(0, 1000)
+            .map(i -> packEntry(50 * i, random.nextInt(GATEWAY_COUNT)))
+            .toArray();
 
     long[] output = orderEntries(LongStream.of(input).map(e -> e ^ mask).toArray(), relabelled, 1);
 
-    assertArrayEquals(orderEntries(input, MODEL, 2), LongStream.of(output).map(e -> e ^ mask).toArray());
+    assertArrayEquals(
+        orderEntries(input, MODEL, 2), LongStream.of(output).map(e -> e ^ mask).toArray());
   }
 
   @Test
@@ -210,7 +215,9 @@ class BatchOrdererTest {
     for (int i = 0; i < entries.length; i++) {
       boolean isBasket = i > 0 && random.nextInt(4) == 0;
       entries[i] =
-          isBasket ? entries[i - 1] : packEntry(random.nextLong(spanNs), random.nextInt(GATEWAY_COUNT));
+          isBasket
+              ? entries[i - 1]
+              : packEntry(random.nextLong(spanNs), random.nextInt(GATEWAY_COUNT));
     }
     return entries;
   }

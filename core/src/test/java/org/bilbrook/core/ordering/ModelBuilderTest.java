@@ -83,7 +83,8 @@ class ModelBuilderTest {
     for (int excessNs : new int[] {100_000, 103_000}) {
       int[] knotsNs = computeNormalQuantiles(3_000);
       summaries.set(
-          5, new ClockSummary(5, ClockStatus.BACKDATING, knotsNs, 0, 0, excessNs, PathEvidence.NONE));
+          5,
+          new ClockSummary(5, ClockStatus.BACKDATING, knotsNs, 0, 0, excessNs, PathEvidence.NONE));
 
       model = buildNext(model);
 
@@ -144,7 +145,8 @@ class ModelBuilderTest {
 
     assertEquals(first.getModel().getThresholdPpm(), relabelled.getModel().getThresholdPpm());
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
-      assertEquals(first.getShapeOffsetNs(gatewayId), relabelled.getShapeOffsetNs(100 - gatewayId), 1);
+      assertEquals(
+          first.getShapeOffsetNs(gatewayId), relabelled.getShapeOffsetNs(100 - gatewayId), 1);
     }
   }
 
@@ -155,7 +157,8 @@ class ModelBuilderTest {
     int[] flatKnotsNs = new int[ClockSummary.KNOT_COUNT];
     int max = Integer.MAX_VALUE;
     var path = PathEvidence.NONE;
-    summaries.add(new ClockSummary(40, ClockStatus.BACKDATING, widestKnotsNs, max, 1e18, max, path));
+    summaries.add(
+        new ClockSummary(40, ClockStatus.BACKDATING, widestKnotsNs, max, 1e18, max, path));
     summaries.add(new ClockSummary(41, ClockStatus.COLD, flatKnotsNs, -1, Double.NaN, -1, path));
     summaries.add(createSummary(42, ClockStatus.OFFSET_BEYOND_WINDOW, widestKnotsNs));
     summaries.add(createSummary(43, ClockStatus.HIGH_DEVIATION, widestKnotsNs));

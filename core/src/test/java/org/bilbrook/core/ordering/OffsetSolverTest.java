@@ -35,7 +35,8 @@ class OffsetSolverTest {
     var random = new SplittableRandom(seed);
     Shape[] shapes =
         Stream.generate(
-                () -> new Shape(TestClocks.drawKnots(random, Math.pow(10, random.nextDouble(1, 7)))))
+                () ->
+                    new Shape(TestClocks.drawKnots(random, Math.pow(10, random.nextDouble(1, 7)))))
             .limit(60)
             .toArray(Shape[]::new);
 

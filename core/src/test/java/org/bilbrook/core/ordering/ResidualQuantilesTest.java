@@ -32,7 +32,8 @@ class ResidualQuantilesTest {
 
     for (int i = 0; i < knotsNs.length; i++) {
       int knotNs = knotsNs[i];
-      double share = (double) Arrays.stream(residualsNs).filter(r -> r <= knotNs).count() / ORDER_COUNT;
+      double share =
+          (double) Arrays.stream(residualsNs).filter(r -> r <= knotNs).count() / ORDER_COUNT;
       assertEquals((double) i / Shape.BIN_COUNT, share, 0.02, "knot " + i);
     }
   }

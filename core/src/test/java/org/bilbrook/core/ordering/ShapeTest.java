@@ -44,7 +44,8 @@ class ShapeTest {
 
     assertEquals(probability, first.getDifferenceProbability(second, quantileNs), 1e-5);
     double distanceNs = Math.abs(quantileNs - first.getDifferenceQuantileNs(second, 0.5));
-    assertTrue(distanceNs + 0.5 >= Math.abs(probability - 0.5) * first.getMinDifferenceSlopeNs(second));
+    assertTrue(
+        distanceNs + 0.5 >= Math.abs(probability - 0.5) * first.getMinDifferenceSlopeNs(second));
   }
 
   /** Returns P(X <= Y) for X uniform on [lowX, highX] and Y uniform on [lowY, highY]. */

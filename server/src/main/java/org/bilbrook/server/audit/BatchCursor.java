@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.server.log.LogDirectory;
 
 /**
  * A position in a history of batches. A move that returns false leaves no current batch. Memory use
@@ -16,7 +17,11 @@ import org.bilbrook.protocol.Model;
 interface BatchCursor extends Closeable {
   /** Opens a recording file, a log directory, or a replica's data directory. */
   static BatchCursor open(Path source) throws IOException {
-    return Files.isDirectory(source) ? new LogCursor(source) : new RecordingCursor(source);
+    if (!Files.isDirectory(source)) {
+      return new RecordingCursor(source);
+    }
+    Path nested = source.resolve("log");
+    return new LogCursor(LogDirectory.openReader(Files.isDirectory(nested) ? nested : source));
   }
 
   boolean moveToFirst() throws IOException;

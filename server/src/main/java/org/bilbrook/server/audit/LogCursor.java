@@ -1,14 +1,11 @@
 package org.bilbrook.server.audit;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Model;
-import org.bilbrook.server.log.LogDirectory;
 import org.bilbrook.server.log.LogReader;
 import org.bilbrook.server.sequencer.BatchArchive;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +17,9 @@ final class LogCursor implements BatchCursor {
   private final EntryView scannedEntry = new EntryView();
   private @Nullable EntryView entry;
 
-  LogCursor(Path directory) {
-    Path nested = directory.resolve("log");
-    reader = LogDirectory.openReader(Files.isDirectory(nested) ? nested : directory);
+  /** Takes ownership of {@code reader}. */
+  LogCursor(LogReader reader) {
+    this.reader = reader;
     archive = new BatchArchive(reader);
   }
 
