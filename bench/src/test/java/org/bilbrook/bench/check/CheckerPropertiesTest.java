@@ -1,0 +1,96 @@
+package org.bilbrook.bench.check;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.bilbrook.protocol.GatewayModel;
+
+/** Compares the checker's fast algorithms with brute force. */
+class CheckerPropertiesTest {
+  @Property(tries = 100)
+  void probabilityMatchesNumericalIntegration(@ForAll long seed) {
+    var random = new Random(seed);
+    GatewayModel first = createEntry(random);
+    GatewayModel second = createEntry(random);
+    int gapNs = random.nextInt(-40_000, 40_000);
+    int stepCount = 1024;
+    long firstCount = 0;
+    for (int i = 0; i < stepCount; i++) {
+      double firstResidualNs = getQuantileNs(first, (i + 0.5) / stepCount);
+      for (int j = 0; j < stepCount; j++) {
+        firstCount +=
+            firstResidualNs - getQuantileNs(second, (j + 0.5) / stepCount) > gapNs ? 1 : 0;
+      }
+    }
+
+    double probability =
+        new ResidualDistribution(first)
+            .computeProbabilityFirst(new ResidualDistribution(second), gapNs);
+
+    assertEquals((double) firstCount / stepCount / stepCount, probability, 5e-4);
+  }
+
+  @Property(tries = 100)
+  void inversionCountMatchesAllPairs(@ForAll long seed) {
+    var random = new Random(seed);
+    var counter = new InversionCounter();
+    var starts = new long[500];
+    long expectedCount = 0;
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] = i + random.nextInt(50);
+      long end = starts[i] + random.nextInt(20);
+      counter.add(starts[i], end);
+      for (int earlier = 0; earlier < i; earlier++) {
+        expectedCount += starts[earlier] > end ? 1 : 0;
+      }
+    }
+
+    assertEquals(expectedCount, counter.getPairCount());
+  }
+
+  @Example
+  void eventQueueKeepsOrderWhileProducerBlocks() {
+    int eventCount = 100_000;
+    var queue = new EventQueue(1024, 1, 4);
+    CompletableFuture<Void> production =
+        CompletableFuture.runAsync(
+            () -> {
+              EventQueue.Producer producer = queue.getProducer();
+              for (long i = 0; i < eventCount; i++) {
+                int offset = producer.claim(20);
+                producer.getBuffer().putLong(offset, i);
+                producer.publish();
+              }
+            });
+
+    EventQueue.Consumer consumer = queue.getConsumer();
+    for (long expected = 0; expected < eventCount; expected++) {
+      while (!consumer.hasEvent()) {
+        Thread.yield();
+      }
+      assertEquals(expected, consumer.getBuffer().getLong(consumer.getOffset()));
+      consumer.remove(20);
+    }
+    production.join();
+  }
+
+  private static GatewayModel createEntry(Random random) {
+    var knotsNs = new int[GatewayModel.KNOT_COUNT];
+    knotsNs[0] = random.nextInt(-30_000, 0);
+    for (int i = 1; i < knotsNs.length; i++) {
+      knotsNs[i] = knotsNs[i - 1] + 1 + random.nextInt(1 << random.nextInt(14));
+    }
+    return new GatewayModel(0, 0, 0, knotsNs);
+  }
+
+  private static double getQuantileNs(GatewayModel entry, double probability) {
+    double position = probability * (GatewayModel.KNOT_COUNT - 1);
+    int index = (int) position;
+    return entry.getKnotNs(index)
+        + (position - index) * (entry.getKnotNs(index + 1) - entry.getKnotNs(index));
+  }
+}

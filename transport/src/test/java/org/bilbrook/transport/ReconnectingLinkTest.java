@@ -1,0 +1,88 @@
+package org.bilbrook.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReconnectingLinkTest {
+  private static final long MS = 1_000_000;
+  private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("server", 1);
+  private static final UnsafeBuffer MESSAGE = new UnsafeBuffer(new byte[8]);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNetwork clientNetwork = simulation.createAnonymousNetwork("client");
+  private final RecordingHandler server = new RecordingHandler();
+  private final RecordingHandler client = new RecordingHandler();
+  private final ReconnectingLink link =
+      new ReconnectingLink(clientNetwork, ADDRESS, Security.PLAIN, client);
+
+  @BeforeEach
+  void startLink() {
+    clientNetwork.addAgent(link);
+  }
+
+  @Test
+  void backsOffWhileRefusedAndHidesFailedAttempts() {
+    simulation.runFor(1000 * MS);
+
+    assertEquals(15, link.getFailureCount());
+    assertEquals("Connection refused", link.getLastCloseReason());
+    assertEquals(List.of(), client.closeReasons);
+    assertFalse(link.send(MESSAGE, 0, 8));
+
+    startServer();
+    simulation.runUntil(link::isConnected, 101 * MS);
+    assertEquals(0, link.getFailureCount());
+  }
+
+  @Test
+  void reconnectsAfterServerRestart() {
+    SimulatedNetwork first = startServer();
+    simulation.runFor(200 * MS);
+
+    first.close();
+    startServer();
+    simulation.runUntil(() -> client.connections.size() == 2, MS);
+
+    assertEquals(List.of("closed by peer"), client.closeReasons);
+  }
+
+  @Test
+  void closesSilentConnectionAndReconnectsAfterPartition() {
+    startServer();
+    link.setIdleTimeoutNs(50 * MS);
+    simulation.runUntil(link::isConnected, MS);
+
+    simulation.isolate("server");
+    simulation.runFor(60 * MS);
+    assertFalse(link.isConnected());
+    assertTrue(client.closeReasons.get(0).endsWith("for 50 ms"));
+
+    simulation.heal();
+    simulation.runUntil(link::isConnected, MS);
+  }
+
+  @Test
+  void stopsReconnectingOnceClosed() {
+    startServer();
+    simulation.runUntil(link::isConnected, MS);
+
+    link.close();
+    simulation.runFor(500 * MS);
+
+    assertEquals(List.of("link closed"), client.closeReasons);
+    assertEquals(1, server.connections.size());
+  }
+
+  private SimulatedNetwork startServer() {
+    SimulatedNetwork network = simulation.createNetwork("server");
+    network.listen(ADDRESS, Security.PLAIN, connection -> server);
+    return network;
+  }
+}
