@@ -19,6 +19,10 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
+      BenchCommand.class,
+      BenchCoordinatorCommand.class,
+      BenchLoadCommand.class,
       ExplainCommand.class,
       SimulateCommand.class,
       SubmitCommand.class,

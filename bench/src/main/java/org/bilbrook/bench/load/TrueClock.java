@@ -2,7 +2,7 @@ package org.bilbrook.bench.load;
 
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.NanoClock;
-import org.agrona.concurrent.OffsetEpochNanoClock;
+import org.agrona.concurrent.SystemEpochNanoClock;
 
 /**
  * True time in epoch nanoseconds: the host's monotonic clock plus an offset. On one machine the
@@ -20,7 +20,7 @@ public final class TrueClock implements NanoClock {
 
   /** Creates a clock that starts at the host's real-time clock. */
   public TrueClock() {
-    NanoClock epochClock = new OffsetEpochNanoClock()::nanoTime;
+    NanoClock epochClock = new SystemEpochNanoClock()::nanoTime;
     long shortestNs = Long.MAX_VALUE;
     Segment best = new Segment(System.nanoTime(), epochClock.nanoTime(), 0);
     // The first readings are slow, because they load classes.
@@ -41,6 +41,11 @@ public final class TrueClock implements NanoClock {
     return segment.toTrueNs(System.nanoTime());
   }
 
+  /** Converts a recent reading of the host's monotonic clock. */
+  public long toTrueTimeNs(long hostNs) {
+    return segment.toTrueNs(hostNs);
+  }
+
   /** Blocks until {@code timeNs}, plus the scheduler's wake-up latency. */
   public void sleepUntil(long timeNs) throws InterruptedException {
     for (long delayNs = timeNs - nanoTime(); delayNs > 0; delayNs = timeNs - nanoTime()) {
@@ -59,9 +64,10 @@ public final class TrueClock implements NanoClock {
             current.startHostNs(), current.startTrueNs() + stepNs, current.rateCorrection());
   }
 
-  /** Makes the clock run at {@code 1 + rateCorrection} times the host's rate from now on. */
-  public void setRateCorrection(double rateCorrection) {
-    long hostNs = System.nanoTime();
+  /**
+   * Makes the clock run at {@code 1 + rateCorrection} times the host's rate from {@code hostNs} on.
+   */
+  public void setRateCorrection(long hostNs, double rateCorrection) {
     segment = new Segment(hostNs, segment.toTrueNs(hostNs), rateCorrection);
   }
 }

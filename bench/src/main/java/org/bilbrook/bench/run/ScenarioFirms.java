@@ -1,22 +1,54 @@
 package org.bilbrook.bench.run;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.bench.scenario.Scenario;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmManager;
+import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.server.admin.FirmSpec;
 
 /** The firms of a run: one for each gateway, and one for each participant. */
 public final class ScenarioFirms {
   private ScenarioFirms() {}
 
+  public static String getGatewayName(int gatewayId) {
+    return "bench-gateway-" + gatewayId;
+  }
+
+  public static String getParticipantName(int index) {
+    return "bench-participant-" + index;
+  }
+
   /** Returns the gateways' firms in order of rank, followed by the participants' firms. */
-  public static List<FirmSpec> createSpecs(Scenario scenario) {
+  static List<FirmSpec> createSpecs(Scenario scenario) {
     return Stream.concat(
             IntStream.range(0, scenario.load().gatewayCount())
-                .mapToObj(gatewayId -> FirmSpec.createGateway("bench-gateway-" + gatewayId)),
+                .mapToObj(gatewayId -> FirmSpec.createGateway(getGatewayName(gatewayId))),
             IntStream.range(0, scenario.participants().count())
-                .mapToObj(index -> FirmSpec.createParticipant("bench-participant-" + index)))
+                .mapToObj(index -> FirmSpec.createParticipant(getParticipantName(index))))
         .toList();
+  }
+
+  /**
+   * Adds the firms that no earlier run has added.
+   *
+   * @throws IOException if the cluster has another firm with a gateway: the checker must know the
+   *     true time of every order, and a benchmark must not run on a cluster that trades
+   */
+  public static void registerMissing(Scenario scenario, FirmManager manager) throws IOException {
+    FirmRegistry registry = manager.getRegistry();
+    for (Firm firm : registry.getFirms()) {
+      if (firm.gatewayIds().stream().anyMatch(id -> !firm.name().equals(getGatewayName(id)))) {
+        throw new IOException(
+            "the cluster has a gateway of firm " + firm.name() + "; a benchmark needs its own");
+      }
+    }
+    manager.addFirms(
+        createSpecs(scenario).stream()
+            .filter(spec -> registry.findFirm(spec.name()) == null)
+            .toList());
   }
 }

@@ -55,9 +55,18 @@ public final class FirmManager {
 
   /** Replaces the firm's token, which ends its sessions and reinstates a revoked firm. */
   public Credentials rotateToken(String name) throws IOException {
-    String token = generateToken();
-    String hash = FirmRegistry.hashToken(token);
-    return createCredentials(updateFirm(name, firm -> firm.withToken(hash, false)), name, token);
+    return rotateTokens(List.of(name)).getFirst();
+  }
+
+  /** Like {@link #rotateToken} for several firms, in one change. */
+  public List<Credentials> rotateTokens(List<String> names) throws IOException {
+    List<String> tokens = names.stream().map(_ -> generateToken()).toList();
+    List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
+    FirmRegistry registry =
+        changeRegistry(current -> RegistryEditor.replaceTokens(current, names, hashes));
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> createCredentials(registry, names.get(index), tokens.get(index)))
+        .toList();
   }
 
   /** Ends the firm's sessions and refuses its logons. Its ids stay reserved. */

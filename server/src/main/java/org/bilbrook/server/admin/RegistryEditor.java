@@ -54,6 +54,17 @@ final class RegistryEditor {
     return firms;
   }
 
+  /** Gives each of {@code names} the token hash at the same index, and ends its revocation. */
+  static List<Firm> replaceTokens(
+      FirmRegistry registry, List<String> names, List<String> tokenHashes) {
+    List<Firm> firms = new ArrayList<>(registry.getFirms());
+    for (int index = 0; index < names.size(); index++) {
+      Firm firm = getFirm(registry, names.get(index));
+      firms.set(firm.id(), firm.withToken(tokenHashes.get(index), false));
+    }
+    return firms;
+  }
+
   static List<Firm> updateFirm(FirmRegistry registry, String name, UnaryOperator<Firm> update) {
     Firm firm = getFirm(registry, name);
     List<Firm> firms = new ArrayList<>(registry.getFirms());

@@ -37,13 +37,19 @@ public final class LocalCluster implements AutoCloseable {
 
   private LocalCluster(ClusterConfig config, PortAllocator ports, Class<?> mainClass)
       throws IOException {
+    this(config, config.getNodes(), ports, mainClass);
+  }
+
+  private LocalCluster(
+      ClusterConfig config, List<NodeConfig> ownNodes, PortAllocator ports, Class<?> mainClass)
+      throws IOException {
     this.config = config;
     this.ports = ports;
     List<String> javaCommand = JavaCommand.createNodeCommand(config.getDirectory(), mainClass);
     Path logDirectory = Files.createDirectories(config.getDirectory().resolve("logs"));
     this.adminClient = AdminClient.open(config);
     this.watchdog = new ProcessWatchdog();
-    for (NodeConfig node : config.getNodes()) {
+    for (NodeConfig node : ownNodes) {
       List<String> command = new ArrayList<>(javaCommand);
       command.addAll(List.of(config.getFile().toString(), node.name()));
       nodes.add(new LocalNode(node, command, logDirectory.resolve(node.name() + ".log"), watchdog));
@@ -69,6 +75,15 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(config, new PortAllocator(), NodeMain.class).startNodes(false);
   }
 
+  /** Starts only {@code nodeNames}, of a cluster whose other nodes run elsewhere. */
+  public static LocalCluster startSubset(
+      ClusterConfig config, List<String> nodeNames, Class<?> mainClass, boolean isCreatingCluster)
+      throws IOException {
+    List<NodeConfig> ownNodes = nodeNames.stream().distinct().map(config::getNode).toList();
+    return new LocalCluster(config, ownNodes, new PortAllocator(), mainClass)
+        .startNodes(isCreatingCluster);
+  }
+
   public ClusterConfig getConfig() {
     return config;
   }
@@ -86,7 +101,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public LocalNode getNode(String name) {
-    return nodes.get(config.getNodes().indexOf(config.getNode(name)));
+    NodeConfig expected = config.getNode(name);
+    return nodes.stream()
+        .filter(node -> node.getConfig().equals(expected))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(name + " does not run on this machine"));
   }
 
   /** Returns the leading replica, and waits for an election if there is none. */

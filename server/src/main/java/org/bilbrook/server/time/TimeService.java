@@ -14,6 +14,9 @@ import org.bilbrook.transport.Security;
 
 /** Starts market time on a node of any role. */
 public final class TimeService {
+  /** The admin command that returns this node's market time, in epoch nanoseconds. */
+  public static final String READ_COMMAND = "time.read";
+
   private TimeService() {}
 
   /** Returns the node's clock at once; it is synchronized when a majority of replicas is up. */
@@ -42,6 +45,7 @@ public final class TimeService {
 
     MarketClock clock = synchronizer.getClock();
     context.addReadinessCheck("market time is synchronized", clock::isSynchronized);
+    context.addAdminCommand(READ_COMMAND, _ -> readSynchronizedTimeNs(clock));
     context.addStatus("time", synchronizer::getStatus);
     context
         .getMetrics()
@@ -56,6 +60,13 @@ public final class TimeService {
             "This host's real-time clock minus market time",
             () -> synchronizer.getStatus().hostErrorNs() / 1e9);
     return clock;
+  }
+
+  private static long readSynchronizedTimeNs(MarketClock clock) {
+    if (!clock.isSynchronized()) {
+      throw new IllegalStateException("market time is not synchronized");
+    }
+    return clock.getTimeNs();
   }
 
   private static void listenForNodes(

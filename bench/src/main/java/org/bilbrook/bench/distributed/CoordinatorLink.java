@@ -1,0 +1,196 @@
+package org.bilbrook.bench.distributed;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.bench.distributed.CoordinationCodec.Logons;
+import org.bilbrook.bench.distributed.CoordinationCodec.Probe;
+import org.bilbrook.bench.distributed.CoordinationCodec.Summary;
+import org.bilbrook.bench.load.LoadStatus;
+import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.run.RunPlan;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load process's connection to the coordinator, on its own thread. It retries until the first
+ * connection is established; losing that one ends the run.
+ */
+final class CoordinatorLink implements AutoCloseable {
+  private static final long PROBE_INTERVAL_NS = 5_000_000;
+  private static final int CHUNK_LENGTH = 256 * 1024;
+  private static final int MAX_QUEUED_UPLOAD_BYTES = 4 << 20;
+
+  private final ClockSteering steering;
+  private final ReconnectingLink link;
+  private final EventLoop eventLoop;
+  private final CompletableFuture<Void> clockLocked = new CompletableFuture<>();
+  private final CompletableFuture<RunPlan> plan = new CompletableFuture<>();
+  private final CompletableFuture<Void> completed = new CompletableFuture<>();
+  private final Deque<Path> pendingFiles = new ArrayDeque<>();
+  private volatile Probe ownProgress = new Probe(0, 0, 0, false, false);
+  private volatile Probe runProgress = ownProgress;
+  private @Nullable Summary pendingSummary;
+  private @Nullable FileChannel currentFile;
+  private boolean isSummarySent;
+
+  CoordinatorLink(InetSocketAddress address, Security security, TrueClock clock) {
+    steering = new ClockSteering(clock);
+    var network = new NioNetwork();
+    var session = new Session();
+    link = new ReconnectingLink(network, address, security, session);
+    eventLoop =
+        EventLoop.start(
+            session.roleName(), network, IdlePolicy.BLOCKING, this::fail, List.of(link, session));
+  }
+
+  /** Waits until the true clock follows the coordinator's. */
+  void awaitClockLock() throws IOException, InterruptedException {
+    Futures.await(clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress());
+  }
+
+  /** Reports this process's clients, and waits until those of all processes have logged on. */
+  RunPlan awaitPlan(Logons logons) throws IOException, InterruptedException {
+    withConnection(
+        connection -> CoordinationCodec.sendJson(connection, CoordinationCodec.LOGONS, logons));
+    return Futures.await(plan, Futures.START_TIMEOUT, "the other load processes");
+  }
+
+  /** Publishes how far this process has drained, and returns whether all processes have. */
+  boolean isRunDrained(LoadStatus status) {
+    Probe run = runProgress;
+    boolean isDrained = run.isResolved() && status.countParticipantsBefore(run.lastSequence()) == 0;
+    ownProgress =
+        new Probe(0, 0, status.getLastSequence(), status.isEveryOrderResolved(), isDrained);
+    return run.isDrained() || completed.isDone();
+  }
+
+  /** Sends the recordings and the summary, and waits until the coordinator has them. */
+  void upload(List<Path> files, List<String> summaryLines)
+      throws IOException, InterruptedException {
+    var summary = new Summary(steering.getUncertaintyNs(), summaryLines);
+    withConnection(
+        _ -> {
+          pendingFiles.addAll(files);
+          pendingSummary = summary;
+        });
+    Futures.await(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
+  }
+
+  @Override
+  public void close() {
+    eventLoop.close();
+    CloseHelper.quietClose(currentFile);
+  }
+
+  private void withConnection(Consumer<Connection> action) {
+    eventLoop.execute(
+        () -> {
+          Connection connection = link.getConnection();
+          if (connection != null) {
+            action.accept(connection);
+          }
+        });
+  }
+
+  private void fail(Throwable cause) {
+    List.of(clockLocked, plan, completed).forEach(future -> future.completeExceptionally(cause));
+  }
+
+  private final class Session implements Agent, ConnectionHandler {
+    private final ByteBuffer chunk = ByteBuffer.allocate(CHUNK_LENGTH);
+    private long nextProbeNs = System.nanoTime();
+
+    @Override
+    public int doWork() throws IOException {
+      Connection connection = link.getConnection();
+      if (connection == null || isSummarySent) {
+        return 0;
+      }
+      if (pendingSummary != null) {
+        return continueUpload(connection, pendingSummary);
+      }
+      long nowNs = System.nanoTime();
+      if (nowNs - nextProbeNs >= 0) {
+        nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+        Probe own = ownProgress;
+        CoordinationCodec.sendProbe(
+            connection, new Probe(nowNs, 0, own.lastSequence(), own.isResolved(), own.isDrained()));
+      }
+      return 0;
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      byte type = CoordinationCodec.readType(buffer, offset, length);
+      switch (type) {
+        case CoordinationCodec.PROBE -> {
+          Probe reply = CoordinationCodec.readProbe(buffer, offset, length);
+          runProgress = reply;
+          steering.addExchange(reply.sendHostNs(), reply.trueTimeNs(), receiveTimeNs);
+          if (steering.isLocked()) {
+            clockLocked.complete(null);
+          }
+        }
+        case CoordinationCodec.PLAN ->
+            plan.complete(CoordinationCodec.readJson(buffer, offset, length, RunPlan.class));
+        case CoordinationCodec.SUMMARY -> completed.complete(null);
+        default -> connection.close("unknown message type " + type);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      link.close();
+      fail(new IOException("the connection to the coordinator has ended: " + reason));
+    }
+
+    @Override
+    public String roleName() {
+      return "coordinator-link";
+    }
+
+    private int continueUpload(Connection connection, Summary summary) throws IOException {
+      if (connection.getQueuedBytes() > MAX_QUEUED_UPLOAD_BYTES) {
+        return 0;
+      }
+      if (currentFile != null) {
+        int length = currentFile.read(chunk.clear());
+        if (length >= 0) {
+          CoordinationCodec.sendBytes(
+              connection, CoordinationCodec.FILE_DATA, new UnsafeBuffer(chunk.array()), length);
+        } else {
+          currentFile.close();
+          currentFile = null;
+        }
+      } else if (!pendingFiles.isEmpty()) {
+        Path file = pendingFiles.removeFirst();
+        currentFile = FileChannel.open(file);
+        CoordinationCodec.sendJson(
+            connection, CoordinationCodec.FILE_NAME, file.getFileName().toString());
+      } else {
+        CoordinationCodec.sendJson(connection, CoordinationCodec.SUMMARY, summary);
+        isSummarySent = true;
+      }
+      return 1;
+    }
+  }
+}

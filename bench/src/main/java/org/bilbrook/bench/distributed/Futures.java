@@ -1,0 +1,32 @@
+package org.bilbrook.bench.distributed;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Waits for another process, and reports its failure or silence as an operating error. */
+final class Futures {
+  /** Enough to start processes on many machines one after another. */
+  static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Enough to copy the recordings of a long run over a slow network. */
+  static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
+
+  private Futures() {}
+
+  /** {@code expectedEvent} completes the sentence "timed out waiting for ...". */
+  static <T> T await(Future<T> future, Duration timeout, String expectedEvent)
+      throws IOException, InterruptedException {
+    try {
+      return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause().getMessage(), e);
+    } catch (TimeoutException e) {
+      throw new IOException(
+          "timed out after %d s waiting for %s".formatted(timeout.toSeconds(), expectedEvent), e);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.bilbrook.bench.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.bench.check.PromiseChecker;
+import org.bilbrook.bench.check.RunFacts;
+import org.bilbrook.bench.fault.FaultPlan;
+import org.bilbrook.bench.fault.NodeControl;
+import org.bilbrook.bench.load.ClientStatus;
+import org.bilbrook.bench.load.LoadGenerator;
+import org.bilbrook.bench.load.LoadStatus;
+import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.scenario.Scenario;
+import org.bilbrook.bench.scenario.Workload;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.release.ReleaseSettings;
+
+/** Runs a scenario against a new cluster on this machine, and leaves no process or data behind. */
+public final class LocalRun {
+  /** Time to set up the checker and the fault threads before the first order. */
+  private static final long START_DELAY_NS = 700_000_000;
+
+  private static final long FIRST_SEQUENCE = 1;
+
+  private final Scenario scenario;
+  private final Workload workload;
+  private final RunOptions options;
+  private final PrintWriter output;
+  private final ThreadLayout layout;
+
+  /** {@code output} receives the progress. */
+  public LocalRun(Scenario scenario, RunOptions options, PrintWriter output) {
+    this.scenario = scenario;
+    this.options = options;
+    this.output = output;
+    workload = new Workload(scenario);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    layout = options.layoutOverride().apply(ThreadLayout.compute(workload, coreCount));
+  }
+
+  /**
+   * Runs the scenario. An interrupt ends the run early, with the same clean-up.
+   *
+   * @throws IOException if the cluster does not start or a fault cannot be injected
+   */
+  public RunResult run() throws IOException, InterruptedException {
+    try (var directory = new WorkDirectory(options.keptDirectory());
+        LocalCluster cluster = startCluster(directory.getPath())) {
+      List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(scenario));
+      return runLoad(cluster, createClients(credentials));
+    }
+  }
+
+  private LocalCluster startCluster(Path directory) throws IOException {
+    var planner =
+        new TopologyPlanner(scenario, layout, Files.getFileStore(directory).getUsableSpace());
+    LocalTopology topology = planner.createTopology();
+    options.settings().forEach(topology::withSetting);
+    printLine(
+        "Scenario %s, seed %d: starting %s in %s"
+            .formatted(scenario.name(), scenario.seed(), planner.describe(), directory));
+    return LocalCluster.start(directory, topology);
+  }
+
+  private LoadGenerator.Clients createClients(List<Credentials> credentials) {
+    int gatewayCount = scenario.load().gatewayCount();
+    Map<Integer, Credentials> gateways = new HashMap<>();
+    Map<Integer, Credentials> participants = new HashMap<>();
+    for (int index = 0; index < credentials.size(); index++) {
+      if (index < gatewayCount) {
+        gateways.put(index, credentials.get(index));
+      } else {
+        participants.put(index - gatewayCount, credentials.get(index));
+      }
+    }
+    return new LoadGenerator.Clients(
+        gateways, participants, FaultPlan.drawNamedParticipants(workload), FIRST_SEQUENCE);
+  }
+
+  private RunResult runLoad(LocalCluster cluster, LoadGenerator.Clients clients)
+      throws IOException, InterruptedException {
+    printLine(
+        "Logging on %d gateways (%d threads) and %d participants (%d threads)"
+            .formatted(
+                clients.gateways().size(),
+                layout.gatewayThreadCount(),
+                clients.participants().size(),
+                layout.participantThreadCount()));
+    var clock = new TrueClock();
+    try (var load =
+        new LoadGenerator(
+            workload,
+            clock,
+            clients,
+            layout.gatewayThreadCount(),
+            layout.participantThreadCount())) {
+      var control =
+          new NodeControl(cluster.getConfig(), cluster.getAdminClient(), cluster.getNodes());
+      var session = new LoadSession(workload, clock, load, control, output);
+      LoadStatus status = session.awaitLogons();
+      var plan =
+          new RunPlan(
+              clock.nanoTime() + START_DELAY_NS + scenario.warmupNs(),
+              status.gateways().stream().map(ClientStatus::nodeName).toList(),
+              status.participants().stream().map(ClientStatus::nodeName).toList());
+      long spreadTargetNs =
+          cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
+      RunFacts facts = new RunFactsBuilder(workload, plan).build(spreadTargetNs, 0, 0);
+      try (var checker = new PromiseChecker(facts, options.sampleFile())) {
+        try (load) {
+          session.runLoad(plan, checker, LocalRun::isDrained);
+        }
+        return new RunResult(checker.finish(), createSummaryLines(session));
+      }
+    }
+  }
+
+  private static boolean isDrained(LoadStatus status) {
+    return status.isEveryOrderResolved()
+        && status.countParticipantsBefore(status.getLastSequence()) == 0;
+  }
+
+  private List<String> createSummaryLines(LoadSession session) {
+    List<String> lines = new ArrayList<>(session.getSummaryLines());
+    if (!options.settings().isEmpty()) {
+      lines.add("Settings that differ from the defaults: " + options.settings());
+    }
+    if (options.keptDirectory() != null) {
+      lines.add("Logs and data are kept in " + options.keptDirectory());
+    }
+    return lines;
+  }
+
+  private void printLine(String line) {
+    output.println(line);
+    output.flush();
+  }
+}
