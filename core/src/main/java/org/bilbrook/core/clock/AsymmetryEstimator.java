@@ -51,12 +51,13 @@ final class AsymmetryEstimator {
    *
    * @param boundNs the reported bound, or infinity
    * @param extentNs the part of the bound that jitter certainly takes up
+   * @return whether the baseline was replaced, which invalidates the split
    */
-  void addBlock(double offsetNs, double halfRoundTripNs, double boundNs, double extentNs) {
+  boolean addBlock(double offsetNs, double halfRoundTripNs, double boundNs, double extentNs) {
     if (isInherited) {
       // The inherited split has served its purpose once the clock is back within its bound.
       isInherited = Math.abs(offsetNs - asymmetryNs) > boundNs + getPathChangeNs(halfRoundTripNs);
-      return;
+      return false;
     }
     double shiftNs = Math.abs(offsetNs - baselineOffsetNs);
     double pathChangeNs = getPathChangeNs(halfRoundTripNs);
@@ -68,7 +69,7 @@ final class AsymmetryEstimator {
       baselineBoundNs = Math.min(baselineBoundNs, boundNs + Math.max(0, shiftNs - WANDER_NS));
       baselineExtentNs = Math.min(baselineExtentNs, extentNs);
       if (shiftNs > WANDER_NS + pathChangeNs) {
-        return;
+        return false;
       }
       changedBlockCount = pathChangeNs > MIN_PATH_CHANGE_NS ? changedBlockCount + 1 : 0;
       if (changedBlockCount >= PATH_CHANGE_BLOCK_COUNT) {
@@ -76,7 +77,7 @@ final class AsymmetryEstimator {
         blockCount = SETTLING_BLOCK_COUNT;
         weightSum = 0;
       } else if (changedBlockCount > 0) {
-        return;
+        return false;
       }
     }
     // Later blocks weigh more, because their envelopes rest on more probes.
@@ -85,6 +86,7 @@ final class AsymmetryEstimator {
     weightSum += weight;
     baselineOffsetNs += weight / weightSum * (offsetNs - baselineOffsetNs);
     baselineHalfRoundTripNs += weight / weightSum * (halfRoundTripNs - baselineHalfRoundTripNs);
+    return weightSum == weight;
   }
 
   /**
@@ -132,11 +134,6 @@ final class AsymmetryEstimator {
   /** Returns how much of a shift a change in the round trip since the baseline can explain. */
   double getPathChangeNs(double halfRoundTripNs) {
     return Math.abs(halfRoundTripNs - baselineHalfRoundTripNs);
-  }
-
-  /** Returns the reported bound that the split assumes. */
-  double getAssumedBoundNs() {
-    return baselineBoundNs;
   }
 
   private double getOffsetLimitNs() {

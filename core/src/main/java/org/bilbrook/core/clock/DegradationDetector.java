@@ -10,7 +10,8 @@ final class DegradationDetector {
   /** Readings outside the bound that refute it. One can be a stall between two clock reads. */
   private static final double REFUTATION_COUNT = 3;
 
-  private static final double REFUTATION_DECAY_NS = 500e6;
+  private static final int MIN_JITTER_SAMPLE_COUNT = 64;
+  private static final double REFUTATION_DECAY_NS = 2e9;
   private static final long RECOVERY_NS = 1_000_000_000;
 
   /** How long after a refutation declared bounds still allow for a false report. */
@@ -87,6 +88,10 @@ final class DegradationDetector {
         || estimator.getMaxErrorNs() + jitterNs < -boundNs) {
       return true;
     }
+    if (estimator.jitter.getSampleCount() >= MIN_JITTER_SAMPLE_COUNT
+        && estimator.jitter.getRecentDeviationNs() > Math.max(boundNs, maxDeviationNs / 2)) {
+      return true;
+    }
     // The followed error is an inference. It is corrected for whether or not it is flagged, so an
     // error that is harmless by the market's standard is not worth the risk of a false flag.
     double slackNs = MIN_SLACK_NS + 2 * estimator.asymmetry.getDeviationNs();
@@ -101,7 +106,7 @@ final class DegradationDetector {
     deviationScore =
         Numbers.clamp(
             deviationScore + Math.min(ratio, MAX_DEVIATION_INCREMENT) - 1, 0, DEVIATION_THRESHOLD);
-    double deviationNs = estimator.jitter.getDeviationNs();
+    double deviationNs = estimator.jitter.getRecentDeviationNs();
     if (deviationNs > RECOVERY_DEVIATION_SHARE * maxDeviationNs) {
       lastNoisyTimeNs = nowNs;
       isNoisy |= deviationScore == DEVIATION_THRESHOLD && deviationNs > maxDeviationNs;

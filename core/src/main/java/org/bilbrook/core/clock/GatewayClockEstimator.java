@@ -98,10 +98,7 @@ public final class GatewayClockEstimator {
 
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     double previousErrorNs = errorNs;
-    errorNs =
-        settings.strictReportedBounds()
-            ? limitToReportedBound(estimator.getErrorNs())
-            : estimator.getErrorNs();
+    errorNs = selectErrorNs();
     correctionNs = estimator.getPrior().getMarketOffsetNs() + Math.round(errorNs);
     boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
 
@@ -233,12 +230,16 @@ public final class GatewayClockEstimator {
         : ClockStatus.HEALTHY;
   }
 
-  /** Limits a correction so that no error that is still possible exceeds the report after it. */
-  private double limitToReportedBound(double estimateNs) {
+  private double selectErrorNs() {
+    if (degradation.isRefuted()) {
+      return estimator.getFollowedErrorNs();
+    }
+    double estimateNs = estimator.getErrorNs();
     double reportedNs = estimator.getReportedBoundNs();
-    if (degradation.isRefuted() || Double.isInfinite(reportedNs)) {
+    if (!settings.strictReportedBounds() || Double.isInfinite(reportedNs)) {
       return estimateNs;
     }
+    // No error that is still possible may exceed the report after the correction.
     double minErrorNs =
         Numbers.clampMagnitude(estimator.getMinErrorNs() - 2 * getExtentNs(), reportedNs);
     double maxErrorNs =
@@ -255,9 +256,11 @@ public final class GatewayClockEstimator {
             ? Math.max(reportedNs + Math.abs(errorNs), 3 * estimator.jitter.getDeviationNs())
             : 0;
     if (!hasReport || degradation.isReportInDoubt() || status.isFlagged()) {
-      double bracketNs =
-          Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
-      double jitterNs = 1.5 * getExtentNs() + Math.abs(estimator.getReadingJitterNs());
+      double bracketNs = estimator.getCausalRadiusNs(errorNs);
+      double jitterNs =
+          1.5 * getExtentNs()
+              + 3 * Math.min(estimator.readings.getOutlierNs(), (double) settings.maxWindowNs())
+              + Math.abs(estimator.getReadingJitterNs());
       radiusNs =
           Math.max(radiusNs, bracketNs + jitterNs + errorChangeNs + backdating.getExcessNs());
     }

@@ -103,6 +103,11 @@ final class JitterModel {
     return deviationNs;
   }
 
+  /** Returns the standard deviation over the last quarter to one second. */
+  double getRecentDeviationNs() {
+    return Math.sqrt(recentVariance);
+  }
+
   /** Returns a magnitude that the noise practically never exceeds. */
   double getExtentNs() {
     return Math.max(4.2 * deviationNs, peakNs);
@@ -116,12 +121,14 @@ final class JitterModel {
     double[] scores = new double[ClockSummary.KNOT_COUNT];
     double lowTailMean = 0;
     double highTailMean = 0;
+    double variance = 0;
     double cumulative = 0;
     int knotIndex = 1;
     for (int bin = 0; bin < BIN_COUNT; bin++) {
       double share = binWeights[bin] * INTERVAL_COUNT / histogramWeight;
       double lowScore = bin * BIN_WIDTH - RANGE;
       double next = cumulative + share;
+      variance += share / INTERVAL_COUNT * Numbers.square(lowScore + BIN_WIDTH / 2);
       lowTailMean += Math.max(0, Math.min(next, 1) - cumulative) * (lowScore + BIN_WIDTH / 2);
       highTailMean +=
           Math.max(0, next - Math.max(cumulative, INTERVAL_COUNT - 1)) * (lowScore + BIN_WIDTH / 2);
@@ -133,7 +140,9 @@ final class JitterModel {
     scores[0] = Math.min(scores[1], 2 * lowTailMean - scores[1]);
     scores[INTERVAL_COUNT] = 2 * highTailMean - scores[INTERVAL_COUNT - 1];
 
-    double scaleNs = Math.min(deviationNs, 1e7);
+    // Scores are too large while the scale lags behind a growing jitter, so they give only the
+    // shape.
+    double scaleNs = Math.min(deviationNs / Math.sqrt(variance), 1e7);
     int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
     for (int index = 0; index < knotsNs.length; index++) {
       int knotNs = (int) Math.round(scores[index] * scaleNs);

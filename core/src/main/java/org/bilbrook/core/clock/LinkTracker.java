@@ -23,8 +23,9 @@ public final class LinkTracker {
   private static final int MIN_RATE_BLOCK_COUNT = 4;
 
   /** A remote clock that contradicts causality by more than this has jumped. */
-  private static final double MAX_CONTRADICTION_NS = 1e6;
+  private static final double MIN_JUMP_NS = 1e6;
 
+  private static final double MIN_CONTRADICTION_NS = 10_000;
   private static final double LOSS_SCALE_NS = 2_000;
   private static final double LOSS_GAIN = 1.0 / 32;
   private static final double LOSS_RATIO = 0.7;
@@ -56,6 +57,9 @@ public final class LinkTracker {
   private long blockCount;
   private int horizon;
   private double deviationNs;
+  private double queueingNs;
+  private double congestionNs;
+  private double previousHalfRoundTripNs;
 
   /** Forgets everything, as for a new connection. */
   public void reset() {
@@ -92,7 +96,7 @@ public final class LinkTracker {
     double validHeldNs = (double) Math.max(0, heldNs);
     double uplinkNs = nowNs - remoteNs;
     double downlinkNs = remoteNs - validHeldNs - sentNs;
-    if (bracket.addProbe(remoteNs, uplinkNs, downlinkNs, validHeldNs) > MAX_CONTRADICTION_NS) {
+    if (bracket.addProbe(remoteNs, uplinkNs, downlinkNs, validHeldNs) > MIN_JUMP_NS) {
       reset();
       return addExchange(sendTimeNs, remoteTimeNs, heldNs, receiveTimeNs);
     }
@@ -110,7 +114,9 @@ public final class LinkTracker {
     if (blockCount == 0) {
       fitTimeNs = nowNs;
       fitHorizon(LONG_TERM, fineHistory, 1, 0);
-      deviationNs = halfRoundTripsNs[LONG_TERM] / 2;
+      deviationNs = getHalfRoundTripNs() / 2;
+      queueingNs = deviationNs;
+      congestionNs = 0;
     }
     return isNewOrigin;
   }
@@ -155,7 +161,17 @@ public final class LinkTracker {
 
   /** Returns half the round trip without queueing, over the horizon in use. */
   double getHalfRoundTripNs() {
-    return halfRoundTripsNs[horizon];
+    return Math.max(0, halfRoundTripsNs[horizon]);
+  }
+
+  /** Returns how much of the offset may reflect a change of the path that no horizon shows yet. */
+  double getUnsettledNs() {
+    return Math.abs(getOffsetNs() - predictOffsetNs(horizon, nowNs)) + congestionNs;
+  }
+
+  /** Returns how far from {@code offsetNs} the latest exchange alone allows the offset to be. */
+  double getProbeRadiusNs(double offsetNs) {
+    return bracket.getProbeRadiusNs(offsetNs);
   }
 
   /** Returns the standard deviation of the offset's error that is due to queueing. */
@@ -183,15 +199,26 @@ public final class LinkTracker {
     int fineCount = fineHistory.getSize();
     int coarseCount = coarseHistory.getSize();
     boolean hasRate = fineCount >= MIN_RATE_BLOCK_COUNT;
-    double slowRate = hasRate ? fineHistory.fitRate(fineCount) : 0;
-    double fastRate = hasRate ? fineHistory.fitRate(MIN_RATE_BLOCK_COUNT) : 0;
+    double slowRate = hasRate ? fineHistory.fitRate(fineCount, rates[SLOW_SLEW]) : 0;
+    double fastRate = hasRate ? fineHistory.fitRate(MIN_RATE_BLOCK_COUNT, slowRate) : 0;
     double longTermRate =
-        coarseCount >= MIN_RATE_BLOCK_COUNT ? coarseHistory.fitRate(coarseCount) : slowRate;
+        coarseCount >= MIN_RATE_BLOCK_COUNT
+            ? coarseHistory.fitRate(coarseCount, rates[LONG_TERM])
+            : slowRate;
     fitHorizon(LONG_TERM, coarseHistory, coarseCount, longTermRate);
     fitHorizon(SLOW_WANDER, coarseHistory, Math.min(coarseCount, 4), longTermRate);
     fitHorizon(FAST_WANDER, fineHistory, Math.min(fineCount, 8), longTermRate);
     fitHorizon(SLOW_SLEW, fineHistory, fineCount, slowRate);
     fitHorizon(FAST_SLEW, fineHistory, Math.min(fineCount, MIN_RATE_BLOCK_COUNT), fastRate);
+
+    selectHorizon();
+
+    congestionNs =
+        Math.max(
+            0,
+            fineHistory.getHalfRoundTripNs(Math.min(fineCount, 8), rates[SLOW_SLEW])
+                - getHalfRoundTripNs()
+                - MIN_CONTRADICTION_NS);
 
     // The more the envelopes still fall with a longer history, the less certain they are.
     double recentHalfRoundTripNs =
@@ -206,7 +233,13 @@ public final class LinkTracker {
     double downlinkTimeNs = fineHistory.downlink.getTimeNs(0);
     double uplinkNs = fineHistory.uplink.getTransitNs(0, 0, 0);
     double downlinkNs = fineHistory.downlink.getTransitNs(0, 0, 0);
-    double halfRoundTripNs = fineHistory.getHalfRoundTripNs(1, rates[horizon]);
+    // One block can span a jump of the clock, so a lower round trip counts once it has repeated.
+    double blockHalfRoundTripNs = fineHistory.getHalfRoundTripNs(1, rates[horizon]);
+    double halfRoundTripNs =
+        blockCount == 0
+            ? blockHalfRoundTripNs
+            : Math.max(blockHalfRoundTripNs, previousHalfRoundTripNs - queueingNs);
+    previousHalfRoundTripNs = blockHalfRoundTripNs;
     if (blockCount % FINE_BLOCKS_PER_COARSE_BLOCK == 0) {
       coarseHistory.uplink.startBlock(uplinkTimeNs, uplinkNs);
       coarseHistory.downlink.startBlock(downlinkTimeNs, downlinkNs);
@@ -223,7 +256,7 @@ public final class LinkTracker {
    * Queueing cannot do that, so a burst of load never favours a horizon that follows it.
    */
   private void scoreHorizons() {
-    double delayNs = blockHalfRoundTrips.getLowestNs(blockHalfRoundTrips.getSize(), 0, 0);
+    double delayNs = getBlockDelayNs();
     for (int index = 0; index < HORIZON_COUNT; index++) {
       double uplinkNs =
           fineHistory.uplink.getTransitNs(0, -rates[index], fitTimeNs) + offsetsNs[index];
@@ -233,17 +266,42 @@ public final class LinkTracker {
       losses[index] +=
           LOSS_GAIN * (Math.log1p(Numbers.square(deficitNs / LOSS_SCALE_NS)) - losses[index]);
     }
+    double excessNs = fineHistory.getHalfRoundTripNs(1, rates[horizon]) - delayNs;
+    queueingNs +=
+        LOSS_GAIN * (Math.min(excessNs, 4 * queueingNs + MIN_CONTRADICTION_NS) - queueingNs);
+  }
+
+  /**
+   * A horizon whose round trip is well below that of any single block spans a change of the clock:
+   * one envelope is from before it and one from after.
+   */
+  private void selectHorizon() {
+    double minHalfRoundTripNs = getBlockDelayNs() - MIN_CONTRADICTION_NS - queueingNs;
     horizon = LONG_TERM;
+    if (blockCount <= 2 * MIN_RATE_BLOCK_COUNT) {
+      return;
+    }
     for (int index = 1; index < HORIZON_COUNT; index++) {
-      if (losses[index] < LOSS_RATIO * losses[horizon] - LOSS_MARGIN) {
+      if (halfRoundTripsNs[horizon] < minHalfRoundTripNs
+          || (halfRoundTripsNs[index] >= minHalfRoundTripNs
+              && losses[index] < LOSS_RATIO * losses[horizon] - LOSS_MARGIN)) {
         horizon = index;
       }
     }
+    if (halfRoundTripsNs[SLOW_WANDER] < minHalfRoundTripNs) {
+      coarseHistory.truncate(1);
+      Arrays.fill(losses, 0);
+    }
+  }
+
+  /** Returns the lowest half round trip within one block, which a moving clock hardly affects. */
+  private double getBlockDelayNs() {
+    return blockHalfRoundTrips.getLowestNs(blockHalfRoundTrips.getSize(), 0, 0);
   }
 
   private void fitHorizon(int index, TransitHistory history, int historyBlockCount, double rate) {
     rates[index] = rate;
     offsetsNs[index] = history.computeOffsetNs(historyBlockCount, rate, nowNs);
-    halfRoundTripsNs[index] = Math.max(0, history.getHalfRoundTripNs(historyBlockCount, rate));
+    halfRoundTripsNs[index] = history.getHalfRoundTripNs(historyBlockCount, rate);
   }
 }

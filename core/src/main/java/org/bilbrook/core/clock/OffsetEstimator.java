@@ -13,6 +13,9 @@ final class OffsetEstimator {
   /** A larger move of the prior's centre invalidates a baseline that is net of the old centre. */
   private static final long MAX_CENTRE_SHIFT_NS = 15_000;
 
+  /** A report that tightens by more than this could contradict the split in force. */
+  private static final double MAX_BOUND_DECREASE_NS = 5_000;
+
   final JitterModel jitter = new JitterModel();
   final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
@@ -24,6 +27,7 @@ final class OffsetEstimator {
   private long probeCount;
   private long blockCount;
   private double boundNs = Double.POSITIVE_INFINITY;
+  private double posteriorBoundNs;
   private double marketBoundNs;
   private double differenceNs;
 
@@ -70,17 +74,17 @@ final class OffsetEstimator {
         probe.getReportedBoundNs() > 0
             ? (double) probe.getReportedBoundNs()
             : Double.POSITIVE_INFINITY;
-    boolean isBoundTighter = boundNs < asymmetry.getAssumedBoundNs() / 2;
-    if (link.getBlockCount() != blockCount || Long.bitCount(probeCount) == 1) {
+    boolean isBoundTighter = boundNs < posteriorBoundNs - MAX_BOUND_DECREASE_NS;
+    if (link.getBlockCount() != blockCount || Long.bitCount(probeCount) == 1 || isBoundTighter) {
       blockCount = link.getBlockCount();
-      asymmetry.addBlock(
-          getApparentOffsetNs() - prior.getCentreNs(),
-          link.getHalfRoundTripNs(),
-          boundNs,
-          getCertainExtentNs());
-      if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0
-          || !asymmetry.isSettled()
-          || isBoundTighter) {
+      boolean isNewBaseline =
+          asymmetry.addBlock(
+              getApparentOffsetNs() - prior.getCentreNs(),
+              link.getHalfRoundTripNs(),
+              boundNs,
+              getCertainExtentNs());
+      if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0 || isNewBaseline || isBoundTighter) {
+        posteriorBoundNs = boundNs;
         asymmetry.updatePosterior(
             prior, marketBoundNs + Math.abs(prior.getCentreNs() - prior.getMarketOffsetNs()));
       }
@@ -119,7 +123,7 @@ final class OffsetEstimator {
 
   /** Returns how much of a shift in the followed error may be due to the path. */
   double getPathChangeNs() {
-    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs());
+    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs()) + link.getUnsettledNs();
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
@@ -140,6 +144,15 @@ final class OffsetEstimator {
     return readings.getOffsetNs()
         + link.getMaxOffsetNs()
         - prior.getMarketOffsetNs()
+        + getToleranceNs();
+  }
+
+  /**
+   * Returns how far from {@code errorNs} the latest probe allows the error without jitter to be.
+   */
+  double getCausalRadiusNs(double errorNs) {
+    return link.getProbeRadiusNs(errorNs + prior.getMarketOffsetNs() - readings.getOffsetNs())
+        + link.getUnsettledNs()
         + getToleranceNs();
   }
 

@@ -17,6 +17,7 @@ final class ReadingTracker {
   private static final double INITIAL_RATE_VARIANCE = Numbers.square(100e-6);
   private static final double MAX_RATE_VARIANCE = Numbers.square(1e-3);
   private static final double OUTLIER_SCORE = 7;
+  private static final double OUTLIER_DECAY = 0.98;
   private static final double CHANGE_ALLOWANCE = 0.6;
   private static final double CHANGE_THRESHOLD = 14;
 
@@ -31,6 +32,7 @@ final class ReadingTracker {
   private double residualNs;
   private double previousDifferenceNs;
   private boolean wasOutlier;
+  private double outlierNs;
   private double riseScore;
   private double fallScore;
   private double riseStartNs;
@@ -43,6 +45,7 @@ final class ReadingTracker {
   /** Makes the next reading the offset, as after a signalled step. The jitter model is kept. */
   void reset() {
     hasReading = false;
+    outlierNs = 0;
   }
 
   /**
@@ -68,6 +71,7 @@ final class ReadingTracker {
     double residualVariance = offsetVariance + Numbers.square(jitter.getDeviationNs());
     double score = residualNs / Math.sqrt(residualVariance);
     boolean isOutlier = Math.abs(score) > OUTLIER_SCORE;
+    outlierNs = Math.max(OUTLIER_DECAY * outlierNs, isOutlier ? Math.abs(residualNs) : 0);
     if (isOutlier && wasOutlier && Math.abs(changeNs) < Math.abs(residualNs) / 2) {
       // Two outliers that agree are a step, or a ramp too steep for the filter.
       rateVariance = Math.max(rateVariance, INITIAL_RATE_VARIANCE);
@@ -96,6 +100,11 @@ final class ReadingTracker {
   /** Returns the latest reading's deviation from the prediction. */
   double getResidualNs() {
     return residualNs;
+  }
+
+  /** Returns the size of recent outliers, which show a noisier clock before its model does. */
+  double getOutlierNs() {
+    return outlierNs;
   }
 
   private void restartAt(double differenceNs) {

@@ -39,10 +39,34 @@ final class TransitHistory {
         / 2;
   }
 
-  /** Fits the remote clock's rate error to the newest {@code blockCount} blocks. */
-  double fitRate(int blockCount) {
-    double rate = findWidestBandRate(blockCount);
-    return refineRate(blockCount, refineRate(blockCount, rate));
+  /**
+   * Fits the remote clock's rate error to the newest {@code blockCount} blocks. A change of one
+   * direction's delay tilts the widest band, so the previous rate is tried as a start too.
+   */
+  double fitRate(int blockCount, double previousRate) {
+    double bandRate = refineRate(blockCount, findWidestBandRate(blockCount));
+    return refineRate(
+        blockCount,
+        computeSupport(blockCount, bandRate) > computeSupport(blockCount, previousRate)
+            ? bandRate
+            : previousRate);
+  }
+
+  /** Returns the total weight of the minima, which is highest when many lie on the envelopes. */
+  private double computeSupport(int blockCount, double rate) {
+    double lowestUplinkNs = uplink.getLowestNs(blockCount, -rate, 0);
+    double lowestDownlinkNs = downlink.getLowestNs(blockCount, rate, 0);
+    double support = 0;
+    for (int age = 0; age < blockCount; age++) {
+      support +=
+          computeWeight(uplink.getTransitNs(age, -rate, 0) - lowestUplinkNs)
+              + computeWeight(downlink.getTransitNs(age, rate, 0) - lowestDownlinkNs);
+    }
+    return support;
+  }
+
+  private static double computeWeight(double excessNs) {
+    return 1 / (WEIGHT_SCALE_NS * WEIGHT_SCALE_NS + excessNs * excessNs);
   }
 
   /** Maximizes the gap between the two envelopes, which is concave in the rate. */
@@ -78,7 +102,7 @@ final class TransitHistory {
       for (int age = 0; age < blockCount; age++) {
         double excessNs = history.getTransitNs(age, sign * rate, 0) - lowestNs;
         double timeNs = history.getTimeNs(age) - history.getTimeNs(0);
-        double weight = 1 / (WEIGHT_SCALE_NS * WEIGHT_SCALE_NS + excessNs * excessNs);
+        double weight = computeWeight(excessNs);
         weightSum += weight;
         timeSum += weight * timeNs;
         excessSum += weight * excessNs;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.clock.HostClocks;
 
 /**
  * A host's two clocks.
@@ -17,8 +18,6 @@ import org.agrona.concurrent.NanoClock;
  */
 public record HostClock(NanoClock monotonicClock, EpochNanoClock realTimeClock, long kernelId) {
   public static final long UNKNOWN_KERNEL = 0;
-
-  private static final int READ_COUNT = 3;
 
   /** Derives a kernel identifier from Linux's boot id and time namespace. */
   static long readKernelId() {
@@ -33,19 +32,8 @@ public record HostClock(NanoClock monotonicClock, EpochNanoClock realTimeClock, 
     }
   }
 
-  /** Returns real time minus monotonic time, from the least interrupted of several readings. */
+  /** Returns real time minus monotonic time. */
   long measureOffsetNs() {
-    long minDurationNs = Long.MAX_VALUE;
-    long offsetNs = 0;
-    for (int attempt = 0; attempt < READ_COUNT; attempt++) {
-      long startNs = monotonicClock.nanoTime();
-      long realTimeNs = realTimeClock.nanoTime();
-      long durationNs = monotonicClock.nanoTime() - startNs;
-      if (durationNs < minDurationNs) {
-        minDurationNs = durationNs;
-        offsetNs = realTimeNs - startNs - durationNs / 2;
-      }
-    }
-    return offsetNs;
+    return new HostClocks(monotonicClock, realTimeClock).measureOffsetNs();
   }
 }

@@ -131,8 +131,9 @@ public final class TimeSynchronizer implements Agent {
       updateTimeNs = nowNs;
       updateClock(nowNs, elapsedNs);
     }
+    // A floor within the nodes' normal disagreement is waited out instead.
     long floorNs = clock.getRequestedFloorNs();
-    if (clock.isInitialized() && floorNs > clock.toMarketTimeNs(nowNs)) {
+    if (clock.isInitialized() && floorNs > clock.toMarketTimeNs(nowNs) + AGREEMENT_NS) {
       stepFloorNs = floorNs;
       clock.setMapping(new TimeMapping(nowNs, floorNs, clock.getMapping().slew()));
     }

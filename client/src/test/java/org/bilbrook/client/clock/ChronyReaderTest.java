@@ -1,0 +1,139 @@
+package org.bilbrook.client.clock;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChronyReaderTest {
+  private final List<Process> daemons = new ArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopDaemons() throws InterruptedException {
+    for (Process daemon : daemons) {
+      daemon.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void boundIsOffsetPlusDispersionPlusHalfDelay() throws IOException {
+    BoundReport report =
+        ChronyReader.parseTracking(
+            "C0000201,192.0.2.1,4,1799224175.99,-0.000003000,0.1,0.1,12.5,-0.500,1.500,0.000040000,0.000007000,16.0,Normal",
+            0);
+
+    assertEquals(30_000, report.getBoundNs(0));
+    assertEquals(33_000, (double) report.getBoundNs(1_000_000_000), 1);
+    assertEquals(ClockSource.NO_BOUND, report.getBoundNs(60_000_000_000L));
+  }
+
+  @Test
+  void rejectsOtherOutput() {
+    assertThrows(
+        IOException.class, () -> ChronyReader.parseTracking("506 Cannot talk to daemon", 0));
+    assertThrows(
+        IOException.class, () -> ChronyReader.parseTracking("a,b,c,d,e,f,g,h,i,j,k,l,m,n", 0));
+  }
+
+  /** Both daemons run with -x, so neither touches the system clock, and use loopback only. */
+  @Test
+  @Timeout(60)
+  void followsRealDaemon() throws Exception {
+    assumeTrue(
+        findProgram("chronyd").isPresent() && findProgram("chronyc").isPresent(),
+        "chrony is not installed");
+    int port;
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    // The offset option makes the client believe that the system clock is 2 ms wrong.
+    List<String> clientCommand =
+        startDaemon(
+            "client",
+            "port 0",
+            "server 127.0.0.1 port " + port + " minpoll -4 maxpoll -4 offset 0.002");
+    try (DaemonClockSource source = DaemonClockSource.openChrony(clientCommand)) {
+      assertEquals(ClockSource.NO_BOUND, source.getBoundNs(), "bound before a server exists");
+
+      List<String> serverCommand =
+          startDaemon(
+              "server",
+              "port " + port,
+              "bindaddress 127.0.0.1",
+              "allow 127.0.0.1",
+              "local stratum 3");
+      waitUntil(() -> source.getBoundNs() != ClockSource.NO_BOUND);
+
+      assertTrue(source.getBoundNs() >= 1_990_000, "bound " + source.getBoundNs());
+      assertEquals(
+          BoundReport.UNSYNCHRONIZED,
+          new ChronyReader(serverCommand).readReport(0),
+          "local reference");
+    }
+    stopDaemons();
+    assertThrows(IOException.class, () -> DaemonClockSource.openChrony(clientCommand));
+  }
+
+  /** Starts chronyd and returns the chronyc command that reaches it. */
+  private List<String> startDaemon(String name, String... directives) throws Exception {
+    Path socket = directory.resolve(name + ".sock");
+    List<String> lines = new ArrayList<>(List.of(directives));
+    lines.addAll(
+        List.of(
+            "cmdport 0",
+            "bindcmdaddress " + socket,
+            "pidfile " + directory.resolve(name + ".pid")));
+    Path configFile = Files.write(directory.resolve(name + ".conf"), lines);
+    Path logFile = directory.resolve(name + ".log");
+    Process daemon =
+        new ProcessBuilder(
+                findProgram("chronyd").orElseThrow(),
+                "-x",
+                "-d",
+                "-4",
+                "-U",
+                "-u",
+                System.getProperty("user.name"),
+                "-f",
+                configFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    daemons.add(daemon);
+    waitUntil(() -> Files.exists(socket) || !daemon.isAlive());
+    assertTrue(daemon.isAlive(), Files.readString(logFile));
+    return List.of(findProgram("chronyc").orElseThrow(), "-h", socket.toString());
+  }
+
+  private static Optional<String> findProgram(String name) {
+    return Stream.of(
+            (System.getenv("PATH") + File.pathSeparator + "/usr/sbin").split(File.pathSeparator))
+        .map(entry -> Path.of(entry, name))
+        .filter(Files::isExecutable)
+        .map(Path::toString)
+        .findFirst();
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.bilbrook.client.clock;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.bilbrook.core.clock.Probe;
+import org.junit.jupiter.api.Test;
+
+class ProbeSamplerTest {
+  private final ManualHost host = new ManualHost();
+  private final ProbeSampler sampler =
+      new ProbeSampler(new SystemClockSource(host.clocks, 7_000), host.clocks.monotonicClock());
+
+  @Test
+  void echoesServiceTimeWithHeldTimeUntilCleared() {
+    sampler.recordServiceTime(42, host.monotonicNs);
+    host.monotonicNs += 900;
+
+    Probe probe = sampler.sampleProbe();
+    assertEquals(42, probe.getEchoNs());
+    assertEquals(900, probe.getHeldNs());
+    assertEquals(7_000, probe.getReportedBoundNs());
+
+    sampler.clearEcho();
+    assertEquals(Probe.NO_ECHO, sampler.sampleProbe().getEchoNs());
+  }
+
+  @Test
+  void stallBetweenReadsIsNeitherJitterNorStep() {
+    host.stallNs = 3_000_000;
+    Probe probe = sampler.sampleProbe();
+    assertEquals(host.offsetNs, probe.getReadingNs() - probe.getMonotonicNs());
+
+    SystemClockSource source = new SystemClockSource(host.clocks, 1);
+    host.stallNs = 3_000_000;
+    assertEquals(0, source.getStepCount());
+  }
+
+  @Test
+  void signalsEachStepOnce() {
+    host.offsetNs -= 500_000;
+    assertEquals(1, sampler.sampleProbe().getStepCount());
+    assertEquals(1, sampler.sampleProbe().getStepCount());
+    host.offsetNs += 37_000_000_000L;
+    assertEquals(2, sampler.sampleProbe().getStepCount());
+  }
+
+  @Test
+  void reportsLargestBoundSincePreviousProbe() throws IOException {
+    Queue<Long> boundsNs = new ArrayDeque<>(List.of(90_000L, 10_000L));
+    try (DaemonClockSource source =
+        new DaemonClockSource(
+            host.clocks, nowNs -> new BoundReport(boundsNs.remove(), 0, nowNs, nowNs + 1))) {
+      ProbeSampler daemonSampler = new ProbeSampler(source, host.clocks.monotonicClock());
+      assertEquals(90_000, daemonSampler.sampleProbe().getReportedBoundNs());
+      source.refreshReport();
+      assertEquals(90_000, daemonSampler.sampleProbe().getReportedBoundNs());
+      assertEquals(10_000, daemonSampler.sampleProbe().getReportedBoundNs());
+    }
+  }
+
+  @Test
+  void rejectsFixedBoundOfZero() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> SystemClockSource.createWithFixedBound(Duration.ZERO));
+  }
+}

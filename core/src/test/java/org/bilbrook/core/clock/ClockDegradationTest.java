@@ -1,0 +1,203 @@
+package org.bilbrook.core.clock;
+
+import static org.bilbrook.core.clock.GatewayClockEstimatorTest.createGateway;
+import static org.bilbrook.core.clock.GatewayClockEstimatorTest.runWarmUp;
+import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Detection of clocks that misreport or degrade, their bounds once flagged, and recovery. */
+class ClockDegradationTest {
+  private static final double DETECTION_LIMIT_S = 0.25;
+
+  @ParameterizedTest
+  @CsvSource({
+    "-500, 8, 60, 1000, false", "500, 1, 60, 1000, false", "-500, 1e-9, 60, 1000, false",
+    "-500, 8, 245, 1000, false", "500, 1, 245, 20000, false", "-500, 1e-9, 245, 20000, false",
+    "-500, 8, 245, 1000, true", "500, 1, 245, 1000, true", "-500, 0.006, 245, 1000, true",
+    "500, 1, 60, 20000, true"
+  })
+  void flagsAndFollowsUndeclaredRamp(
+      double toUs,
+      double durationS,
+      double delayUs,
+      double frameIntervalUs,
+      boolean isMonotonicDisciplined) {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.offsetUs = createRamp(20, toUs, 8, durationS);
+      gateway.uplinkUs = timeS -> delayUs;
+      gateway.downlinkUs = timeS -> delayUs;
+      gateway.frameIntervalUs = frameIntervalUs;
+      gateway.isMonotonicDisciplined = isMonotonicDisciplined;
+      runWarmUp(gateway);
+      gateway.runUntil(10 + durationS);
+
+      double crossingS = 8 + durationS * (Math.copySign(144, toUs) - 20) / (toUs - 20);
+      assertDetected(gateway, 8, crossingS);
+      gateway.clearStatistics();
+      gateway.runUntil(30);
+      assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
+      assertTrue(gateway.getCorrectionErrorUs() < 8, "error " + gateway.getCorrectionErrorUs());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 4, 1000", "false, 1e-9, 1000", "false, 4, 20000", "true, 4, 1000"})
+  void flagsGrowingJitter(boolean isDeclared, double durationS, double frameIntervalUs) {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.jitterUs = createRamp(3, 125, 8, durationS);
+      gateway.reportedBoundUs = createRamp(45, isDeclared ? 600 : 45, 8, durationS);
+      gateway.frameIntervalUs = frameIntervalUs;
+      runWarmUp(gateway);
+      gateway.runUntil(20);
+
+      assertDetected(gateway, 8, 8 + durationS * (65 - 3) / (125 - 3));
+      assertEquals(
+          isDeclared ? ClockStatus.HIGH_DEVIATION : ClockStatus.BOUND_REFUTED,
+          gateway.estimator.getStatus());
+      assertEquals(125_000 * 1.15, gateway.estimator.createSummary().jitterKnotsNs()[28], 35_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1_000, 20_000})
+  void wideHeavyTailedJitterWithinLimitsIsNotFlagged(double frameIntervalUs) {
+    for (long seed = 0; seed < 50; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.jitterShape = random -> Math.min(4, random.nextExponential() - 1);
+      gateway.jitterUs = timeS -> 40;
+      gateway.reportedBoundUs = timeS -> 180;
+      gateway.frameIntervalUs = frameIntervalUs;
+      gateway.runUntil(40);
+
+      assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses, "seed " + seed);
+    }
+  }
+
+  @Test
+  void recoversWithoutIntervention() {
+    SimulatedGateway gateway = createGateway(1);
+    DoubleUnaryOperator rise = createRamp(0, 1, 8, 1);
+    DoubleUnaryOperator fall = createRamp(1, 0, 12, 2);
+    gateway.offsetUs = timeS -> 20 + 480 * rise.applyAsDouble(timeS) * fall.applyAsDouble(timeS);
+    gateway.jitterUs = timeS -> 3 + 100 * rise.applyAsDouble(timeS) * fall.applyAsDouble(timeS);
+    runWarmUp(gateway);
+    gateway.runUntil(17);
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, gateway.flaggedViolationCount);
+
+    gateway.runUntil(80);
+    assertEquals(45_000 + 20_000, (double) gateway.estimator.getBoundNs(), 2_000);
+  }
+
+  @Test
+  void reconnectingDoesNotTurnErrorIntoAsymmetry() {
+    SimulatedGateway gateway = createGateway(2);
+    gateway.offsetUs = createRamp(20, -200, 8, 1);
+    gateway.uplinkUs = timeS -> 245;
+    gateway.downlinkUs = timeS -> 245;
+    gateway.runUntil(12);
+    ClockSummary summary = gateway.estimator.createSummary();
+    gateway.estimator = new GatewayClockEstimator(2, ClockSettings.DEFAULTS);
+    gateway.estimator.startSession();
+    gateway.estimator.restore(summary);
+    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.clearStatistics();
+    gateway.runUntil(20);
+
+    assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+    assertEquals(-200_000, (double) gateway.estimator.getCorrectionNs(), 3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {37e6, -37e6, -20_000})
+  void refusesOffsetBeyondWindowFromFirstFrameAndRecovers(double offsetUs) {
+    SimulatedGateway gateway = createGateway(3);
+    runWarmUp(gateway);
+    gateway.offsetUs = timeS -> offsetUs;
+    gateway.runUntil(8);
+    assertEquals(Set.of(ClockStatus.OFFSET_BEYOND_WINDOW), gateway.statuses);
+
+    gateway.offsetUs = timeS -> 20;
+    gateway.runUntil(11);
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, gateway.violationCount);
+    assertEquals(20_000, (double) gateway.estimator.getCorrectionNs(), 2_000);
+  }
+
+  @Test
+  void refusesClockThatStarts37SecondsOut() {
+    SimulatedGateway gateway = new SimulatedGateway(4);
+    gateway.offsetUs = timeS -> 37e6;
+    gateway.runUntil(5);
+
+    assertEquals(Set.of(ClockStatus.OFFSET_BEYOND_WINDOW), gateway.statuses);
+  }
+
+  @Test
+  void refusesBoundBeyondWindowUntilItShrinks() {
+    SimulatedGateway gateway = createGateway(5);
+    gateway.uplinkUs = timeS -> 500;
+    gateway.reportedBoundUs = timeS -> 380_000;
+    gateway.runUntil(5);
+    assertEquals(Set.of(ClockStatus.BOUND_BEYOND_WINDOW), gateway.statuses);
+
+    gateway.reportedBoundUs = timeS -> 45;
+    gateway.clearStatistics();
+    gateway.runUntil(8);
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {500, 1_000})
+  void flagsBackdatingWithWholeExcessAndRecovers(double frameIntervalUs) {
+    SimulatedGateway gateway = createGateway(6);
+    gateway.frameIntervalUs = frameIntervalUs;
+    gateway.backdatingUs = createRamp(0, -300, 8, 1);
+    runWarmUp(gateway);
+    gateway.runUntil(11);
+
+    assertTrue(
+        gateway.firstFlagTimeS > 8 && gateway.firstFlagTimeS < 8.5 + DETECTION_LIMIT_S,
+        "flagged at " + gateway.firstFlagTimeS);
+    assertEquals(ClockStatus.BACKDATING, gateway.estimator.getStatus());
+    assertEquals(350_000, gateway.estimator.createSummary().backdatingExcessNs(), 50_000);
+
+    gateway.backdatingUs = timeS -> 0;
+    gateway.runUntil(14);
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+  }
+
+  @Test
+  void stallsAndBacklogAreNotBackdating() {
+    SimulatedGateway gateway = createGateway(7);
+    runWarmUp(gateway);
+    for (int stallIndex = 1; stallIndex <= 500; stallIndex++) {
+      gateway.stallUntil(6.01 + stallIndex * 0.004);
+    }
+    gateway.stallUntil(13);
+    gateway.estimator.startSession();
+    gateway.backdatingUs = createRamp(-2e6, 0, 13, 0.5);
+    gateway.runUntil(15);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  private static void assertDetected(SimulatedGateway gateway, double startS, double crossingS) {
+    assertTrue(
+        gateway.firstFlagTimeS >= startS && gateway.firstFlagTimeS < crossingS + DETECTION_LIMIT_S,
+        "flagged at " + gateway.firstFlagTimeS + " s, error passed 150 us at " + crossingS + " s");
+    assertEquals(0, gateway.flaggedViolationCount);
+  }
+}

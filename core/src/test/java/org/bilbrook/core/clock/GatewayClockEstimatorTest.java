@@ -1,0 +1,244 @@
+package org.bilbrook.core.clock;
+
+import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Estimation and declared bounds for clocks that report truthfully. */
+class GatewayClockEstimatorTest {
+  @ParameterizedTest
+  @CsvSource({"false, 1000, 1.0", "true, 1000, 2.0", "false, 20000, 2.0", "true, 20000, 4.0"})
+  void tracksWanderingOffset(
+      boolean isMonotonicDisciplined, double frameIntervalUs, double maxErrorUs) {
+    SimulatedGateway gateway = createGateway(1);
+    gateway.isMonotonicDisciplined = isMonotonicDisciplined;
+    gateway.frameIntervalUs = frameIntervalUs;
+    gateway.offsetUs = timeS -> 20 + 5 * Math.sin(timeS) + 2 * Math.sin(2.7 * timeS);
+    runWarmUp(gateway);
+    gateway.runUntil(40);
+
+    assertTrue(
+        gateway.getCorrectionErrorUs() < maxErrorUs, "error " + gateway.getCorrectionErrorUs());
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.belowWatermarkCount);
+    assertEquals(60_000, (double) gateway.estimator.getOneWayDelayNs(), 4_000);
+  }
+
+  @Test
+  void learnsSkewedShape() {
+    SimulatedGateway gateway = createGateway(2);
+    gateway.jitterShape = random -> Math.min(4, random.nextExponential() - 1);
+    gateway.jitterUs = timeS -> 30;
+    gateway.reportedBoundUs = timeS -> 150;
+    gateway.runUntil(20);
+
+    int[] knotsNs = gateway.estimator.createSummary().jitterKnotsNs();
+    for (int index = 4; index <= 28; index += 4) {
+      double expectedNs = 30_000 * (-Math.log(1 - index / 32.0) - 1);
+      assertEquals(expectedNs, knotsNs[index], 2_000, "knot " + index);
+    }
+    assertEquals(1_000, gateway.estimator.createSummary().ordersPerSecond(), 50);
+  }
+
+  @Test
+  void oneSidedCongestionDoesNotMoveCorrection() {
+    SimulatedGateway gateway = createGateway(3);
+    gateway.uplinkUs = timeS -> timeS > 10 && timeS < 14 ? 900 : 60;
+    runWarmUp(gateway);
+    gateway.runUntil(20);
+
+    assertTrue(gateway.getCorrectionErrorUs() < 1.5, "error " + gateway.getCorrectionErrorUs());
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 500", "500, 60", "300, 20"})
+  void routeChangeIsNotAttributedToClock(double oldUplinkUs, double newUplinkUs) {
+    SimulatedGateway gateway = createGateway(4);
+    gateway.uplinkUs = timeS -> timeS < 10 ? oldUplinkUs : newUplinkUs;
+    runWarmUp(gateway);
+    gateway.runUntil(40);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+  }
+
+  /** Errors jump between both edges of the report, over any path, from the first frame on. */
+  @Property(tries = 150, seed = "1")
+  void boundHoldsWithErrorsAtEdgeOfReport(@ForAll long seed) {
+    SimulatedGateway gateway = new SimulatedGateway(seed);
+    Random random = new Random(seed ^ 0x5DEECE66DL);
+    double boundUs = 1 + 200 * random.nextDouble();
+    double jitterShare = random.nextInt(3) / 2.0;
+    double periodS = 0.01 + 2 * random.nextDouble();
+    double uplinkUs = 500 * random.nextDouble();
+    int outlierInterval = 1 + random.nextInt(2_000);
+    gateway.reportedBoundUs = timeS -> boundUs;
+    gateway.offsetUs =
+        timeS -> (1 - jitterShare) * boundUs * Math.signum(Math.sin(timeS / periodS));
+    gateway.jitterUs = timeS -> jitterShare * boundUs;
+    gateway.jitterShape =
+        source -> source.nextInt(outlierInterval) > 0 ? 0 : source.nextInt(2) * 2 - 1;
+    gateway.uplinkUs = timeS -> uplinkUs;
+    gateway.isMonotonicDisciplined = random.nextBoolean();
+    gateway.runUntil(6);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
+  void healthyBoundIsReportPlusCorrection() {
+    SimulatedGateway gateway = createGateway(5);
+    runWarmUp(gateway);
+
+    assertEquals(45_000 + 20_000, (double) gateway.estimator.getBoundNs(), 2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-1, 0})
+  void absentOrZeroBoundFallsBackToCausalBracket(double reportedBoundUs) {
+    SimulatedGateway gateway = createGateway(6);
+    gateway.reportedBoundUs = timeS -> reportedBoundUs;
+    gateway.offsetUs = timeS -> 1_500;
+    gateway.uplinkUs = timeS -> 200;
+    gateway.runUntil(10);
+
+    assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+    assertTrue(gateway.getMeanBoundUs() < 400, "bound " + gateway.getMeanBoundUs());
+  }
+
+  @Test
+  void strictModeKeepsResidualWithinReportOnMisleadingPath() {
+    double[] maxResidualsUs = new double[2];
+    for (int index = 0; index < 2; index++) {
+      SimulatedGateway gateway =
+          new SimulatedGateway(7, new ClockSettings(60_000, 5_000_000, index == 1));
+      gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+      gateway.offsetUs = timeS -> 30;
+      gateway.uplinkUs = timeS -> 180;
+      gateway.runUntil(10);
+      maxResidualsUs[index] = gateway.maxResidualUs;
+    }
+
+    assertTrue(maxResidualsUs[0] > 45, "default residual " + maxResidualsUs[0]);
+    assertTrue(maxResidualsUs[1] <= 45, "strict residual " + maxResidualsUs[1]);
+  }
+
+  @Test
+  void jumpOfMonotonicClockDoesNotMoveCorrection() {
+    SimulatedGateway gateway = createGateway(8);
+    runWarmUp(gateway);
+    gateway.monotonicOriginNs -= 5_000_000_000L;
+    gateway.runUntil(12);
+    assertEquals(0, gateway.violationCount);
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+
+    assertEquals(20_000, (double) gateway.estimator.getCorrectionNs(), 2_000);
+  }
+
+  @Property(tries = 200, seed = "2")
+  void arbitraryProbesYieldUsableResults(@ForAll long seed) {
+    Random random = new Random(seed);
+    GatewayClockEstimator estimator = new GatewayClockEstimator(1, ClockSettings.DEFAULTS);
+    int shift = random.nextInt(64);
+    for (long nowNs = SimulatedGateway.EPOCH_NS, count = 0;
+        count < 500;
+        count++, nowNs += random.nextInt(30_000_000)) {
+      Probe probe =
+          new Probe()
+              .set(
+                  nowNs + (random.nextLong() >> shift),
+                  nowNs + (random.nextLong() >> shift),
+                  nowNs + (random.nextLong() >> shift),
+                  random.nextLong() >> shift,
+                  random.nextLong() >> random.nextInt(64),
+                  random.nextInt(20) / 19);
+      estimator.addProbe(probe, nowNs, 0);
+      estimator.observeOrders(1, probe.getReadingNs(), probe.getReadingNs());
+
+      assertTrue(
+          estimator.getBoundNs() > 0 && estimator.getBoundNs() <= Integer.MAX_VALUE,
+          "bound " + estimator.getBoundNs());
+      assertTrue(estimator.getJitterExtentNs() > 0 && estimator.getOneWayDelayNs() >= 0);
+    }
+    ClockSummary summary = estimator.createSummary();
+    assertTrue(summary.offsetDeviationNs() >= 0);
+    for (int index = 1; index < ClockSummary.KNOT_COUNT; index++) {
+      assertTrue(
+          summary.jitterKnotsNs()[index] > summary.jitterKnotsNs()[index - 1], "knot " + index);
+    }
+  }
+
+  @Test
+  void shapeSurvivesMoveToAnotherIngress() {
+    SimulatedGateway gateway = createGateway(9);
+    gateway.jitterShape = random -> Math.min(4, random.nextExponential() - 1);
+    runWarmUp(gateway);
+    ClockSummary summary = gateway.estimator.createSummary();
+    byte[] bytes = summary.encode();
+    ClockSummary decoded = ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length);
+    assertArrayEquals(bytes, decoded.encode());
+
+    GatewayClockEstimator successor = new GatewayClockEstimator(9, ClockSettings.DEFAULTS);
+    successor.startSession();
+    successor.restore(decoded);
+
+    assertEquals(ClockStatus.HEALTHY, successor.getStatus());
+    for (int index = 1; index < ClockSummary.KNOT_COUNT - 1; index++) {
+      assertEquals(
+          summary.jitterKnotsNs()[index], successor.createSummary().jitterKnotsNs()[index], 200.0);
+    }
+  }
+
+  @Test
+  void rejectsSummaryOfOtherVersionOrLength() {
+    byte[] bytes = createGateway(10).estimator.createSummary().encode();
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length - 1));
+    bytes[0]++;
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length));
+  }
+
+  @Test
+  void followsDeclaredRampAndSignalledStepWithoutFlag() {
+    SimulatedGateway gateway = createGateway(11);
+    gateway.offsetUs = createRamp(20, 500, 7, 1);
+    gateway.reportedBoundUs = createRamp(45, 650, 7, 1);
+    runWarmUp(gateway);
+    gateway.runUntil(10);
+    gateway.offsetUs = timeS -> -500;
+    gateway.stepCount++;
+    gateway.runUntil(14);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+    assertTrue(gateway.maxResidualUs < 30, "residual " + gateway.maxResidualUs);
+  }
+
+  static SimulatedGateway createGateway(long seed) {
+    SimulatedGateway gateway = new SimulatedGateway(seed);
+    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    return gateway;
+  }
+
+  static void runWarmUp(SimulatedGateway gateway) {
+    gateway.runUntil(6);
+    gateway.clearStatistics();
+  }
+}

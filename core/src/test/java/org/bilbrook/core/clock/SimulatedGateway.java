@@ -1,0 +1,191 @@
+package org.bilbrook.core.clock;
+
+import java.util.EnumSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * A gateway, its path and its estimator in virtual time. Each frame carries one order. Parameters
+ * are in microseconds, and functions take the time in seconds.
+ */
+final class SimulatedGateway {
+  static final long EPOCH_NS = 1_800_000_000_000_000_000L;
+
+  final Random random;
+  GatewayClockEstimator estimator;
+
+  DoubleUnaryOperator offsetUs = timeS -> 20;
+  DoubleUnaryOperator jitterUs = timeS -> 3;
+  DoubleUnaryOperator reportedBoundUs = timeS -> 45;
+  DoubleUnaryOperator backdatingUs = timeS -> 0;
+  DoubleUnaryOperator uplinkUs = timeS -> 60;
+  DoubleUnaryOperator downlinkUs = timeS -> 60;
+  DoubleUnaryOperator uplinkQueueingUs = timeS -> 40;
+  DoubleUnaryOperator downlinkQueueingUs = timeS -> 40;
+  ToDoubleFunction<Random> jitterShape = source -> Numbers.clampMagnitude(source.nextGaussian(), 4);
+  double frameIntervalUs = 1_000;
+  double monotonicRateError = 37e-6;
+  long monotonicOriginNs = 123_456_789_000L;
+
+  /** Whether the monotonic clock follows the offset, as Linux's does under a slewing daemon. */
+  boolean isMonotonicDisciplined;
+
+  int stepCount;
+
+  /** Statuses and statistics of the orders since {@link #clearStatistics()}. */
+  final Set<ClockStatus> statuses = EnumSet.noneOf(ClockStatus.class);
+
+  long violationCount;
+  long flaggedViolationCount;
+  long belowWatermarkCount;
+  double maxResidualUs;
+  double firstFlagTimeS = Double.NaN;
+  private double squaredErrorSum;
+  private double boundSumUs;
+  private long orderCount;
+
+  private final Probe probe = new Probe();
+  private double timeS;
+  private double replyTimeS = -1e-3;
+  private double echoTimeS;
+  private double echoArrivalS;
+  private double replyArrivalS = -0.5e-3;
+  private double arrivalS;
+  private long watermarkNs = Long.MIN_VALUE;
+
+  SimulatedGateway(long seed) {
+    this(seed, ClockSettings.DEFAULTS);
+  }
+
+  SimulatedGateway(long seed, ClockSettings settings) {
+    random = new Random(seed);
+    estimator = new GatewayClockEstimator((int) (seed & 0xfff), settings);
+    estimator.startSession();
+  }
+
+  /** Returns a function that moves linearly from {@code from} to {@code to}. */
+  static DoubleUnaryOperator createRamp(double from, double to, double startS, double durationS) {
+    return timeS -> from + (to - from) * Numbers.clamp((timeS - startS) / durationS, 0, 1);
+  }
+
+  /** Returns a prior as fitted to a large market with symmetric paths. */
+  static AsymmetryPrior createSymmetricPrior() {
+    return new AsymmetryPrior(
+        true, 0, 50_000, 0, new double[] {0.7, 0.29, 0.007, 0.001, 0.001, 0.001});
+  }
+
+  void runUntil(double endS) {
+    while (timeS < endS) {
+      sendFrame();
+    }
+  }
+
+  /** Sends nothing until {@code endS}; the next frame's order is from the time in between. */
+  void stallUntil(double endS) {
+    double intervalUs = frameIntervalUs;
+    frameIntervalUs = (endS - timeS) * 1e6;
+    sendFrame();
+    frameIntervalUs = intervalUs;
+  }
+
+  void clearStatistics() {
+    statuses.clear();
+    violationCount = 0;
+    flaggedViolationCount = 0;
+    belowWatermarkCount = 0;
+    maxResidualUs = 0;
+    firstFlagTimeS = Double.NaN;
+    squaredErrorSum = 0;
+    boundSumUs = 0;
+    orderCount = 0;
+  }
+
+  /** Returns the root mean square of the correction's error. */
+  double getCorrectionErrorUs() {
+    return Math.sqrt(squaredErrorSum / orderCount);
+  }
+
+  double getMeanBoundUs() {
+    return boundSumUs / orderCount;
+  }
+
+  private void sendFrame() {
+    double orderTimeS = timeS + random.nextDouble() * frameIntervalUs / 1e6;
+    timeS += frameIntervalUs / 1e6;
+    if (replyArrivalS <= timeS) {
+      echoTimeS = replyTimeS;
+      echoArrivalS = replyArrivalS;
+    }
+    double boundUs = reportedBoundUs.applyAsDouble(timeS);
+    long monotonicNs = readMonotonicNs(timeS);
+    probe.set(
+        readClockNs(timeS),
+        monotonicNs,
+        toNs(echoTimeS),
+        monotonicNs - readMonotonicNs(echoArrivalS),
+        boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
+        stepCount);
+    arrivalS = Math.max(arrivalS, timeS + drawDelayS(uplinkUs, uplinkQueueingUs));
+    if (echoTimeS == replyTimeS) {
+      replyTimeS = arrivalS + 10e-6;
+      replyArrivalS = replyTimeS + drawDelayS(downlinkUs, downlinkQueueingUs);
+    }
+    long stampNs =
+        readClockNs(orderTimeS) + Math.round(backdatingUs.applyAsDouble(orderTimeS) * 1e3);
+    estimator.addProbe(probe, toNs(arrivalS), 0);
+    estimator.observeOrders(1, stampNs, stampNs);
+    recordOrder(orderTimeS, stampNs - estimator.getCorrectionNs());
+  }
+
+  private void recordOrder(double orderTimeS, long correctedNs) {
+    ClockStatus status = estimator.getStatus();
+    statuses.add(status);
+    if (status.isFlagged() && Double.isNaN(firstFlagTimeS)) {
+      firstFlagTimeS = timeS;
+    }
+    if (status.isBeyondWindow()) {
+      watermarkNs = Long.MIN_VALUE;
+      return;
+    }
+    long residualNs = Math.abs(correctedNs - toNs(orderTimeS));
+    maxResidualUs = Math.max(maxResidualUs, residualNs / 1e3);
+    if (residualNs > estimator.getBoundNs()) {
+      violationCount++;
+      flaggedViolationCount += Double.isNaN(firstFlagTimeS) ? 0 : 1;
+    }
+    belowWatermarkCount += correctedNs < watermarkNs ? 1 : 0;
+    watermarkNs = estimator.getWatermarkNs();
+    squaredErrorSum +=
+        Numbers.square(estimator.getCorrectionNs() / 1e3 - offsetUs.applyAsDouble(orderTimeS));
+    boundSumUs += estimator.getBoundNs() / 1e3;
+    orderCount++;
+  }
+
+  private double drawDelayS(DoubleUnaryOperator baseUs, DoubleUnaryOperator queueingUs) {
+    double stallUs = random.nextInt(500) == 0 ? 2_000 * random.nextDouble() : 0;
+    return (baseUs.applyAsDouble(timeS)
+            + queueingUs.applyAsDouble(timeS) * random.nextExponential()
+            + stallUs)
+        / 1e6;
+  }
+
+  private long readClockNs(double atS) {
+    return toNs(atS)
+        + Math.round(
+            1e3
+                * (offsetUs.applyAsDouble(atS)
+                    + jitterUs.applyAsDouble(atS) * jitterShape.applyAsDouble(random)));
+  }
+
+  private long readMonotonicNs(double atS) {
+    double errorNs =
+        isMonotonicDisciplined ? 1e3 * offsetUs.applyAsDouble(atS) : 1e9 * atS * monotonicRateError;
+    return monotonicOriginNs + Math.round(atS * 1e9 + errorNs);
+  }
+
+  private static long toNs(double atS) {
+    return EPOCH_NS + Math.round(atS * 1e9);
+  }
+}
