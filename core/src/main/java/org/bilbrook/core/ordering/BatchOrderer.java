@@ -17,6 +17,7 @@ public final class BatchOrderer {
   private static final long GATEWAY_MASK = (1L << GATEWAY_BITS) - 1;
 
   private final RadixSorter sorter;
+  private final long[] candidateMasks = new long[Limits.MAX_BATCH_RECORD_COUNT / Long.SIZE];
 
   /** Creates an orderer for batches of up to {@link Limits#MAX_BATCH_RECORD_COUNT} orders. */
   public BatchOrderer() {
@@ -59,21 +60,64 @@ public final class BatchOrderer {
           "count " + count + " exceeds the batch limit " + Limits.MAX_BATCH_RECORD_COUNT);
     }
     sorter.sortRange(entries, 0, count, GATEWAY_BITS);
+    findCandidates(entries, count, model);
     int index = 0;
+    for (int first = 0; first < count; first += Long.SIZE) {
+      for (long mask = candidateMasks[first / Long.SIZE]; mask != 0; mask &= mask - 1) {
+        int candidate = first + Long.numberOfTrailingZeros(mask);
+        if (candidate >= index) {
+          // The tie's hash order may also move its first entry, which is not a candidate itself.
+          boolean isTie =
+              candidate > index
+                  && getKeyOffsetNs(entries[candidate]) == getKeyOffsetNs(entries[candidate - 1]);
+          index =
+              insertUntilStable(
+                  entries, isTie ? candidate - 1 : candidate, count, model, baseTimeNs, seed);
+        }
+      }
+    }
+  }
+
+  /**
+   * Marks the entries that tie with their sorted predecessor or pass it. No branch and no store
+   * address depends on a margin, so that the cache misses in the margin table overlap.
+   */
+  private void findCandidates(long[] entries, int count, PreparedModel model) {
+    for (int first = 0; first < count; first += Long.SIZE) {
+      long mask = 0;
+      int end = Math.min(count, first + Long.SIZE);
+      for (int index = Math.max(1, first); index < end; index++) {
+        long gapNs = getKeyOffsetNs(entries[index]) - getKeyOffsetNs(entries[index - 1]);
+        int marginNs =
+            model.getMarginNs(getGatewayId(entries[index - 1]), getGatewayId(entries[index]));
+        mask |= ((gapNs - 1) | (gapNs - marginNs)) >>> (Long.SIZE - 1) << (index - first);
+      }
+      candidateMasks[first / Long.SIZE] = mask;
+    }
+  }
+
+  /**
+   * Inserts entries from {@code from} on, until one stays in its sorted position: its successor
+   * then has the predecessor that {@link #findCandidates} assumed. Returns the successor's index.
+   */
+  private int insertUntilStable(
+      long[] entries, int from, int count, PreparedModel model, long baseTimeNs, long seed) {
+    int index = from;
     while (index < count) {
-      long keyOffsetNs = getKeyOffsetNs(entries[index]);
+      long entry = entries[index];
       int end = index + 1;
-      while (end < count && getKeyOffsetNs(entries[end]) == keyOffsetNs) {
+      while (end < count && getKeyOffsetNs(entries[end]) == getKeyOffsetNs(entry)) {
         end++;
       }
-      if (end == index + 1) {
-        insertCopies(entries, index, 1, model);
-      } else {
+      if (end > index + 1) {
         breakTie(entries, index, end, baseTimeNs, seed);
         insertTiedEntries(entries, index, end, model);
+      } else if (!insertCopies(entries, index, 1, model)) {
+        return end;
       }
       index = end;
     }
+    return count;
   }
 
   private void breakTie(long[] entries, int from, int to, long baseTimeNs, long seed) {
@@ -108,8 +152,12 @@ public final class BatchOrderer {
     }
   }
 
-  /** Moves the equal entries at {@code index} ahead of each neighbour that they likely precede. */
-  private static void insertCopies(long[] entries, int index, int copyCount, PreparedModel model) {
+  /**
+   * Moves the equal entries at {@code index} ahead of each neighbour that they likely precede, and
+   * returns whether they moved.
+   */
+  private static boolean insertCopies(
+      long[] entries, int index, int copyCount, PreparedModel model) {
     long entry = entries[index];
     long keyOffsetNs = getKeyOffsetNs(entry);
     int gatewayId = getGatewayId(entry);
@@ -122,9 +170,11 @@ public final class BatchOrderer {
       entries[target - 1 + copyCount] = entries[target - 1];
       target--;
     }
-    if (target < index) {
+    entries[target] = entry;
+    if (copyCount > 1) {
       Arrays.fill(entries, target, target + copyCount, entry);
     }
+    return target < index;
   }
 
   /** The SplitMix64 finalizer, fixed here because the hash is part of the published rule. */

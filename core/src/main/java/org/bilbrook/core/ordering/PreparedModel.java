@@ -111,11 +111,13 @@ public final class PreparedModel {
    * {@code earlierGatewayId} whose key is lower by {@code keyGapNs}, which is not negative.
    */
   public boolean isLaterKeyLikelierFirst(int earlierGatewayId, int laterGatewayId, long keyGapNs) {
-    // The movement bounds stay in the L1 cache and decide most pairs; the margins do not.
-    return keyGapNs < (long) movementBoundsNs[earlierGatewayId] + movementBoundsNs[laterGatewayId]
-        && keyGapNs
-            < marginsNs[
-                indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId]];
+    return keyGapNs < getMarginNs(earlierGatewayId, laterGatewayId);
+  }
+
+  /** Returns the key gap below which the later key is the likelier first; may be negative. */
+  int getMarginNs(int earlierGatewayId, int laterGatewayId) {
+    return marginsNs[
+        indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId]];
   }
 
   /**

@@ -69,7 +69,7 @@ final class TestClocks {
     return switch (shape) {
       case 0 -> random.nextGaussian();
       case 1 -> random.nextDouble(-Math.sqrt(3), Math.sqrt(3));
-      case 2 -> (random.nextExponential() - random.nextExponential()) / Math.sqrt(2);
+      case 2 -> Math.copySign(random.nextExponential() / Math.sqrt(2), random.nextInt());
       case 3 -> random.nextExponential() - 1;
       case 4 -> 1 - random.nextExponential();
       default -> (random.nextDouble() < 0.7 ? -0.62 : 1.447) + 0.32 * random.nextGaussian();
