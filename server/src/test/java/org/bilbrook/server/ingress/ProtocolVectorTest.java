@@ -1,0 +1,75 @@
+package org.bilbrook.server.ingress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
+import org.junit.jupiter.api.Test;
+
+/** The test vectors in docs/protocol-gateway.md decode to the values that the page states. */
+class ProtocolVectorTest {
+  @Test
+  void decodesLogon() throws IOException {
+    UnsafeBuffer message = readVector("Logon");
+
+    assertEquals(
+        new Logon(7, 258, 1, false, false, "acme", "t0"),
+        Logon.decode(message, 0, message.capacity()));
+  }
+
+  @Test
+  void decodesFrame() throws IOException {
+    UnsafeBuffer message = readVector("Frame");
+    var frame = new Frame();
+    frame.decode(message, 0, message.capacity());
+
+    Probe probe = frame.probe;
+    assertEquals(
+        List.of(1L, 1005L, 1100L, 50L, 900L, 20L, Probe.NO_BOUND),
+        List.of(
+            frame.firstGatewaySequence,
+            frame.baseStampNs + frame.minTimeOffsetNs,
+            probe.getReadingNs(),
+            probe.getMonotonicNs(),
+            probe.getEchoNs(),
+            probe.getHeldNs(),
+            probe.getReportedBoundNs()));
+    assertTrue(frame.isWatermark);
+  }
+
+  @Test
+  void decodesOutcomes() throws IOException {
+    UnsafeBuffer message = readVector("Outcomes");
+    assertEquals(
+        OutcomesDecoder.TEMPLATE_ID, GatewayMessages.readTemplateId(message, 0, message.capacity()));
+
+    OutcomeBlock block = new OutcomeBlock().wrap(message, GatewayMessages.HEADER_LENGTH);
+    assertEquals(List.of(100L, 103L), List.of(block.getSequence(0), block.getSequence(1)));
+    assertEquals(40_000, block.getDeclaredBoundNs());
+    block.wrap(message, GatewayMessages.HEADER_LENGTH + block.getLength());
+    assertEquals(3, block.getFirstGatewaySequence());
+    assertEquals(RefusalReason.WINDOW_CLOSED, block.getRefusalReason());
+  }
+
+  /** Returns the message after checking its length prefix. */
+  private static UnsafeBuffer readVector(String name) throws IOException {
+    String page = Files.readString(Path.of("../docs/protocol-gateway.md"));
+    Matcher matcher = Pattern.compile("```hex " + name + "\n([^`]*)").matcher(page);
+    assertTrue(matcher.find());
+    var bytes = new UnsafeBuffer(HexFormat.of().parseHex(matcher.group(1).replaceAll("\\s", "")));
+    assertEquals(bytes.capacity() - Integer.BYTES, bytes.getInt(0));
+    return new UnsafeBuffer(bytes, Integer.BYTES, bytes.getInt(0));
+  }
+}
