@@ -53,7 +53,8 @@ class ProtocolVectorTest {
   void decodesOutcomes() throws IOException {
     UnsafeBuffer message = readVector("Outcomes");
     assertEquals(
-        OutcomesDecoder.TEMPLATE_ID, GatewayMessages.readTemplateId(message, 0, message.capacity()));
+        OutcomesDecoder.TEMPLATE_ID,
+        GatewayMessages.readTemplateId(message, 0, message.capacity()));
 
     OutcomeBlock block = new OutcomeBlock().wrap(message, GatewayMessages.HEADER_LENGTH);
     assertEquals(List.of(100L, 103L), List.of(block.getSequence(0), block.getSequence(1)));
