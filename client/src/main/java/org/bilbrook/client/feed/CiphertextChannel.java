@@ -35,11 +35,11 @@ public final class CiphertextChannel implements ConnectionHandler {
     connection = network.connect(getAddress(keyConnection, reply.dataPort()), Security.PLAIN, this);
     connection.setMaxMessageLength(FeedCodec.MAX_BATCH_MESSAGE_LENGTH);
     var attach =
-        new AttachEncoder().wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());
+        codec.startMessage(new AttachEncoder());
     for (int i = 0; i < AttachEncoder.ticketLength(); i++) {
       attach.ticket(i, reply.ticket(i));
     }
-    codec.send(connection, attach.encodedLength());
+    codec.send(connection, attach);
   }
 
   /** Returns {@code port} on the host at the other end of {@code connection}, without a lookup. */
@@ -53,10 +53,7 @@ public final class CiphertextChannel implements ConnectionHandler {
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (codec.readHeader(buffer, offset, length) != CiphertextDecoder.TEMPLATE_ID) {
-      throw codec.createUnexpectedMessageError();
-    }
-    decoder.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+    codec.readMessage(decoder, buffer, offset, length);
     receiver.onCiphertext(
         decoder.ciphertextId(), codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
   }

@@ -4,6 +4,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
@@ -82,8 +84,37 @@ public final class FeedCodec {
     return new FormatException("unexpected message with templateId " + headerDecoder.templateId());
   }
 
-  public MessageHeaderDecoder getHeaderDecoder() {
-    return headerDecoder;
+  /** Points {@code decoder} at the last message read, after checking that its fields fit. */
+  public <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder) {
+    if (headerDecoder.templateId() != decoder.sbeTemplateId()) {
+      throw createUnexpectedMessageError();
+    }
+    if (headerDecoder.blockLength() < decoder.sbeBlockLength()) {
+      throw new FormatException(
+          "blockLength %d is too short for templateId %d"
+              .formatted(headerDecoder.blockLength(), decoder.sbeTemplateId()));
+    }
+    decoder.wrap(message, HEADER_LENGTH, headerDecoder.blockLength(), headerDecoder.version());
+    return decoder;
+  }
+
+  /** Reads a message that must be of the type of {@code decoder}. */
+  public <T extends MessageDecoderFlyweight> T readMessage(
+      T decoder, DirectBuffer buffer, int offset, int length) {
+    readHeader(buffer, offset, length);
+    return wrapDecoder(decoder);
+  }
+
+  /** Writes a header into the send buffer, and points {@code encoder} behind it. */
+  public <T extends MessageEncoderFlyweight> T startMessage(T encoder) {
+    headerEncoder
+        .wrap(sendBuffer, 0)
+        .blockLength(encoder.sbeBlockLength())
+        .templateId(encoder.sbeTemplateId())
+        .schemaId(encoder.sbeSchemaId())
+        .version(encoder.sbeSchemaVersion());
+    encoder.wrap(sendBuffer, HEADER_LENGTH);
+    return encoder;
   }
 
   public MessageHeaderEncoder getHeaderEncoder() {
@@ -95,15 +126,14 @@ public final class FeedCodec {
     return sendBuffer;
   }
 
-  /** Sends the message in the send buffer; {@code encodedLength} excludes the header. */
-  public boolean send(Connection connection, int encodedLength) {
-    return connection.send(sendBuffer, 0, HEADER_LENGTH + encodedLength);
+  /** Sends the message that {@code encoder} has written since {@link #startMessage}. */
+  public boolean send(Connection connection, MessageEncoderFlyweight encoder) {
+    return connection.send(sendBuffer, 0, HEADER_LENGTH + encoder.encodedLength());
   }
 
   /** Tells the peer why the connection ends, and closes it. */
   public void reject(Connection connection, Status status, String reason) {
-    var encoder = new RejectEncoder().wrapAndApplyHeader(sendBuffer, 0, headerEncoder);
-    send(connection, encoder.status(status).reason(reason).encodedLength());
+    send(connection, startMessage(new RejectEncoder()).status(status).reason(reason));
     connection.closeAfterFlush(reason);
   }
 }

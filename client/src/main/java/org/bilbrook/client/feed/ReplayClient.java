@@ -78,8 +78,7 @@ public final class ReplayClient implements AutoCloseable {
   /** Sends a request; the fields are those of the {@code ReplayRequest} message. */
   public void sendRequest(
       long fromBatchNumber, long fromSequence, long lastBatchNumber, int maxLength) {
-    requestEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(requestEncoder)
         .fromBatchNumber(fromBatchNumber)
         .fromSequence(fromSequence)
         .lastBatchNumber(lastBatchNumber)
@@ -128,13 +127,12 @@ public final class ReplayClient implements AutoCloseable {
             receiver.onReplayBatch(
                 batch.wrap(message, codec.getBodyOffset(), codec.getBodyLength()));
         case ReplayEndDecoder.TEMPLATE_ID -> {
-          endDecoder.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+          codec.wrapDecoder(endDecoder);
           endRequest(endDecoder.status(), endDecoder.nextBatchNumber(), endDecoder.reason());
         }
         case RejectDecoder.TEMPLATE_ID ->
             connection.close(
-                new RejectDecoder()
-                    .wrapAndApplyHeader(message, 0, codec.getHeaderDecoder())
+                codec.wrapDecoder(new RejectDecoder())
                     .reason());
         default -> throw codec.createUnexpectedMessageError();
       }

@@ -2,6 +2,7 @@ package org.bilbrook.client.participant;
 
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.feed.Ciphertext;
 import org.bilbrook.client.feed.FeedCodec;
@@ -34,6 +35,8 @@ final class FeedAssembler implements ReplayClient.Receiver {
 
   private final LiveBuffer liveBuffer = new LiveBuffer();
   private final Delivery delivery = new Delivery();
+  private final ExpandableArrayBuffer heldPlaintext = new ExpandableArrayBuffer(0);
+  private final BatchView heldBatch = new BatchView();
   private final MarketTimeBracket marketTime;
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
@@ -45,6 +48,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long spreadTargetNs;
   private long maxLagNs;
+  private long heldCiphertextId;
   private long modelVersion;
   private @Nullable PublishedModel model;
   private long missingModelVersion;
@@ -109,12 +113,15 @@ final class FeedAssembler implements ReplayClient.Receiver {
         }
         break;
       }
-      if (key.isHeld && getRemainingHoldNs(key, clock.nanoTime()) > 0) {
-        break;
-      }
-      BatchView batch = decryptor.decrypt(key.bytes, ciphertext);
+      BatchView batch =
+          key.ciphertextId == heldCiphertextId
+              ? heldBatch
+              : decryptor.decrypt(key.bytes, ciphertext);
       if (batch == null) {
         liveBuffer.removeKey();
+      } else if (key.isHeld && getRemainingHoldNs(key, clock.nanoTime()) > 0) {
+        holdBatch(key.ciphertextId, batch);
+        break;
       } else if (deliverBatch(batch, key)) {
         batchCount++;
       }
@@ -260,6 +267,15 @@ final class FeedAssembler implements ReplayClient.Receiver {
         - (marketTime.isKnown()
             ? marketTime.getEstimateNs(nowNs)
             : marketTime.getLowerBoundNs(nowNs));
+  }
+
+  /** Keeps the plaintext, so that nothing but the listener's call remains at the release time. */
+  private void holdBatch(long ciphertextId, BatchView batch) {
+    if (ciphertextId != heldCiphertextId) {
+      heldCiphertextId = ciphertextId;
+      heldPlaintext.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
+      heldBatch.wrap(heldPlaintext, 0, batch.getLength());
+    }
   }
 
   private void setModel(long version, @Nullable PublishedModel newModel) {

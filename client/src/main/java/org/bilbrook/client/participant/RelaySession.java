@@ -148,21 +148,20 @@ final class RelaySession implements ConnectionHandler {
       return;
     }
     int templateId = codec.readHeader(buffer, offset, length);
-    DirectBuffer message = codec.getMessage();
     if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
-      keyDecoder.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+      codec.wrapDecoder(keyDecoder);
       recordRelayState(keyDecoder.relayTime(), keyDecoder.flags(), receiveTimeNs);
       assembler.onKey(keyDecoder, receiveTimeNs);
     } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && isLoggedOn()) {
-      heartbeatDecoder.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+      codec.wrapDecoder(heartbeatDecoder);
       recordRelayState(heartbeatDecoder.relayTime(), heartbeatDecoder.flags(), receiveTimeNs);
       assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && !isLoggedOn()) {
       lastHealthyTimeNs = receiveTimeNs;
       onLogonReply(
-          new LogonReplyDecoder().wrapAndApplyHeader(message, 0, codec.getHeaderDecoder()));
+          codec.wrapDecoder(new LogonReplyDecoder()));
     } else if (templateId == RejectDecoder.TEMPLATE_ID) {
-      var reject = new RejectDecoder().wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+      var reject = codec.wrapDecoder(new RejectDecoder());
       String reason = reject.reason();
       close(reason);
       observer.onRejected(reject.status(), reason);
@@ -180,8 +179,8 @@ final class RelaySession implements ConnectionHandler {
 
   private void sendLogon(Connection target) {
     var logon =
-        new LogonEncoder().wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());
-    codec.send(target, logon.firm(credentials.firm()).token(credentials.token()).encodedLength());
+        codec.startMessage(new LogonEncoder());
+    codec.send(target, logon.firm(credentials.firm()).token(credentials.token()));
   }
 
   private void onLogonReply(LogonReplyDecoder reply) {
@@ -219,8 +218,7 @@ final class RelaySession implements ConnectionHandler {
 
   private void sendProgress(long nowNs) {
     wasLiveRequested = assembler.isLiveRequested();
-    progressEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(progressEncoder)
         .nextBatchNumber(assembler.getNextBatchNumber())
         .maxLagNs(assembler.takeMaxLagNs())
         .isLiveRequested((short) (wasLiveRequested ? 1 : 0));
@@ -228,7 +226,7 @@ final class RelaySession implements ConnectionHandler {
         .sampleProbe()
         .encode(
             codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
-    codec.send(connection, progressEncoder.encodedLength());
+    codec.send(connection, progressEncoder);
     connection.flush();
     boolean isInitial = progressCount < INITIAL_PROGRESS_COUNT;
     progressCount += isInitial ? 1 : 0;

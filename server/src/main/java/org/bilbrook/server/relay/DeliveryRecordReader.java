@@ -102,7 +102,7 @@ public final class DeliveryRecordReader {
     switch (codec.readHeader(new UnsafeBuffer(entry), 0, entry.length)) {
       case ReleaseEntryDecoder.TEMPLATE_ID -> {
         var release = new ReleaseEntryDecoder();
-        release.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        codec.wrapDecoder(release);
         for (ReleaseEntryDecoder.DeliveriesDecoder delivery : release.deliveries()) {
           consumer.accept(
               new Event(
@@ -117,7 +117,7 @@ public final class DeliveryRecordReader {
       }
       case ProgressEntryDecoder.TEMPLATE_ID -> {
         var report = new ProgressEntryDecoder();
-        report.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        codec.wrapDecoder(report);
         long last = report.nextBatchNumber() - 1;
         consumer.accept(
             new Event(
@@ -125,7 +125,7 @@ public final class DeliveryRecordReader {
       }
       case ReplayEntryDecoder.TEMPLATE_ID -> {
         var replay = new ReplayEntryDecoder();
-        replay.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        codec.wrapDecoder(replay);
         long first = replay.firstBatchNumber();
         long last = first + replay.batchCount() - 1;
         consumer.accept(

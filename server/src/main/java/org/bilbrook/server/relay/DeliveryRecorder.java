@@ -72,8 +72,7 @@ public final class DeliveryRecorder {
   }
 
   void recordProgress(int firmId, long nextBatchNumber, long maxLagNs, long timeNs) {
-    progressEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(progressEncoder)
         .timeNs(timeNs)
         .nextBatchNumber(nextBatchNumber)
         .maxLagNs(maxLagNs)
@@ -82,8 +81,7 @@ public final class DeliveryRecorder {
   }
 
   void recordReplay(int firmId, long firstBatchNumber, long batchCount, long timeNs) {
-    replayEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(replayEncoder)
         .timeNs(timeNs)
         .firstBatchNumber(firstBatchNumber)
         .batchCount(batchCount)
@@ -92,8 +90,7 @@ public final class DeliveryRecorder {
   }
 
   private ReleaseEntryEncoder.DeliveriesEncoder startEntry(long number, long timeNs) {
-    return releaseEncoder
-        .wrapAndApplyHeader(releaseCodec.getSendBuffer(), 0, releaseCodec.getHeaderEncoder())
+    return releaseCodec.startMessage(releaseEncoder)
         .batchNumber(number)
         .releaseTimeNs(timeNs)
         .deliveriesCount(MAX_DELIVERY_COUNT_PER_ENTRY);

@@ -97,11 +97,8 @@ final class FirmAcceptor {
     String firmName;
     String token;
     try {
-      if (codec.readHeader(buffer, offset, length) != LogonDecoder.TEMPLATE_ID) {
-        throw codec.createUnexpectedMessageError();
-      }
       var logon =
-          new LogonDecoder().wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+          codec.readMessage(new LogonDecoder(), buffer, offset, length);
       firmName = logon.firm();
       token = logon.token();
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

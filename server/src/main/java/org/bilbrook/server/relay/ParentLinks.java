@@ -78,8 +78,7 @@ final class ParentLinks {
   void sendReport(TreeTiming timing, long nowNs) {
     boolean hasSource = false;
     for (Parent parent : parents) {
-      reportEncoder
-          .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+      codec.startMessage(reportEncoder)
           .isDataRequested((short) (isHedged || !hasSource ? 1 : 0));
       timing.encode(reportEncoder);
       parent.link.send(
@@ -112,13 +111,13 @@ final class ParentLinks {
       DirectBuffer message = codec.getMessage();
       switch (templateId) {
         case TreeKeyDecoder.TEMPLATE_ID -> {
-          keyDecoder.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+          codec.wrapDecoder(keyDecoder);
           if (acceptTerm(keyDecoder.term())) {
             receiver.onKey(keyDecoder, message);
           }
         }
         case TreeHeartbeatDecoder.TEMPLATE_ID -> {
-          heartbeatDecoder.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+          codec.wrapDecoder(heartbeatDecoder);
           long releasedBatchNumber = heartbeatDecoder.releasedBatchNumber();
           if (acceptTerm(heartbeatDecoder.term())
               && releasedBatchNumber != FeedCodec.UNKNOWN_BATCH_NUMBER) {
@@ -128,7 +127,7 @@ final class ParentLinks {
         }
         case LogonReplyDecoder.TEMPLATE_ID -> {
           var reply = new LogonReplyDecoder();
-          reply.wrapAndApplyHeader(message, 0, codec.getHeaderDecoder());
+          codec.wrapDecoder(reply);
           data = new CiphertextChannel(node.network(), connection, reply, receiver);
         }
         default -> throw codec.createUnexpectedMessageError();

@@ -135,9 +135,7 @@ final class ParticipantSession implements ConnectionHandler {
             || connection.getQueuedBytes() > 0;
     FeedCodec codec = codecs.codec;
     KeyEncoder encoder =
-        codecs
-            .key
-            .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+        codec.startMessage(codecs.key)
             .ciphertextId(key.ciphertextId)
             .batchNumber(key.batchNumber)
             .putKey(key.bytes, 0, key.bytes.length)
@@ -151,7 +149,7 @@ final class ParticipantSession implements ConnectionHandler {
         .hold(settings.trustedHold() && marketClock.isSynchronized())
         .relayDegraded(isRelayDegraded);
     encodeRelayTime(encoder.relayTime(), nowNs);
-    codec.send(connection, encoder.encodedLength());
+    codec.send(connection, encoder);
     hasSentKey = true;
     return isLate;
   }
@@ -174,13 +172,11 @@ final class ParticipantSession implements ConnectionHandler {
     } else if (!hasSentKey) {
       FeedCodec codec = codecs.codec;
       HeartbeatEncoder encoder =
-          codecs
-              .heartbeat
-              .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+          codec.startMessage(codecs.heartbeat)
               .releasedBatchNumber(settledBatchNumber);
       encoder.flags().clear().relayDegraded(isRelayDegraded);
       encodeRelayTime(encoder.relayTime(), marketClock.getTimeNs());
-      codec.send(connection, encoder.encodedLength());
+      codec.send(connection, encoder);
       connection.flush();
     }
     hasSentKey = false;
@@ -190,12 +186,10 @@ final class ParticipantSession implements ConnectionHandler {
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     FeedCodec codec = codecs.codec;
-    if (codec.readHeader(buffer, offset, length) != ProgressDecoder.TEMPLATE_ID) {
-      throw codec.createUnexpectedMessageError();
-    }
+    
     limitReportRate(receiveTimeNs);
     ProgressDecoder progress =
-        codecs.progress.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+        codec.readMessage(codecs.progress, buffer, offset, length);
     subscription.setRequested(progress.isLiveRequested() != 0);
     reportedLagNs = progress.maxLagNs();
     lastReportTimeNs = receiveTimeNs;

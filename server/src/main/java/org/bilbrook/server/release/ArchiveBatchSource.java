@@ -4,13 +4,19 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.sequencer.BatchArchive;
+import java.io.UncheckedIOException;
+import org.bilbrook.server.log.CorruptLogException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's committed batches, released or not, and therefore for relays only. It answers {@code
- * UNAVAILABLE} for what it has not committed, since another replica may be further ahead.
+ * UNAVAILABLE} for what it has not committed or cannot read, since another replica may be further ahead.
  */
 final class ArchiveBatchSource implements BatchSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBatchSource.class);
+
   private final BatchArchive archive;
 
   ArchiveBatchSource(BatchArchive archive) {
@@ -29,16 +35,25 @@ final class ArchiveBatchSource implements BatchSource {
 
   @Override
   public @Nullable BatchView getBatch(long batchNumber) {
-    EntryView entry = archive.readBatch(batchNumber);
-    return entry == null ? null : entry.getBatch();
+    try {
+      EntryView entry = archive.readBatch(batchNumber);
+      return entry == null ? null : entry.getBatch();
+    } catch (CorruptLogException | UncheckedIOException e) {
+      LOGGER.warn("cannot read batch {} for replay: {}", batchNumber, e.getMessage());
+      return null;
+    }
   }
 
   @Override
   public void startLookup(BatchLookup lookup) {
-    if (lookup.getBatchNumber() == 0) {
-      locateSequence(lookup);
-    } else {
-      failAsMissing(lookup, lookup.getBatchNumber());
+    try {
+      if (lookup.getBatchNumber() == 0) {
+        locateSequence(lookup);
+      } else {
+        failAsMissing(lookup, lookup.getBatchNumber());
+      }
+    } catch (CorruptLogException | UncheckedIOException e) {
+      lookup.fail(Status.UNAVAILABLE, "this replica cannot read its log");
     }
   }
 

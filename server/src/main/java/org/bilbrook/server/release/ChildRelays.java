@@ -54,8 +54,7 @@ public final class ChildRelays {
 
   /** Sends a heartbeat, and closes the connections of silent children. */
   public void sendHeartbeat(long term, long releasedBatchNumber, long nowNs) {
-    heartbeatEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(heartbeatEncoder)
         .term(term)
         .releasedBatchNumber(releasedBatchNumber);
     broadcast(codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + heartbeatEncoder.encodedLength());
@@ -123,10 +122,7 @@ public final class ChildRelays {
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      if (codec.readHeader(buffer, offset, length) != TreeReportDecoder.TEMPLATE_ID) {
-        throw codec.createUnexpectedMessageError();
-      }
-      reportDecoder.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+      codec.readMessage(reportDecoder, buffer, offset, length);
       timing = TreeTiming.decode(reportDecoder);
       subscription.setRequested(reportDecoder.isDataRequested() != 0);
       lastReportTimeNs = receiveTimeNs;

@@ -69,15 +69,14 @@ public final class CiphertextFanout {
     subscriptionsByTicket.put(ticket, subscription);
     (isRelay ? relays : participants).add(subscription);
     var reply =
-        new LogonReplyEncoder()
-            .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+        codec.startMessage(new LogonReplyEncoder())
             .spreadTargetNs((int) node.settings().spreadTargetNs())
             .dataPort(port)
             .replayPort(node.config().ports().getReplayPort());
     int ticketOffset = FeedCodec.HEADER_LENGTH + LogonReplyEncoder.ticketEncodingOffset();
     codec.getSendBuffer().putLong(ticketOffset, ticket.getMostSignificantBits());
     codec.getSendBuffer().putLong(ticketOffset + Long.BYTES, ticket.getLeastSignificantBits());
-    codec.send(keyConnection, reply.encodedLength());
+    codec.send(keyConnection, reply);
     return subscription;
   }
 
@@ -175,9 +174,7 @@ public final class CiphertextFanout {
 
   private void attach(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (codec.readHeader(buffer, offset, length) != AttachDecoder.TEMPLATE_ID) {
-      throw codec.createUnexpectedMessageError();
-    }
+    codec.readMessage(new AttachDecoder(), buffer, offset, length);
     DirectBuffer message = codec.getMessage();
     int ticketOffset = FeedCodec.HEADER_LENGTH + AttachDecoder.ticketEncodingOffset();
     Subscription subscription =

@@ -133,8 +133,7 @@ final class ReleaseCoordinator {
   }
 
   private void sendKey(Proposal proposal, long commitTimeNs, long releaseTimeNs) {
-    keyEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(keyEncoder)
         .term(term)
         .ciphertextId(proposal.ciphertextId)
         .batchNumber(proposal.batchNumber)

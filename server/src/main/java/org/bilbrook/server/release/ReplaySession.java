@@ -62,7 +62,7 @@ final class ReplaySession implements ConnectionHandler {
     if (codec.readHeader(buffer, offset, length) != ReplayRequestDecoder.TEMPLATE_ID || isActive) {
       throw codec.createUnexpectedMessageError();
     }
-    request.wrapAndApplyHeader(codec.getMessage(), 0, codec.getHeaderDecoder());
+    codec.wrapDecoder(request);
     firstBatchNumber = request.fromBatchNumber();
     nextBatchNumber = firstBatchNumber;
     fromSequence = request.fromSequence();
@@ -138,7 +138,7 @@ final class ReplaySession implements ConnectionHandler {
       if (batch == null) {
         return sentLength + awaitBatch(nowNs);
       }
-      batchEncoder.wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder());
+      codec.startMessage(batchEncoder);
       int length = batch.getLength();
       if (!connection.send(
           codec.getSendBuffer(),
@@ -200,12 +200,11 @@ final class ReplaySession implements ConnectionHandler {
   private int endRequest(Status status, String reason) {
     isActive = false;
     account.recordReply(firstBatchNumber, nextBatchNumber - firstBatchNumber);
-    endEncoder
-        .wrapAndApplyHeader(codec.getSendBuffer(), 0, codec.getHeaderEncoder())
+    codec.startMessage(endEncoder)
         .nextBatchNumber(nextBatchNumber)
         .status(status)
         .reason(reason);
-    codec.send(connection, endEncoder.encodedLength());
+    codec.send(connection, endEncoder);
     return 1;
   }
 }

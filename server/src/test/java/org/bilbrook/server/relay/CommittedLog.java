@@ -1,0 +1,80 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.server.log.CorruptLogException;
+import org.bilbrook.server.log.LogReader;
+
+/** The committed batches of a simulated cluster; an entry's index is its batch number. */
+final class CommittedLog {
+  private final List<byte[]> entries = new ArrayList<>();
+
+  void appendBatch(byte[] batch) {
+    BatchView view = new BatchView().wrap(new UnsafeBuffer(batch), 0, batch.length);
+    var entry = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH + batch.length]);
+    EntryView.writeHeader(
+        entry, view.getBatchNumber(), view.getFirstSequence(), 0, batch.length, 0, 0);
+    entry.putBytes(EntryView.HEADER_LENGTH, batch);
+    entries.add(entry.byteArray());
+  }
+
+  long getLastBatchNumber() {
+    return entries.size();
+  }
+
+  BatchView getBatch(long batchNumber) {
+    byte[] entry = entries.get((int) batchNumber - 1);
+    return new EntryView().wrap(new UnsafeBuffer(entry), 0, entry.length).getBatch();
+  }
+
+  /** One replica's copy, which may lack a prefix or a suffix, or have corrupt entries. */
+  final class Copy implements LogReader {
+    long firstIndex = 1;
+    long maxIndex = Long.MAX_VALUE;
+    final Set<Long> corruptIndexes = new HashSet<>();
+    private long entryIndex;
+
+    @Override
+    public long getFirstIndex() {
+      return firstIndex;
+    }
+
+    @Override
+    public long getLastIndex() {
+      return Math.min(maxIndex, entries.size());
+    }
+
+    @Override
+    public boolean readEntry(long index) {
+      entryIndex = Math.max(index, firstIndex);
+      if (corruptIndexes.contains(entryIndex)) {
+        throw new CorruptLogException("entry " + entryIndex + " fails its checksum");
+      }
+      return entryIndex <= getLastIndex();
+    }
+
+    @Override
+    public long getEntryIndex() {
+      return entryIndex;
+    }
+
+    @Override
+    public long getEntryTerm() {
+      return 1;
+    }
+
+    @Override
+    public DirectBuffer getEntry() {
+      return new UnsafeBuffer(entries.get((int) entryIndex - 1));
+    }
+
+    @Override
+    public void close() {}
+  }
+}

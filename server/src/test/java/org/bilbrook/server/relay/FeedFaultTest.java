@@ -1,0 +1,297 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.LongSummaryStatistics;
+import org.apache.commons.math3.stat.inference.ChiSquareTest;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.release.BatchDistributor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults on leaders, relays and participants. Every test also checks all feed promises. */
+class FeedFaultTest {
+  @TempDir Path directory;
+  private SimulatedTree tree;
+
+  private void startTree(long seed, LocalTopology topology, int participantCount)
+      throws IOException {
+    tree = new SimulatedTree(seed, directory, topology);
+    tree.addLiveParticipants(participantCount);
+    tree.runBatches(200);
+  }
+
+  private void startDefaultTree() throws IOException {
+    startTree(1, LocalTopology.createDefault(), 4);
+  }
+
+  @Test
+  void deliversEveryBatchOnTimeWithoutFaults() throws IOException {
+    startDefaultTree();
+
+    tree.assertPromisesHold();
+    for (RecordingParticipant participant : tree.participants) {
+      assertEquals(200, participant.deliveries.size());
+      assertEquals(0, participant.countLateAfter(0));
+    }
+  }
+
+  @Test
+  void replaysBatchThatDeadLeaderLeftWithoutKey() throws IOException {
+    startDefaultTree();
+    byte[] batch = tree.proposeBatch();
+    tree.simulation.runFor(MILLISECOND_NS);
+    tree.killNode("replica-1");
+    tree.log.appendBatch(batch);
+
+    tree.electLeader(1);
+
+    tree.assertPromisesHold();
+    tree.runBatches(100);
+    tree.assertPromisesHold();
+    for (RecordingParticipant participant : tree.participants) {
+      assertTrue(participant.getDelivery(201).isLate());
+      assertEquals(0, participant.countLateAfter(201));
+    }
+  }
+
+  @Test
+  void deliversSecondProposalOfSameBatchNumber() throws IOException {
+    startDefaultTree();
+    tree.proposeBatch();
+    tree.simulation.runFor(MILLISECOND_NS);
+    tree.leader.onLeadershipLost();
+
+    tree.electLeader(1);
+    tree.runBatches(100);
+
+    tree.assertPromisesHold();
+    assertEquals(300, tree.participants.getFirst().getLastBatchNumber());
+  }
+
+  @Test
+  void marksKeyOfPausedLeaderLateOnRelayThatMissedTheElection() throws IOException {
+    startDefaultTree();
+    tree.simulation.partition("relay-1", "replica-2");
+    BatchDistributor oldLeader = tree.leader;
+    tree.log.appendBatch(tree.proposeBatch());
+    tree.simulation.runFor(MILLISECOND_NS);
+    tree.electLeader(1);
+    tree.simulation.runUntil(
+        () -> tree.participants.get(1).getLastBatchNumber() == 201, SECOND_NS);
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+
+    oldLeader.onCommitted(201);
+
+    tree.assertPromisesHold();
+    Received received = tree.participants.getFirst().getDelivery(201);
+    assertNotEquals(0, received.releaseTimeNs(), "the old leader's key was expected to arrive");
+    assertTrue(received.isLate());
+  }
+
+  @Test
+  void releasesNothingInheritedBeforeMaxReleaseDelay() throws IOException {
+    startDefaultTree();
+    tree.electLeader(1);
+
+    tree.simulation.runFor(tree.settings.maxReleaseDelayNs() - MILLISECOND_NS);
+    assertEquals(0, tree.leader.getReleasedBatchNumber());
+
+    tree.simulation.runFor(2 * MILLISECOND_NS);
+    assertEquals(200, tree.leader.getReleasedBatchNumber());
+  }
+
+  @Test
+  void movesParticipantsOfDeadRelayAndLeavesOthersOnTime() throws IOException {
+    startDefaultTree();
+
+    tree.killNode("relay-1");
+    tree.runBatches(300);
+
+    tree.assertPromisesHold();
+    assertEquals("relay-2", tree.participants.get(0).client.getRelayName());
+    assertEquals(0, tree.participants.get(0).countLateAfter(400));
+    assertEquals(0, tree.participants.get(1).countLateAfter(0));
+  }
+
+  @Test
+  void marksBatchesOfPausedRelayLate() throws IOException {
+    startDefaultTree();
+
+    tree.setPaused("relay-1", true);
+    tree.runBatches(50);
+    tree.setPaused("relay-1", false);
+    tree.runBatches(100);
+
+    tree.assertPromisesHold();
+    assertTrue(tree.participants.get(0).getDelivery(210).isLate());
+    assertEquals(0, tree.participants.get(0).countLateAfter(260));
+    assertEquals(0, tree.participants.get(1).countLateAfter(0));
+  }
+
+  @Test
+  void routesAroundSlowRelayWithoutDelayingTheMarket() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRelays(3, 1), 3);
+
+    tree.simulation.setDelay("replica-1", "relay-1", 6 * MILLISECOND_NS, 0);
+    tree.runBatches(2600);
+
+    tree.assertPromisesHold();
+    RecordingParticipant healthy = tree.participants.get(1);
+    for (Received received : healthy.deliveries) {
+      long proposeTimeNs = tree.log.getBatch(received.batchNumber()).getBaseTimeNs();
+      assertTrue(received.timeNs() - proposeTimeNs < 2 * MILLISECOND_NS, received::toString);
+    }
+    assertNotEquals("relay-1", tree.participants.get(0).client.getRelayName());
+    assertEquals(0, tree.participants.get(0).countLateAfter(2700));
+  }
+
+  @Test
+  void adaptsReleaseTimeToModeratelyDistantRelay() throws IOException {
+    startDefaultTree();
+
+    tree.simulation.setDelay("replica-1", "relay-1", 3 * MILLISECOND_NS / 2, 0);
+    tree.runBatches(500);
+
+    tree.assertPromisesHold();
+    long nearTimeNs = tree.participants.get(1).getDelivery(690).timeNs();
+    long farTimeNs = tree.participants.get(0).getDelivery(690).timeNs();
+    assertEquals(0, farTimeNs - nearTimeNs, 300_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 300, 1500, 6000})
+  void isolatesPausedParticipant(int pauseMs) throws IOException {
+    startTree(1, LocalTopology.createDefault(), 3);
+    tree.payloadLength = 1000;
+    RecordingParticipant paused = tree.participants.get(0);
+
+    paused.network.setPaused(true);
+    tree.runBatches(pauseMs);
+    paused.network.setPaused(false);
+    tree.runBatches(500);
+
+    tree.assertPromisesHold();
+    assertTrue(paused.getDelivery(201).isLate());
+    assertEquals(0, paused.countLateAfter(tree.log.getLastBatchNumber() - 100));
+    assertEquals(0, tree.participants.get(2).countLateAfter(0));
+  }
+
+  @Test
+  void replaysAfterPartitionOfParticipant() throws IOException {
+    startDefaultTree();
+    RecordingParticipant isolated = tree.participants.get(0);
+
+    tree.simulation.isolate(isolated.host);
+    tree.runBatches(2000);
+    assertEquals(FeedState.CONNECTING, isolated.client.getState());
+    tree.simulation.heal();
+    tree.runBatches(500);
+
+    tree.assertPromisesHold();
+    assertEquals(0, isolated.countLateAfter(2600));
+  }
+
+  @Test
+  void continuesWithoutGapWhenHedgedParentDies() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRootRelays(2).withRelays(2, 2), 4);
+
+    tree.killNode("root-relay-1");
+    tree.runBatches(300);
+
+    tree.assertPromisesHold();
+    tree.participants.forEach(participant -> assertEquals(0, participant.countLateAfter(0)));
+  }
+
+  @Test
+  void switchesToSecondParentWithoutHedging() throws IOException {
+    startTree(
+        1,
+        LocalTopology.createDefault().withRootRelays(2).withSetting("release.hedge_parents", "false"),
+        2);
+
+    tree.killNode("root-relay-1");
+    tree.runBatches(400);
+
+    tree.assertPromisesHold();
+    assertTrue(tree.participants.get(0).countLateAfter(200) > 0);
+    assertEquals(0, tree.participants.get(0).countLateAfter(500));
+    assertEquals(0, tree.participants.get(1).countLateAfter(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void keepsPromisesUnderRandomFaults(long seed) throws IOException {
+    startTree(seed, LocalTopology.createDefault().withRootRelays((int) seed % 3), 4);
+    Random random = tree.simulation.getRandom();
+    List<NodeConfig> nodes = tree.cluster.getNodes();
+
+    for (int i = 0; i < 25; i++) {
+      String relay = "relay-" + (1 + random.nextInt(2));
+      RecordingParticipant participant = tree.participants.get(random.nextInt(4));
+      int batchCount = 1 + random.nextInt(random.nextBoolean() ? 10 : 250);
+      switch (random.nextInt(6)) {
+        case 0 -> {
+          tree.killNode(relay);
+          tree.runBatches(batchCount);
+          tree.startRelay(relay);
+        }
+        case 1 -> {
+          tree.setPaused(relay, true);
+          tree.runBatches(batchCount);
+          tree.setPaused(relay, false);
+        }
+        case 2 -> {
+          tree.simulation.isolate(nodes.get(random.nextInt(nodes.size())).name());
+          tree.runBatches(batchCount);
+          tree.simulation.heal();
+        }
+        case 3 -> tree.simulation.resetConnections(participant.host);
+        case 4 -> {
+          participant.network.setPaused(true);
+          tree.runBatches(batchCount);
+          participant.network.setPaused(false);
+        }
+        default -> {
+          byte[] batch = tree.proposeBatch();
+          if (random.nextBoolean()) {
+            tree.log.appendBatch(batch);
+          }
+          tree.leader.onLeadershipLost();
+          tree.electLeader(random.nextInt(3));
+        }
+      }
+      tree.runBatches(random.nextInt(50));
+    }
+
+    tree.assertPromisesHold();
+  }
+}

@@ -1,0 +1,189 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.LongSummaryStatistics;
+import org.apache.commons.math3.stat.inference.ChiSquareTest;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.release.BatchDistributor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Start positions, the ends of the log, and who may read. */
+class FeedReplayTest {
+  private static final int BATCH_COUNT = 250;
+  private static final long END_SEQUENCE = BATCH_COUNT * SimulatedTree.ORDERS_PER_BATCH + 1;
+
+  @TempDir Path directory;
+  private SimulatedTree tree;
+
+  @BeforeEach
+  void fillLog() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault());
+    tree.runBatches(BATCH_COUNT);
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+  }
+
+  private RecordingParticipant startFrom(long sequence) {
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(sequence));
+    tree.awaitLive();
+    return participant;
+  }
+
+  @Test
+  void replaysWholeLogMarkedLate() {
+    RecordingParticipant participant = startFrom(1);
+
+    assertEquals(BATCH_COUNT, participant.countLateAfter(0));
+    assertEquals(END_SEQUENCE, participant.client.getNextSequence());
+  }
+
+  @Test
+  void startsInsideBatchWithModelInForce() {
+    Received first = startFrom(149 * SimulatedTree.ORDERS_PER_BATCH + 3).deliveries.getFirst();
+
+    assertEquals(150, first.batchNumber());
+    assertEquals(2, first.startIndex());
+    assertEquals(SimulatedTree.createModel(101).getThresholdPpm(), first.modelThresholdPpm());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ParticipantSettings.LIVE_END, END_SEQUENCE})
+  void startsAtEndWithModelInForce(long sequence) {
+    RecordingParticipant participant = startFrom(sequence);
+
+    tree.runBatches(10);
+
+    tree.assertPromisesHold();
+    Received first = participant.deliveries.getFirst();
+    assertEquals(BATCH_COUNT + 1, first.batchNumber());
+    assertEquals(SimulatedTree.createModel(201).getThresholdPpm(), first.modelThresholdPpm());
+  }
+
+  @Test
+  void rejectsSequenceBeyondEnd() {
+    FeedException error = startFrom(END_SEQUENCE + 1).error;
+
+    assertEquals(FeedException.Reason.BEYOND_END, error.getReason());
+    assertEquals(
+        "sequence number 1002 is beyond the next one to be released, 1001", error.getMessage());
+  }
+
+  @Test
+  void rejectsSequenceBeforeRetainedLog() {
+    tree.logCopies.forEach(copy -> copy.firstIndex = 120);
+
+    FeedException error = startFrom(5).error;
+
+    assertEquals(FeedException.Reason.BEFORE_START, error.getReason());
+    assertEquals(
+        "sequence number 5 is not retained; the log starts at sequence number 477",
+        error.getMessage());
+  }
+
+  @Test
+  void deliversWithoutModelThatHasExpired() {
+    tree.logCopies.forEach(copy -> copy.firstIndex = 120);
+
+    RecordingParticipant participant = startFrom(477);
+
+    assertEquals(0, participant.getDelivery(200).modelThresholdPpm());
+    assertEquals(500_201, participant.getDelivery(201).modelThresholdPpm());
+  }
+
+  @Test
+  void combinesReplicasThatEachLackPartOfTheLog() {
+    tree.logCopies.get(0).firstIndex = 100;
+    tree.logCopies.get(0).corruptIndexes.add(200L);
+    tree.logCopies.get(1).maxIndex = 120;
+    tree.logCopies.get(2).firstIndex = 180;
+
+    assertEquals(BATCH_COUNT, startFrom(1).deliveries.size());
+  }
+
+  @Test
+  void limitsReplayRate() throws IOException {
+    tree =
+        new SimulatedTree(
+            1,
+            directory.resolve("limited"),
+            LocalTopology.createDefault().withSetting("release.replay_rate_bytes", "\"4MiB\""));
+    tree.payloadLength = 1024;
+    tree.runBatches(512);
+
+    List<Received> deliveries = startFrom(1).deliveries;
+
+    long durationNs = deliveries.getLast().timeNs() - deliveries.getFirst().timeNs();
+    assertEquals(SECOND_NS / 2.0, (double) durationNs, SECOND_NS / 10.0);
+  }
+
+  @Test
+  void endsFeedOfRevokedFirm() {
+    RecordingParticipant participant = startFrom(1);
+
+    tree.updateFirm(0, Firm.MEASURED_DELAY, true);
+    tree.runBatches(100);
+
+    assertEquals(FeedException.Reason.UNAUTHORIZED, participant.error.getReason());
+    assertTrue(participant.getLastBatchNumber() < BATCH_COUNT + 60);
+  }
+
+  @Test
+  void rejectsWrongToken() {
+    Credentials valid = tree.addFirm();
+    var invalid =
+        new Credentials(
+            valid.firm(), "wrong", valid.caCertificate(), List.of(), List.of(), valid.relays());
+
+    RecordingParticipant participant =
+        tree.addParticipant(invalid, ParticipantSettings.createDefault().withStartSequence(1));
+    tree.awaitLive();
+
+    assertEquals(FeedException.Reason.UNAUTHORIZED, participant.error.getReason());
+    assertEquals(List.of(), participant.deliveries);
+  }
+
+  @Test
+  void timesOutWithoutRelay() {
+    tree.killNode("relay-1");
+    tree.killNode("relay-2");
+
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(),
+            ParticipantSettings.createDefault().withConnectTimeout(Duration.ofMillis(500)));
+    tree.awaitLive();
+
+    assertEquals(FeedException.Reason.TIMEOUT, participant.error.getReason());
+  }
+}

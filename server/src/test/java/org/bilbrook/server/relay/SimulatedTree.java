@@ -1,0 +1,283 @@
+package org.bilbrook.server.relay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.Model;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.PortAllocator;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.release.QueuedBatchDistributor;
+import org.bilbrook.server.release.ReleaseSettings;
+import org.bilbrook.server.release.ReplayServer;
+import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.server.sequencer.BatchArchive;
+import org.bilbrook.server.time.HostMarketClock;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+import org.bilbrook.transport.TlsMaterial;
+import org.bilbrook.server.admin.CertificateStore;
+
+/** The real distributors, relays and clients in virtual time, below a scripted sequencer. */
+final class SimulatedTree {
+  static final long MILLISECOND_NS = 1_000_000;
+  static final long SECOND_NS = 1000 * MILLISECOND_NS;
+  static final int ORDERS_PER_BATCH = 4;
+  static final int BATCHES_PER_MODEL = 100;
+
+  private static final long EPOCH_OFFSET_NS = 1_800_000_000L * SECOND_NS;
+
+  final Simulation simulation;
+  final ClusterConfig cluster;
+  final ReleaseSettings settings;
+  final CommittedLog log = new CommittedLog();
+  final List<QueuedBatchDistributor> distributors = new ArrayList<>();
+  final List<CommittedLog.Copy> logCopies = new ArrayList<>();
+  final List<RecordingParticipant> participants = new ArrayList<>();
+  final Map<String, List<DeliveryRecorder>> recordersByRelay = new HashMap<>();
+  final Map<String, RelayWorker> firstWorkerByRelay = new HashMap<>();
+  int payloadLength = 32;
+  QueuedBatchDistributor leader;
+
+  private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
+  private final MarketClock marketClock;
+  private final TlsMaterial tlsMaterial;
+  private final X509Certificate caCertificate;
+  private final List<Firm> firms = new ArrayList<>();
+  private FirmRegistry registry = new FirmRegistry(0, List.of());
+  private long term;
+
+  SimulatedTree(long seed, Path directory, LocalTopology topology) throws IOException {
+    simulation = new Simulation(seed);
+    simulation.setTickNs(100_000);
+    try (var ports = new PortAllocator()) {
+      cluster = topology.initializeCluster(directory, ports);
+    }
+    settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
+    var certificates = new CertificateStore(cluster);
+    tlsMaterial = certificates.loadMaterial("relay-1");
+    caCertificate = certificates.loadCertificate(CertificateStore.CA_NAME);
+    marketClock = new HostMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
+    for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
+      TreeNode node = createNode(replica);
+      var distributor = new QueuedBatchDistributor(node);
+      CommittedLog.Copy copy = log.new Copy();
+      SimulatedNetwork network = (SimulatedNetwork) node.network();
+      network.addAgent(distributor.createReleaseAgent());
+      network.addAgent(ReplayServer.createForReplica(node, new BatchArchive(copy)));
+      distributors.add(distributor);
+      logCopies.add(copy);
+    }
+    cluster.getNodes(NodeRole.RELAY).forEach(relay -> startRelay(relay.name()));
+    electLeader(0);
+    simulation.runFor(100 * MILLISECOND_NS);
+  }
+
+  long getMarketTimeNs() {
+    return marketClock.getTimeNs();
+  }
+
+  void startRelay(String name) {
+    NodeConfig relay = cluster.getNode(name);
+    var watermark = new ReleasedWatermark();
+    List<DeliveryRecorder> recorders = new ArrayList<>(List.of(new DeliveryRecorder()));
+    TreeNode replayNode = createNode(relay);
+    ((SimulatedNetwork) replayNode.network())
+        .addAgent(new RelayReplayAgent(replayNode, () -> registry, watermark, recorders.get(0)));
+    for (int i = relay.threadCount() - 1; i >= 0; i--) {
+      TreeNode node = createNode(relay);
+      recorders.add(new DeliveryRecorder());
+      var worker = new RelayWorker(node, i, () -> registry, watermark, recorders.getLast());
+      ((SimulatedNetwork) node.network()).addAgent(worker);
+      firstWorkerByRelay.put(name, worker);
+    }
+    recordersByRelay.put(name, recorders);
+  }
+
+  void killNode(String name) {
+    networksByNode.remove(name).forEach(SimulatedNetwork::close);
+  }
+
+  void setPaused(String name, boolean isPaused) {
+    networksByNode.get(name).forEach(network -> network.setPaused(isPaused));
+  }
+
+  /** Starts a new term; the previous leader is not told. */
+  void electLeader(int replicaIndex) {
+    leader = distributors.get(replicaIndex);
+    leader.onLeadershipGained(++term, log.getLastBatchNumber());
+  }
+
+  Credentials addFirm() {
+    int id = firms.size();
+    firms.add(createFirm(id, Firm.MEASURED_DELAY, false));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
+    return new Credentials(
+        "firm-" + id,
+        "token-" + id,
+        caCertificate,
+        List.of(),
+        List.of(),
+        cluster.getRelayEndpoints(id));
+  }
+
+  void updateFirm(int id, long pinnedDelayNs, boolean isRevoked) {
+    firms.set(id, createFirm(id, pinnedDelayNs, isRevoked));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
+  }
+
+  /** Adds participants that start at the live end, and runs until all participants are live. */
+  void addLiveParticipants(int count) {
+    for (int i = 0; i < count; i++) {
+      addParticipant(addFirm(), ParticipantSettings.createDefault());
+    }
+    awaitLive();
+    simulation.runFor(600 * MILLISECOND_NS);
+  }
+
+  RecordingParticipant addParticipant(Credentials credentials, ParticipantSettings options) {
+    long clockOffsetNs = simulation.getRandom().nextLong(-1000 * SECOND_NS, 1000 * SECOND_NS);
+    SimulatedNetwork network =
+        simulation.createNetwork(
+            "participant-" + participants.size(),
+            null,
+            () -> simulation.getTimeNs() + clockOffsetNs);
+    participants.add(new RecordingParticipant(this, network, credentials, options));
+    return participants.getLast();
+  }
+
+  /** Proposes the batch after the last committed one, with new random contents. */
+  byte[] proposeBatch() {
+    long batchNumber = log.getLastBatchNumber() + 1;
+    long modelVersion = batchNumber - (batchNumber - 1) % BATCHES_PER_MODEL;
+    var buffer = new ExpandableArrayBuffer();
+    BatchWriter writer =
+        new BatchWriter()
+            .startBatch(
+                buffer,
+                0,
+                batchNumber,
+                1 + (batchNumber - 1) * ORDERS_PER_BATCH,
+                modelVersion,
+                modelVersion == batchNumber ? createModel(modelVersion).encode() : new byte[0],
+                getMarketTimeNs(),
+                simulation.getRandom().nextLong(),
+                ORDERS_PER_BATCH,
+                0);
+    var payload = new UnsafeBuffer(new byte[payloadLength]);
+    for (int i = 0; i < ORDERS_PER_BATCH; i++) {
+      simulation.getRandom().nextBytes(payload.byteArray());
+      writer.addRecord(i, getMarketTimeNs() + i, 1000, payload, 0, payloadLength);
+    }
+    byte[] batch = new byte[writer.getLength()];
+    buffer.getBytes(0, batch);
+    leader.onProposed(batchNumber, buffer, 0, batch.length);
+    return batch;
+  }
+
+  void commitBatch(byte[] batch) {
+    log.appendBatch(batch);
+    leader.onCommitted(log.getLastBatchNumber());
+  }
+
+  /** Proposes and commits one batch per millisecond. */
+  void runBatches(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      byte[] batch = proposeBatch();
+      simulation.runFor(MILLISECOND_NS * 6 / 10);
+      commitBatch(batch);
+      simulation.runFor(MILLISECOND_NS * 4 / 10);
+    }
+  }
+
+  /** Runs until every open client is live and has the last committed batch. */
+  void awaitLive() {
+    simulation.runUntil(() -> participants.stream().allMatch(this::isSettled), 5 * SECOND_NS);
+  }
+
+  /** Checks completeness, and that no delivery was early or late without the mark. */
+  void assertPromisesHold() {
+    awaitLive();
+    assertEquals(List.of(), simulation.getHandlerErrors());
+    Map<Long, Long> firstTimesNs = new HashMap<>();
+    Map<Long, Long> releaseTimesNs = new HashMap<>();
+    for (RecordingParticipant participant : participants) {
+      assertNull(participant.error);
+      for (Received received : participant.deliveries) {
+        firstTimesNs.merge(received.batchNumber(), received.timeNs(), Math::min);
+        releaseTimesNs.merge(received.batchNumber(), received.releaseTimeNs(), Math::max);
+      }
+    }
+    // A held batch is timed by the client's estimate of market time.
+    long toleranceNs = settings.trustedHold() ? 100_000 : 0;
+    for (RecordingParticipant participant : participants) {
+      for (Received received : participant.deliveries) {
+        long earliestNs = releaseTimesNs.get(received.batchNumber()) - received.compensationNs();
+        assertTrue(received.timeNs() >= earliestNs - toleranceNs, () -> "early: " + received);
+        long lagNs = received.timeNs() - firstTimesNs.get(received.batchNumber());
+        assertTrue(
+            received.isLate() || lagNs <= 2 * settings.spreadTargetNs(),
+            () -> "unmarked late: " + received);
+      }
+    }
+  }
+
+  /** Returns a model whose threshold identifies its version. */
+  static Model createModel(long modelVersion) {
+    return new Model(
+        500_000 + (int) modelVersion,
+        PreparedModel.createInitial().getModel().getDefaultEntry(),
+        Map.of());
+  }
+
+  private boolean isSettled(RecordingParticipant participant) {
+    FeedState state = participant.client.getState();
+    return state == FeedState.CLOSED
+        || (state == FeedState.LIVE
+            && (participant.deliveries.isEmpty()
+                || participant.getLastBatchNumber() == log.getLastBatchNumber()));
+  }
+
+  private static Firm createFirm(int id, long pinnedDelayNs, boolean isRevoked) {
+    return new Firm(
+        id,
+        "firm-" + id,
+        FirmRegistry.hashToken("token-" + id),
+        Set.of(FirmRole.PARTICIPANT),
+        List.of(),
+        Firm.NO_RATE_LIMIT,
+        pinnedDelayNs,
+        isRevoked);
+  }
+
+  private TreeNode createNode(NodeConfig config) {
+    SimulatedNetwork network = simulation.createNetwork(config.name());
+    networksByNode.computeIfAbsent(config.name(), _ -> new ArrayList<>()).add(network);
+    var random = new Random(simulation.getRandom().nextLong());
+    return new TreeNode(cluster, config, settings, tlsMaterial, marketClock, network, random);
+  }
+}
