@@ -60,6 +60,11 @@ final class ArchiveBatchSource implements BatchSource {
   private void locateSequence(BatchLookup lookup) {
     long sequence = lookup.getSequence();
     long lastBatchNumber = lookup.getLastBatchNumber();
+    EntryView found = archive.readBatchWithSequence(sequence);
+    if (found != null && found.getBatchNumber() <= lastBatchNumber) {
+      lookup.complete(found.getBatchNumber());
+      return;
+    }
     long endSequence = 1;
     if (lastBatchNumber > 0) {
       EntryView last = archive.readBatch(lastBatchNumber);
@@ -77,11 +82,6 @@ final class ArchiveBatchSource implements BatchSource {
     } else if (sequence == endSequence) {
       lookup.complete(lastBatchNumber + 1);
     } else {
-      EntryView found = archive.readBatchWithSequence(sequence);
-      if (found != null) {
-        lookup.complete(found.getBatchNumber());
-        return;
-      }
       EntryView first = archive.readFirstBatch();
       if (first != null && sequence < first.getFirstSequence()) {
         failAsExpired(lookup, "sequence number " + sequence, first);

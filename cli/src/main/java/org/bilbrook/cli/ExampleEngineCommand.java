@@ -1,0 +1,27 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.bilbrook.cli.engine.ExampleEngine;
+import org.bilbrook.client.Credentials;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the example matching engine. */
+@Command(
+    name = "example-engine",
+    description = "Match orders such as 'BUY 10 4250' and publish each trade exactly once.")
+final class ExampleEngineCommand implements Callable<Integer> {
+  @Option(
+      names = "--credentials",
+      required = true,
+      paramLabel = "FILE",
+      description = "Credentials of a firm with the publisher and participant roles.")
+  private Path credentialsFile = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    throw new IOException(ExampleEngine.runEngine(Credentials.load(credentialsFile)));
+  }
+}

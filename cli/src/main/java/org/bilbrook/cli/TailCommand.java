@@ -1,0 +1,153 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.participant.Delivery;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.server.audit.RecordingWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints the feed, and can record it for {@code verify}. */
+@Command(
+    name = "tail",
+    description = {
+      "Print the feed, one order or result a line, until interrupted.",
+      "A payload that is UTF-8 text is printed as text, and any other in Base64."
+    })
+final class TailCommand implements Callable<Integer> {
+  @Option(
+      names = "--credentials",
+      required = true,
+      paramLabel = "FILE",
+      description = "A participant's credentials file.")
+  private Path credentialsFile = Path.of("");
+
+  @Option(
+      names = "--from",
+      paramLabel = "N",
+      description = "First sequence number, from 1; default: the next one to be released.")
+  private @Nullable Long fromSequence;
+
+  @Option(names = "--to", paramLabel = "N", description = "Stop after this sequence number.")
+  private long toSequence = Long.MAX_VALUE;
+
+  @Option(names = "--no-follow", description = "Stop on reaching the live end.")
+  private boolean isStoppingAtLiveEnd;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "jsonl (default), csv, or none to print nothing.")
+  private FeedPrinter.Format format = FeedPrinter.Format.JSONL;
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Also write whole batches and their models to a file that 'verify' reads.")
+  private @Nullable Path recordingFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Longest time without a relay; default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 15;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (fromSequence != null && (fromSequence < 1 || fromSequence > toSequence)) {
+      throw new IllegalArgumentException(
+          "--from must be at least 1 and at most --to, but is " + fromSequence);
+    }
+    Credentials credentials = Credentials.load(credentialsFile);
+    ParticipantSettings settings =
+        ParticipantSettings.createDefault()
+            .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
+            .withConnectTimeout(Duration.ofSeconds(timeoutSeconds));
+    try (var output = new Output(recordingFile)) {
+      ParticipantClient client = ParticipantClient.start(credentials, settings, output);
+      // Ctrl-C must not leave the end of the recording in a buffer.
+      Runtime.getRuntime().addShutdownHook(new Thread(output::close));
+      try {
+        output.completion.get();
+      } finally {
+        client.close();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    }
+    return 0;
+  }
+
+  private final class Output implements FeedListener, AutoCloseable {
+    final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private final FeedPrinter printer = new FeedPrinter(format, System.out);
+    private @Nullable RecordingWriter recording;
+
+    Output(@Nullable Path file) throws IOException {
+      recording = file == null ? null : new RecordingWriter(file);
+    }
+
+    @Override
+    public void onBatch(Delivery delivery) {
+      if (completion.isDone()) {
+        return;
+      }
+      BatchView batch = delivery.getBatch();
+      long endIndex = Math.min(batch.getRecordCount(), toSequence - batch.getFirstSequence() + 1);
+      try {
+        recordBatch(delivery);
+        printer.printRecords(batch, delivery.getStartIndex(), (int) endIndex, delivery.isLate());
+      } catch (IOException e) {
+        completion.completeExceptionally(e);
+      }
+      // An error on the standard output means that its reader, such as head, has finished.
+      if (batch.getNextSequence() > toSequence || System.out.checkError()) {
+        completion.complete(true);
+      }
+    }
+
+    @Override
+    public void onStateChanged(FeedState state, String reason) {
+      if (state == FeedState.LIVE && isStoppingAtLiveEnd) {
+        completion.complete(true);
+      } else if (state == FeedState.CONNECTING) {
+        System.err.println("bilbrook: reconnecting: " + reason);
+      }
+    }
+
+    @Override
+    public void onError(FeedException error) {
+      completion.completeExceptionally(error);
+    }
+
+    @Override
+    public synchronized void close() {
+      try (RecordingWriter _ = recording) {
+        recording = null;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** A batch whose model has expired cannot be verified, so the recording starts after it. */
+    private synchronized void recordBatch(Delivery delivery) throws IOException {
+      if (recording != null && delivery.hasModel()) {
+        recording.appendBatch(delivery.getBatch(), delivery.getModel());
+      }
+    }
+  }
+}

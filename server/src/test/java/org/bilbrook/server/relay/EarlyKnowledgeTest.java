@@ -1,0 +1,261 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.LongSummaryStatistics;
+import org.apache.commons.math3.stat.inference.ChiSquareTest;
+import org.bilbrook.client.Credentials;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.server.config.NodePorts;
+import org.bilbrook.server.relay.RawParticipant.Link;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.release.BatchDistributor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a firm with a modified client can learn before the release time, and what it may send. */
+class EarlyKnowledgeTest {
+  private static final long PATH_DELAY_NS = 50_000;
+
+  @TempDir Path directory;
+  private SimulatedTree tree;
+  private RawParticipant raw;
+  private RecordingParticipant honest;
+  private NodePorts relayPorts;
+
+  @BeforeEach
+  void startTree() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault());
+    tree.simulation.setDelay(PATH_DELAY_NS, 0);
+    // A distant relay makes the others hold each key for over a millisecond after its commit.
+    tree.simulation.setDelay("replica-1", "relay-2", 3 * MILLISECOND_NS / 2, 0);
+    tree.addLiveParticipants(2);
+    honest = tree.participants.getFirst();
+    raw = new RawParticipant(tree, tree.simulation.createAnonymousNetwork("raw"));
+    relayPorts = tree.cluster.getNode("relay-1").ports();
+    tree.runBatches(200);
+  }
+
+  private long computeMaxLeadNs(Map<Long, Long> timesNs) {
+    tree.assertPromisesHold();
+    return timesNs.entrySet().stream()
+        .filter(entry -> entry.getKey() > 200)
+        .mapToLong(entry -> honest.getDelivery(entry.getKey()).releaseTimeNs() - entry.getValue())
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
+  void dataConnectionRevealsNoPlaintext() {
+    Link data = raw.openFeed(relayPorts.getFirmPort(0)).getLast();
+
+    byte[] batch = tree.proposeBatch();
+    tree.simulation.runFor(5 * MILLISECOND_NS);
+
+    String received = data.bytes.toString(StandardCharsets.ISO_8859_1);
+    assertTrue(received.length() > batch.length);
+    // Every 8 bytes of the batch, from its number on.
+    for (int offset = 16; offset + 8 <= batch.length; offset += 8) {
+      String word = new String(batch, offset, 8, StandardCharsets.ISO_8859_1);
+      assertFalse(received.contains(word), "plaintext at offset " + offset);
+    }
+    assertEquals(Map.of(), raw.keyTimesNs);
+  }
+
+  @Test
+  void uncommittedBatchNeverGetsItsKey() {
+    raw.openFeed(relayPorts.getFirmPort(0));
+    tree.proposeBatch();
+    tree.simulation.runFor(5 * MILLISECOND_NS);
+    long droppedId = raw.ciphertextIds.getLast();
+
+    tree.leader.onLeadershipLost();
+    tree.electLeader(0);
+    tree.runBatches(100);
+
+    assertTrue(raw.keyTimesNs.containsKey(201L));
+    assertFalse(raw.keyCiphertextIds.contains(droppedId));
+  }
+
+  @Test
+  void connectionsToEveryRelayGainNothing() {
+    for (int i = 0; i < 10; i++) {
+      raw.openFeed(tree.cluster.getNode("relay-" + (1 + i % 2)).ports().getFirmPort(0));
+    }
+
+    tree.runBatches(400);
+
+    assertTrue(computeMaxLeadNs(raw.keyTimesNs) <= PATH_DELAY_NS);
+  }
+
+  @Test
+  void inflatedRoundTripGainsAtMostTheCap() {
+    raw.roundTripInflationNs = 20 * MILLISECOND_NS;
+    raw.openFeed(relayPorts.getFirmPort(0));
+
+    tree.runBatches(600);
+
+    long leadNs = computeMaxLeadNs(raw.keyTimesNs);
+    assertTrue(leadNs > tree.settings.maxPathCompensationNs() / 2, "lead " + leadNs);
+    assertTrue(leadNs <= tree.settings.maxPathCompensationNs(), "lead " + leadNs);
+  }
+
+  @Test
+  void replayOfNextBatchNeverPrecedesItsRelease() {
+    for (String relay : List.of("relay-1", "relay-2")) {
+      Link replay = raw.connect(tree.cluster.getNode(relay).ports().getReplayPort());
+      replay.logOn().requestReplay(201, 0).isPollingReplay = true;
+    }
+
+    tree.runBatches(200);
+
+    assertTrue(computeMaxLeadNs(raw.replayTimesNs) < 0);
+  }
+
+  @Test
+  void committedBatchIsBeyondEndUntilReleased() {
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+    tree.log.appendBatch(tree.proposeBatch());
+
+    Link byNumber = raw.connect(relayPorts.getReplayPort()).logOn().requestReplay(201, 0);
+    Link bySequence = raw.connect(relayPorts.getReplayPort()).logOn().requestReplay(0, 802);
+    tree.simulation.runFor(300 * MILLISECOND_NS);
+
+    assertEquals(List.of(Status.OK), byNumber.statuses);
+    assertEquals(List.of(Status.BEYOND_END), bySequence.statuses);
+    assertEquals(Map.of(), raw.replayTimesNs);
+  }
+
+  @Test
+  void watermarkThatGatesAcknowledgementsFollowsTheRelease() {
+    tree.commitBatch(tree.proposeBatch());
+
+    tree.simulation.runUntil(() -> tree.leader.getReleasedBatchNumber() == 201, SECOND_NS);
+
+    assertTrue(computeMaxLeadNs(Map.of(201L, tree.getMarketTimeNs())) < 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raw", "ingress-1", "admin"})
+  void treePortsServeRelaysOnly(String certificateName) {
+    var other = new RawParticipant(tree, tree.simulation.createNetwork(certificateName));
+    List<Link> links = new ArrayList<>(List.of(other.connect(relayPorts.getPeerPort(0))));
+    for (String replica : List.of("replica-1", "replica-2")) {
+      NodePorts ports = tree.cluster.getNode(replica).ports();
+      links.add(other.connect(ports.getDistributionPort()));
+      links.add(other.connect(ports.getDistributionDataPort()).attach(new byte[16]));
+      links.add(other.connect(ports.getReplayPort()).requestReplay(1, 0));
+    }
+
+    tree.runBatches(10);
+
+    for (Link link : links) {
+      assertTrue(link.isClosed);
+      assertEquals(0, link.bytes.size());
+    }
+  }
+
+  @Test
+  void ticketWorksOnce() {
+    Link keys = raw.openFeed(relayPorts.getFirmPort(0)).getFirst();
+
+    Link second = raw.connect(keys.dataPort).attach(keys.ticket);
+    tree.runBatches(10);
+
+    assertTrue(second.isClosed);
+    assertEquals(0, second.bytes.size());
+    assertFalse(keys.isClosed);
+  }
+
+  @Test
+  void limitsConnectionsPerFirm() {
+    for (int i = 0; i < tree.settings.maxConnectionsPerFirm(); i++) {
+      raw.openFeed(relayPorts.getFirmPort(0));
+    }
+
+    Link extra = raw.connect(relayPorts.getFirmPort(0)).logOn();
+    tree.runBatches(10);
+
+    assertEquals(List.of(Status.TOO_MANY_CONNECTIONS), extra.statuses);
+  }
+
+  @Test
+  void rejectsReplayWithoutLogonAndOtherVersions() {
+    Link anonymous = raw.connect(relayPorts.getReplayPort()).requestReplay(1, 0);
+    Link newer = raw.connect(relayPorts.getFirmPort(0));
+    newer.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 2, 0}), 0, 8);
+
+    tree.runBatches(10);
+
+    assertEquals(List.of(Status.MALFORMED), anonymous.statuses);
+    assertEquals(List.of(Status.UNSUPPORTED_VERSION), newer.statuses);
+  }
+
+  @Test
+  void closesConnectionsThatNeverLogOn() {
+    List<Link> links =
+        List.of(
+            raw.connect(relayPorts.getFirmPort(0)),
+            raw.connect(relayPorts.getSecondFirmPort(0)),
+            raw.connect(relayPorts.getReplayPort()));
+
+    tree.simulation.runFor(5 * SECOND_NS + 100 * MILLISECOND_NS);
+
+    links.forEach(link -> assertTrue(link.isClosed));
+  }
+
+  @Test
+  void malformedMessagesHarmNoOtherFirm() {
+    Random random = tree.simulation.getRandom();
+    int[] ports = {
+      relayPorts.getFirmPort(0), relayPorts.getSecondFirmPort(0), relayPorts.getReplayPort()
+    };
+    int[] blockLengths = {0, 16, 28, 61};
+
+    for (int i = 0; i < 600; i++) {
+      Link link = raw.connect(ports[i % ports.length]);
+      if (random.nextBoolean()) {
+        link.logOn();
+      }
+      var message = new UnsafeBuffer(new byte[8 + random.nextInt(120)]);
+      random.nextBytes(message.byteArray());
+      message.putShort(0, (short) blockLengths[random.nextInt(blockLengths.length)]);
+      message.putShort(2, (short) random.nextInt(12));
+      message.putInt(4, 3 | 1 << 16);
+      link.connection.send(message, 0, message.capacity() - random.nextInt(4));
+      tree.runBatches(1);
+      link.connection.close("next case");
+    }
+
+    tree.simulation.getHandlerErrors().clear();
+    tree.assertPromisesHold();
+    assertEquals(0, honest.countLateAfter(200));
+  }
+}
