@@ -94,7 +94,9 @@ final class FeedPrinter {
             + (isOrder ? ",order," : ",result,")
             + batch.getGatewayId(index)
             + ","
-            + (isOrder ? batch.getCorrectedTimeNs(index) + "," + batch.getDeclaredBoundNs(index) : ",")
+            + (isOrder
+                ? batch.getCorrectedTimeNs(index) + "," + batch.getDeclaredBoundNs(index)
+                : ",")
             + ","
             + isLate
             + (text == null

@@ -41,8 +41,14 @@ public final class OrderBook {
       int quantity = Math.min(bid.quantity(), ask.quantity());
       int restingPrice = bid.sequence() < ask.sequence() ? bid.price() : ask.price();
       trades.add(
-          "TRADE buy=" + bid.sequence() + " sell=" + ask.sequence()
-              + " quantity=" + quantity + " price=" + restingPrice);
+          "TRADE buy="
+              + bid.sequence()
+              + " sell="
+              + ask.sequence()
+              + " quantity="
+              + quantity
+              + " price="
+              + restingPrice);
       restoreRemainder(bids, bid, quantity);
       restoreRemainder(asks, ask, quantity);
     }

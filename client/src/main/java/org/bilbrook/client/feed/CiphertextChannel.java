@@ -34,8 +34,7 @@ public final class CiphertextChannel implements ConnectionHandler {
     this.receiver = receiver;
     connection = network.connect(getAddress(keyConnection, reply.dataPort()), Security.PLAIN, this);
     connection.setMaxMessageLength(FeedCodec.MAX_BATCH_MESSAGE_LENGTH);
-    var attach =
-        codec.startMessage(new AttachEncoder());
+    var attach = codec.startMessage(new AttachEncoder());
     for (int i = 0; i < AttachEncoder.ticketLength(); i++) {
       attach.ticket(i, reply.ticket(i));
     }

@@ -78,7 +78,8 @@ public final class ReplayClient implements AutoCloseable {
   /** Sends a request; the fields are those of the {@code ReplayRequest} message. */
   public void sendRequest(
       long fromBatchNumber, long fromSequence, long lastBatchNumber, int maxLength) {
-    codec.startMessage(requestEncoder)
+    codec
+        .startMessage(requestEncoder)
         .fromBatchNumber(fromBatchNumber)
         .fromSequence(fromSequence)
         .lastBatchNumber(lastBatchNumber)
@@ -131,9 +132,7 @@ public final class ReplayClient implements AutoCloseable {
           endRequest(endDecoder.status(), endDecoder.nextBatchNumber(), endDecoder.reason());
         }
         case RejectDecoder.TEMPLATE_ID ->
-            connection.close(
-                codec.wrapDecoder(new RejectDecoder())
-                    .reason());
+            connection.close(codec.wrapDecoder(new RejectDecoder()).reason());
         default -> throw codec.createUnexpectedMessageError();
       }
       // Read after the receiver has run, so that a slow application does not cause a timeout.

@@ -158,8 +158,7 @@ final class RelaySession implements ConnectionHandler {
       assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && !isLoggedOn()) {
       lastHealthyTimeNs = receiveTimeNs;
-      onLogonReply(
-          codec.wrapDecoder(new LogonReplyDecoder()));
+      onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()));
     } else if (templateId == RejectDecoder.TEMPLATE_ID) {
       var reject = codec.wrapDecoder(new RejectDecoder());
       String reason = reject.reason();
@@ -178,8 +177,7 @@ final class RelaySession implements ConnectionHandler {
   }
 
   private void sendLogon(Connection target) {
-    var logon =
-        codec.startMessage(new LogonEncoder());
+    var logon = codec.startMessage(new LogonEncoder());
     codec.send(target, logon.firm(credentials.firm()).token(credentials.token()));
   }
 
@@ -218,7 +216,8 @@ final class RelaySession implements ConnectionHandler {
 
   private void sendProgress(long nowNs) {
     wasLiveRequested = assembler.isLiveRequested();
-    codec.startMessage(progressEncoder)
+    codec
+        .startMessage(progressEncoder)
         .nextBatchNumber(assembler.getNextBatchNumber())
         .maxLagNs(assembler.takeMaxLagNs())
         .isLiveRequested((short) (wasLiveRequested ? 1 : 0));

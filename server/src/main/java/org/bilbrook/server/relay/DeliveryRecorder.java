@@ -72,7 +72,8 @@ public final class DeliveryRecorder {
   }
 
   void recordProgress(int firmId, long nextBatchNumber, long maxLagNs, long timeNs) {
-    codec.startMessage(progressEncoder)
+    codec
+        .startMessage(progressEncoder)
         .timeNs(timeNs)
         .nextBatchNumber(nextBatchNumber)
         .maxLagNs(maxLagNs)
@@ -81,7 +82,8 @@ public final class DeliveryRecorder {
   }
 
   void recordReplay(int firmId, long firstBatchNumber, long batchCount, long timeNs) {
-    codec.startMessage(replayEncoder)
+    codec
+        .startMessage(replayEncoder)
         .timeNs(timeNs)
         .firstBatchNumber(firstBatchNumber)
         .batchCount(batchCount)
@@ -90,7 +92,8 @@ public final class DeliveryRecorder {
   }
 
   private ReleaseEntryEncoder.DeliveriesEncoder startEntry(long number, long timeNs) {
-    return releaseCodec.startMessage(releaseEncoder)
+    return releaseCodec
+        .startMessage(releaseEncoder)
         .batchNumber(number)
         .releaseTimeNs(timeNs)
         .deliveriesCount(MAX_DELIVERY_COUNT_PER_ENTRY);

@@ -97,8 +97,7 @@ final class FirmAcceptor {
     String firmName;
     String token;
     try {
-      var logon =
-          codec.readMessage(new LogonDecoder(), buffer, offset, length);
+      var logon = codec.readMessage(new LogonDecoder(), buffer, offset, length);
       firmName = logon.firm();
       token = logon.token();
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

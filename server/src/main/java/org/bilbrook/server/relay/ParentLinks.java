@@ -78,8 +78,7 @@ final class ParentLinks {
   void sendReport(TreeTiming timing, long nowNs) {
     boolean hasSource = false;
     for (Parent parent : parents) {
-      codec.startMessage(reportEncoder)
-          .isDataRequested((short) (isHedged || !hasSource ? 1 : 0));
+      codec.startMessage(reportEncoder).isDataRequested((short) (isHedged || !hasSource ? 1 : 0));
       timing.encode(reportEncoder);
       parent.link.send(
           codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + reportEncoder.encodedLength());

@@ -135,7 +135,8 @@ final class ParticipantSession implements ConnectionHandler {
             || connection.getQueuedBytes() > 0;
     FeedCodec codec = codecs.codec;
     KeyEncoder encoder =
-        codec.startMessage(codecs.key)
+        codec
+            .startMessage(codecs.key)
             .ciphertextId(key.ciphertextId)
             .batchNumber(key.batchNumber)
             .putKey(key.bytes, 0, key.bytes.length)
@@ -172,8 +173,7 @@ final class ParticipantSession implements ConnectionHandler {
     } else if (!hasSentKey) {
       FeedCodec codec = codecs.codec;
       HeartbeatEncoder encoder =
-          codec.startMessage(codecs.heartbeat)
-              .releasedBatchNumber(settledBatchNumber);
+          codec.startMessage(codecs.heartbeat).releasedBatchNumber(settledBatchNumber);
       encoder.flags().clear().relayDegraded(isRelayDegraded);
       encodeRelayTime(encoder.relayTime(), marketClock.getTimeNs());
       codec.send(connection, encoder);
@@ -186,10 +186,9 @@ final class ParticipantSession implements ConnectionHandler {
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     FeedCodec codec = codecs.codec;
-    
+
     limitReportRate(receiveTimeNs);
-    ProgressDecoder progress =
-        codec.readMessage(codecs.progress, buffer, offset, length);
+    ProgressDecoder progress = codec.readMessage(codecs.progress, buffer, offset, length);
     subscription.setRequested(progress.isLiveRequested() != 0);
     reportedLagNs = progress.maxLagNs();
     lastReportTimeNs = receiveTimeNs;

@@ -1,18 +1,19 @@
 package org.bilbrook.server.release;
 
+import java.io.UncheckedIOException;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.sequencer.BatchArchive;
-import java.io.UncheckedIOException;
 import org.bilbrook.server.log.CorruptLogException;
+import org.bilbrook.server.sequencer.BatchArchive;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's committed batches, released or not, and therefore for relays only. It answers {@code
- * UNAVAILABLE} for what it has not committed or cannot read, since another replica may be further ahead.
+ * UNAVAILABLE} for what it has not committed or cannot read, since another replica may be further
+ * ahead.
  */
 final class ArchiveBatchSource implements BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBatchSource.class);

@@ -54,9 +54,7 @@ public final class ChildRelays {
 
   /** Sends a heartbeat, and closes the connections of silent children. */
   public void sendHeartbeat(long term, long releasedBatchNumber, long nowNs) {
-    codec.startMessage(heartbeatEncoder)
-        .term(term)
-        .releasedBatchNumber(releasedBatchNumber);
+    codec.startMessage(heartbeatEncoder).term(term).releasedBatchNumber(releasedBatchNumber);
     broadcast(codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + heartbeatEncoder.encodedLength());
     for (Child child : children) {
       if (nowNs - child.lastReportTimeNs > IDLE_TIMEOUT_NS) {

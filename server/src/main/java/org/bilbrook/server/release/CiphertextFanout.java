@@ -69,7 +69,8 @@ public final class CiphertextFanout {
     subscriptionsByTicket.put(ticket, subscription);
     (isRelay ? relays : participants).add(subscription);
     var reply =
-        codec.startMessage(new LogonReplyEncoder())
+        codec
+            .startMessage(new LogonReplyEncoder())
             .spreadTargetNs((int) node.settings().spreadTargetNs())
             .dataPort(port)
             .replayPort(node.config().ports().getReplayPort());

@@ -133,7 +133,8 @@ final class ReleaseCoordinator {
   }
 
   private void sendKey(Proposal proposal, long commitTimeNs, long releaseTimeNs) {
-    codec.startMessage(keyEncoder)
+    codec
+        .startMessage(keyEncoder)
         .term(term)
         .ciphertextId(proposal.ciphertextId)
         .batchNumber(proposal.batchNumber)

@@ -200,10 +200,7 @@ final class ReplaySession implements ConnectionHandler {
   private int endRequest(Status status, String reason) {
     isActive = false;
     account.recordReply(firstBatchNumber, nextBatchNumber - firstBatchNumber);
-    codec.startMessage(endEncoder)
-        .nextBatchNumber(nextBatchNumber)
-        .status(status)
-        .reason(reason);
+    codec.startMessage(endEncoder).nextBatchNumber(nextBatchNumber).status(status).reason(reason);
     codec.send(connection, endEncoder);
     return 1;
   }

@@ -3,35 +3,18 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.LongSummaryStatistics;
-import org.apache.commons.math3.stat.inference.ChiSquareTest;
-import org.bilbrook.client.Credentials;
-import org.bilbrook.client.Endpoint;
-import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedState;
-import org.bilbrook.client.participant.ParticipantSettings;
-import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.release.BatchDistributor;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,8 +88,7 @@ class FeedFaultTest {
     tree.log.appendBatch(tree.proposeBatch());
     tree.simulation.runFor(MILLISECOND_NS);
     tree.electLeader(1);
-    tree.simulation.runUntil(
-        () -> tree.participants.get(1).getLastBatchNumber() == 201, SECOND_NS);
+    tree.simulation.runUntil(() -> tree.participants.get(1).getLastBatchNumber() == 201, SECOND_NS);
     tree.simulation.runFor(10 * MILLISECOND_NS);
 
     oldLeader.onCommitted(201);
@@ -235,7 +217,9 @@ class FeedFaultTest {
   void switchesToSecondParentWithoutHedging() throws IOException {
     startTree(
         1,
-        LocalTopology.createDefault().withRootRelays(2).withSetting("release.hedge_parents", "false"),
+        LocalTopology.createDefault()
+            .withRootRelays(2)
+            .withSetting("release.hedge_parents", "false"),
         2);
 
     tree.killNode("root-relay-1");

@@ -50,7 +50,10 @@ final class RawParticipant {
     Link logOn() {
       codec.send(
           connection,
-          codec.startMessage(new LogonEncoder()).firm(credentials.firm()).token(credentials.token()));
+          codec
+              .startMessage(new LogonEncoder())
+              .firm(credentials.firm())
+              .token(credentials.token()));
       return this;
     }
 

@@ -1,41 +1,22 @@
 package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
-import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.LongSummaryStatistics;
 import org.apache.commons.math3.stat.inference.ChiSquareTest;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
-import org.bilbrook.client.participant.FeedException;
-import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
-import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.admin.Firm;
-import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
-import org.bilbrook.server.release.BatchDistributor;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is first, and by how much. */
 class ReleaseFairnessTest {
@@ -58,7 +39,12 @@ class ReleaseFairnessTest {
         Endpoint relay = relays.get(firmId == 0 ? i % 2 : firmId == 1 ? 0 : 1);
         tree.addParticipant(
             new Credentials(
-                firm.firm(), firm.token(), firm.caCertificate(), List.of(), List.of(), List.of(relay)),
+                firm.firm(),
+                firm.token(),
+                firm.caCertificate(),
+                List.of(),
+                List.of(),
+                List.of(relay)),
             ParticipantSettings.createDefault());
         tree.simulation.runFor(2 * MILLISECOND_NS);
       }
@@ -113,7 +99,8 @@ class ReleaseFairnessTest {
         firstFirmId = offsetsNs[firmId] < offsetsNs[firstFirmId] ? firmId : firstFirmId;
       }
       firstCounts[firstFirmId]++;
-      patternCounts[(int) (offsetsNs[0] >> 29 << 2 | offsetsNs[1] >> 29 << 1 | offsetsNs[2] >> 29)]++;
+      patternCounts[
+          (int) (offsetsNs[0] >> 29 << 2 | offsetsNs[1] >> 29 << 1 | offsetsNs[2] >> 29)]++;
     }
 
     assertUniform(firstCounts);
@@ -167,7 +154,9 @@ class ReleaseFairnessTest {
   void trustedHoldDeliversAtReleaseTime() throws IOException {
     var tree =
         new SimulatedTree(
-            1, directory, LocalTopology.createDefault().withSetting("release.trusted_hold", "true"));
+            1,
+            directory,
+            LocalTopology.createDefault().withSetting("release.trusted_hold", "true"));
     tree.simulation.setDelay("replica-1", "relay-1", MILLISECOND_NS, 0);
     tree.simulation.setTickNs(25_000);
     tree.addLiveParticipants(4);

@@ -21,6 +21,7 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.server.admin.FirmRole;
@@ -40,7 +41,6 @@ import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
 import org.bilbrook.transport.TlsMaterial;
-import org.bilbrook.server.admin.CertificateStore;
 
 /** The real distributors, relays and clients in virtual time, below a scripted sequencer. */
 final class SimulatedTree {
