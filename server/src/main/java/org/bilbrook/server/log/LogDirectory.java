@@ -1,6 +1,8 @@
 package org.bilbrook.server.log;
 
 import java.nio.file.Path;
+import org.bilbrook.server.log.storage.FileDisk;
+import org.bilbrook.server.log.storage.Metadata;
 
 /** Operations on a replica's log directory that need no running replica. */
 public final class LogDirectory {
@@ -13,7 +15,7 @@ public final class LogDirectory {
    * @throws IllegalStateException if {@code directory} already holds a log
    */
   public static void createLog(Path directory) {
-    throw new UnsupportedOperationException();
+    new Metadata(0, true).store(FileDisk.createDirectory(directory));
   }
 
   /** Opens the entries that are known to be committed, without modifying the directory. */

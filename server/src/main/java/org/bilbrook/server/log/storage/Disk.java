@@ -1,0 +1,61 @@
+package org.bilbrook.server.log.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One flat directory. Thread-safe; every method may block, and throws {@link
+ * java.io.UncheckedIOException} on failure. Every modification is durable when its method returns.
+ */
+public interface Disk {
+  /** Alignment of buffer addresses that suffices for every implementation. */
+  int BUFFER_ALIGNMENT = 4096;
+
+  /** An open file. Offsets, lengths and buffer addresses are multiples of the block length. */
+  interface File extends AutoCloseable {
+    /** Fills the remainder of {@code target}, with zeros beyond the end of the file. */
+    void read(long offset, ByteBuffer target);
+
+    /** Writes the remainder of {@code source}. A crash may leave any subset of its sectors. */
+    void write(long offset, ByteBuffer source);
+
+    @Override
+    void close();
+  }
+
+  int getBlockLength();
+
+  /** Returns null if the file does not exist. */
+  @Nullable File openForReading(String name);
+
+  /** Creates the file if it does not exist, and keeps its content otherwise. */
+  File openForWriting(String name);
+
+  /** Creates the file if it does not exist, and reserves disk space for {@code length} bytes. */
+  void allocate(String name, int length);
+
+  /** Returns the whole content, or null if the file does not exist. */
+  byte @Nullable [] readAll(String name);
+
+  /** Replaces the whole content atomically. */
+  void replace(String name, byte[] content);
+
+  /** Renames atomically, replacing {@code target}. */
+  void rename(String source, String target);
+
+  /** Renames atomically unless {@code target} exists, and returns whether it did. */
+  boolean renameIfAbsent(String source, String target);
+
+  /** Deletes the file if it exists. */
+  void delete(String name);
+
+  boolean exists(String name);
+
+  List<String> listNames();
+
+  /** Returns the time of the last write, in epoch milliseconds. */
+  long getModifiedTimeMs(String name);
+
+  long getFreeBytes();
+}

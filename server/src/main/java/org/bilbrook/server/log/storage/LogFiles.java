@@ -1,0 +1,95 @@
+package org.bilbrook.server.log.storage;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.bilbrook.server.log.CorruptLogException;
+import org.jspecify.annotations.Nullable;
+
+/** The names of the files in a log directory, and the envelope of those that are not segments. */
+public final class LogFiles {
+  /** Segment {@code n} holds the log positions from {@code n * SEGMENT_LENGTH}. */
+  public static final int SEGMENT_LENGTH = 32 << 20;
+
+  public static final String METADATA_NAME = "metadata";
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private static final String SEGMENT_SUFFIX = ".segment";
+  private static final String SNAPSHOT_SUFFIX = ".snapshot";
+  private static final int DIGIT_COUNT = 12;
+  private static final int FORMAT_VERSION = 1;
+  private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
+
+  private LogFiles() {}
+
+  public static String getSegmentName(long segmentNumber) {
+    return formatNumber(segmentNumber) + SEGMENT_SUFFIX;
+  }
+
+  /** Returns the name of the snapshot of everything before the segment. */
+  public static String getSnapshotName(long segmentNumber) {
+    return formatNumber(segmentNumber) + SNAPSHOT_SUFFIX;
+  }
+
+  /** Returns the numbers of the segments among {@code names}, ascending. */
+  public static long[] selectSegmentNumbers(List<String> names) {
+    return selectNumbers(names, SEGMENT_SUFFIX);
+  }
+
+  /** Returns the numbers of the snapshots among {@code names}, ascending. */
+  public static long[] selectSnapshotNumbers(List<String> names) {
+    return selectNumbers(names, SNAPSHOT_SUFFIX);
+  }
+
+  /** Returns a buffer for a file's body, positioned after the envelope. */
+  static ByteBuffer allocateContent(int bodyLength) {
+    return ByteBuffer.allocate(ENVELOPE_LENGTH + bodyLength)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(0)
+        .putInt(FORMAT_VERSION);
+  }
+
+  /** Completes the checksum of a buffer from {@link #allocateContent}. */
+  static byte[] finishContent(ByteBuffer content) {
+    return content.putInt(0, computeChecksum(content.array())).array();
+  }
+
+  /**
+   * Returns the body of a file, or null if it fails its checksum.
+   *
+   * @throws CorruptLogException if the file is intact but has another format version
+   */
+  static @Nullable ByteBuffer openContent(String description, byte[] content) {
+    ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    if (content.length < ENVELOPE_LENGTH || buffer.getInt() != computeChecksum(content)) {
+      return null;
+    }
+    int version = buffer.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new CorruptLogException(
+          description + " has format version " + version + "; expected " + FORMAT_VERSION);
+    }
+    return buffer;
+  }
+
+  private static int computeChecksum(byte[] content) {
+    var checksum = new CRC32C();
+    checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  private static String formatNumber(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(DIGIT_COUNT - digits.length()) + digits;
+  }
+
+  private static long[] selectNumbers(List<String> names, String suffix) {
+    return names.stream()
+        .filter(name -> name.length() == DIGIT_COUNT + suffix.length() && name.endsWith(suffix))
+        .filter(name -> name.chars().limit(DIGIT_COUNT).allMatch(Character::isDigit))
+        .mapToLong(name -> Long.parseLong(name, 0, DIGIT_COUNT, 10))
+        .sorted()
+        .toArray();
+  }
+}

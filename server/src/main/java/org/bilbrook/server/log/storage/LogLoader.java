@@ -1,0 +1,146 @@
+package org.bilbrook.server.log.storage;
+
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.server.log.CorruptLogException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the latest snapshot and the records after it into a {@link LogTail}.
+ *
+ * <p>The log ends at the first record that is damaged or does not follow its predecessor. Whether
+ * that is a torn write or corruption does not matter for safety, because the recovery gate assumes
+ * that every starting replica has lost records.
+ */
+public final class LogLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogLoader.class);
+
+  private final Disk disk;
+  private final LogTail tail;
+  private final RecordView view;
+  private final int segmentLength;
+  private long commitPosition;
+  private boolean hasLostRecords;
+
+  private LogLoader(Disk disk, LogTail tail) {
+    this.disk = disk;
+    this.tail = tail;
+    view = tail.createView();
+    segmentLength = tail.getSegmentLength();
+  }
+
+  /** Loads a replica's directory for writing, and returns its metadata. */
+  public static Metadata recover(Disk disk, LogTail tail) {
+    Metadata stored = Metadata.load(disk);
+    boolean isComplete = load(disk, tail);
+    tail.getSnapshot().deleteStaleSegments(disk);
+    if (!isComplete) {
+      LOGGER.warn("Committed records after {} are damaged in {}", tail.getVersion(), disk);
+    }
+    var metadata =
+        new Metadata(
+            Math.max(stored.term(), tail.getVersion().lastTerm()), stored.isIntact() && isComplete);
+    if (!metadata.equals(stored)) {
+      metadata.store(disk);
+    }
+    return metadata;
+  }
+
+  /** Loads without modifying the disk, and returns false if committed records are missing. */
+  public static boolean load(Disk disk, LogTail tail) {
+    var loader = new LogLoader(disk, tail);
+    loader.loadSnapshot();
+    loader.loadRecords();
+    return !loader.hasLostRecords;
+  }
+
+  private void loadSnapshot() {
+    long[] numbers = LogFiles.selectSnapshotNumbers(disk.listNames());
+    for (int index = numbers.length - 1; index >= 0; index--) {
+      byte[] content = disk.readAll(LogFiles.getSnapshotName(numbers[index]));
+      Snapshot snapshot = content == null ? null : Snapshot.decode(content);
+      if (snapshot != null) {
+        tail.reset(snapshot);
+        hasLostRecords = index < numbers.length - 1;
+        return;
+      }
+    }
+    if (numbers.length > 0 && !disk.exists(LogFiles.getSegmentName(0))) {
+      throw new CorruptLogException(
+          "every snapshot in " + disk + " is damaged; empty the directory to restore from peers");
+    }
+    hasLostRecords = numbers.length > 0;
+  }
+
+  private void loadRecords() {
+    long segmentStart = tail.getSnapshot().getSegmentNumber() * segmentLength;
+    long provenCommitPosition = 0;
+    boolean isContinuous = true;
+    for (; segmentStart < tail.getLimit(); segmentStart += segmentLength) {
+      ByteBuffer segment = tail.sliceSegment(segmentStart);
+      if (!readSegment(segmentStart, segment)) {
+        isContinuous = false;
+        continue;
+      }
+      int offset = isContinuous ? acceptRecords(segmentStart) : 0;
+      isContinuous = offset > 0 && isZero(new UnsafeBuffer(segment), offset);
+      if (!isContinuous) {
+        provenCommitPosition =
+            Math.max(provenCommitPosition, findCommitPosition(segment, segmentStart, offset));
+      }
+    }
+    hasLostRecords |= provenCommitPosition > tail.getEndPosition();
+    tail.advanceCommit(commitPosition);
+    tail.advanceDurable(tail.getGeneration(), tail.getEndPosition());
+  }
+
+  private boolean readSegment(long segmentStart, ByteBuffer segment) {
+    try (Disk.File file =
+        disk.openForReading(LogFiles.getSegmentName(segmentStart / segmentLength))) {
+      if (file == null) {
+        return false;
+      }
+      file.read(0, segment.duplicate());
+      return true;
+    }
+  }
+
+  /** Returns the offset after the last accepted record. */
+  private int acceptRecords(long segmentStart) {
+    int offset = 0;
+    while (offset < segmentLength) {
+      long boundary = tail.getEndPosition();
+      if (!tail.acceptRecordAt(segmentStart + offset)) {
+        break;
+      }
+      commitPosition =
+          Math.max(commitPosition, tail.moveToRecordAfter(boundary, view).getCommitPosition());
+      offset += view.getLength();
+    }
+    return offset;
+  }
+
+  /** Returns the highest commit position in the undamaged headers from {@code startOffset} on. */
+  private long findCommitPosition(ByteBuffer segment, long segmentStart, int startOffset) {
+    var scanner = new RecordView(segment);
+    long position = 0;
+    for (int offset = startOffset; offset < segmentLength; offset += RecordView.HEADER_LENGTH) {
+      if (scanner.moveTo(offset).hasValidHeader(segmentStart + offset)
+          && (tail.getEndPosition() == 0 || scanner.getLogId() == tail.getLogId())) {
+        position = Math.max(position, scanner.getCommitPosition());
+      }
+    }
+    return position;
+  }
+
+  /** Returns whether {@code segment} holds only zeros from {@code startOffset} on. */
+  static boolean isZero(UnsafeBuffer segment, int startOffset) {
+    for (int offset = startOffset; offset < segment.capacity(); offset += Long.BYTES) {
+      if (segment.getLong(offset) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
