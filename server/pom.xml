@@ -10,33 +10,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
-      <exclusions>
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>bolt</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>hessian</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.apache.logging.log4j</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>org.bilbrook</groupId>
       <artifactId>bilbrook-client</artifactId>
       <version>${project.version}</version>

@@ -1,6 +1,97 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.log" id="4" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.log" id="4" version="1" byteOrder="littleEndian"
+    description="Between replicas. Each dials every other, and a reply returns on the connection of its request. Positions are byte offsets in the log.">
   <xi:include href="common-types.xml"/>
-  <sbe:message name="Heartbeat" id="1"/>
+  <types>
+    <set name="ReplicaFlags" encodingType="uint8">
+      <choice name="intact" description="The disk is not known to be wiped or damaged">0</choice>
+      <choice name="leader">1</choice>
+      <choice name="voter" description="The recovery gate is open">2</choice>
+      <choice name="historyComplete">3</choice>
+      <choice name="spaceLow">4</choice>
+    </set>
+    <enum name="VoteKind" encodingType="uint8">
+      <validValue name="PRE_VOTE">0</validValue>
+      <validValue name="VOTE">1</validValue>
+    </enum>
+    <enum name="VoteResult" encodingType="uint8">
+      <validValue name="REJECTED">0</validValue>
+      <validValue name="GRANTED">1</validValue>
+    </enum>
+    <enum name="ProbeResult" encodingType="uint8">
+      <validValue name="GATED" description="The recovery gate is closed">0</validValue>
+      <validValue name="MATCHED" description="The log is a prefix of the leader's">1</validValue>
+      <validValue name="NEEDS_SNAPSHOT">2</validValue>
+    </enum>
+  </types>
+
+  <!-- The log port. -->
+  <sbe:message name="StatusRequest" id="1" description="Also keeps the connection alive">
+    <field name="round" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="StatusReport" id="2">
+    <field name="round" id="1" type="int64"/>
+    <field name="incarnation" id="2" type="int64" description="Random for each start"/>
+    <field name="term" id="3" type="int64"/>
+    <field name="lastTerm" id="4" type="int64"/>
+    <field name="endPosition" id="5" type="int64"/>
+    <field name="observedPosition" id="6" type="int64" description="An ingress or relay has seen the log committed to at least here"/>
+    <field name="damagedSegment" id="7" type="int64" description="The highest one, or -1; the leader ends it so that it can be repaired"/>
+    <field name="flags" id="8" type="ReplicaFlags"/>
+  </sbe:message>
+  <sbe:message name="VoteRequest" id="3">
+    <field name="term" id="1" type="int64"/>
+    <field name="lastTerm" id="2" type="int64"/>
+    <field name="endPosition" id="3" type="int64"/>
+    <field name="kind" id="4" type="VoteKind"/>
+  </sbe:message>
+  <sbe:message name="VoteReply" id="4">
+    <field name="term" id="1" type="int64" description="The voter's"/>
+    <field name="requestTerm" id="2" type="int64"/>
+    <field name="kind" id="3" type="VoteKind"/>
+    <field name="result" id="4" type="VoteResult"/>
+  </sbe:message>
+  <sbe:message name="Probe" id="5" description="Starts replication on a connection">
+    <field name="term" id="1" type="int64"/>
+    <field name="logId" id="2" type="int64"/>
+    <field name="firstBoundary" id="3" type="int64" description="A shorter common prefix needs a snapshot"/>
+    <field name="admittedIncarnation" id="4" type="int64"/>
+    <field name="admissionPosition" id="5" type="int64" description="Committed without that incarnation after it was heard; 0 for none"/>
+    <group name="termEnds" id="6" dimensionType="groupSizeEncoding">
+      <field name="term" id="7" type="int64"/>
+      <field name="endPosition" id="8" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="ProbeReply" id="6">
+    <field name="term" id="1" type="int64" description="The probe's"/>
+    <field name="incarnation" id="2" type="int64"/>
+    <field name="endPosition" id="3" type="int64"/>
+    <field name="result" id="4" type="ProbeResult"/>
+  </sbe:message>
+  <sbe:message name="Append" id="7" description="Records in their stored format follow, to the end of the message; none in a heartbeat">
+    <field name="term" id="1" type="int64"/>
+    <field name="commitPosition" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="AppendReply" id="8" description="With a higher term, also rejects any message of a deposed leader">
+    <field name="term" id="1" type="int64"/>
+    <field name="durablePosition" id="2" type="int64"/>
+    <field name="limitPosition" id="3" type="int64" description="The follower has memory for records up to here"/>
+  </sbe:message>
+  <sbe:message name="InstallSnapshot" id="9">
+    <field name="term" id="1" type="int64"/>
+    <data name="content" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="TimeoutNow" id="10" description="Transfers the leadership">
+    <field name="term" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- The history port. -->
+  <sbe:message name="ChunkRequest" id="20">
+    <field name="segmentNumber" id="1" type="int64"/>
+    <field name="chunkOffset" id="2" type="int32"/>
+  </sbe:message>
+  <sbe:message name="ChunkReply" id="21" description="The bytes follow, to the end of the message; none if the segment is unavailable">
+    <field name="firstRetainedNumber" id="1" type="int64" description="Retention has deleted all lower segments"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -3,12 +3,12 @@ package org.bilbrook.server.config;
 /**
  * Derives the TCP port of each service from a node's base port.
  *
- * <p>Every node has the admin, HTTP and replay ports. A replica has five more. An ingress or a
- * relay has {@link #PORTS_PER_WORKER} more for each worker.
+ * <p>Every node has the admin, HTTP and replay ports. A replica has six more. An ingress or a relay
+ * has {@link #PORTS_PER_WORKER} more for each worker.
  */
 public record NodePorts(int basePort) {
   /** Number of ports of a replica. */
-  public static final int REPLICA_PORT_COUNT = 8;
+  public static final int REPLICA_PORT_COUNT = 9;
 
   /** Number of consecutive ports of each ingress or relay worker. */
   public static final int PORTS_PER_WORKER = 3;
@@ -40,6 +40,11 @@ public record NodePorts(int basePort) {
   /** Log replication between replicas. */
   public int getLogPort() {
     return basePort + 3;
+  }
+
+  /** Backfill and repair of log segments between replicas. */
+  public int getHistoryPort() {
+    return basePort + 8;
   }
 
   /** Fragments from ingresses to a replica. */

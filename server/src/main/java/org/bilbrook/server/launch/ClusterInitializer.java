@@ -14,6 +14,7 @@ import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.config.SettingsBinder;
+import org.bilbrook.server.config.Units;
 import org.tomlj.Toml;
 
 /** Writes the commented cluster file and the certificates of a new cluster. */
@@ -81,8 +82,8 @@ public final class ClusterInitializer {
       throw new FileAlreadyExistsException(file.toString());
     }
     Map<String, String> values = new TreeMap<>(settings);
-    values.put("log.retention_hours", "" + retention.ageNs() / 3.6e12);
-    values.put("log.retention_mib", "" + (retention.sizeBytes() >> 20));
+    values.put("log.retention_age", '"' + Units.formatDuration(retention.ageNs()) + '"');
+    values.put("log.retention_bytes", '"' + Units.formatSize(retention.sizeBytes()) + '"');
     String text = formatCluster(name, nodes, values);
     ClusterConfig cluster = SettingsTables.validateCluster(ClusterConfig.parse(text, file));
 

@@ -6,6 +6,7 @@ import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.relay.RelayService;
+import org.bilbrook.server.sequencer.ReplicaService;
 import org.bilbrook.server.time.TimeService;
 
 /** Starts the services of a node's role. */
@@ -16,7 +17,7 @@ final class NodeServices {
     runtime.setMarketClock(TimeService.start(runtime));
     ConfigurationStore store = null;
     switch (runtime.getNode().role()) {
-      case REPLICA -> {} // store = ReplicaService.start(runtime);
+      case REPLICA -> store = ReplicaService.start(runtime);
       case INGRESS -> IngressService.start(runtime);
       case RELAY -> RelayService.start(runtime);
     }

@@ -1,25 +1,80 @@
 package org.bilbrook.server.log;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.log.storage.FileDisk;
+import org.bilbrook.server.log.storage.LogFiles;
 import org.bilbrook.server.log.storage.Metadata;
+import org.bilbrook.server.log.storage.SegmentReader;
+import org.bilbrook.server.log.storage.StoredRange;
 
 /** Operations on a replica's log directory that need no running replica. */
 public final class LogDirectory {
+  private static final String LOCK_NAME = "lock";
+
   private LogDirectory() {}
+
+  /** Returns the log directory of a replica. */
+  public static Path getPath(NodeConfig replica) {
+    return replica.dataDirectory().resolve("log");
+  }
+
+  /** Returns whether a replica has created or received a log in {@code directory}. */
+  public static boolean containsLog(Path directory) {
+    return Files.exists(directory.resolve(LogFiles.METADATA_NAME));
+  }
 
   /**
    * Creates the empty log of a new cluster; run once for each replica. A replica that starts on a
    * missing or empty directory instead counts as wiped.
    *
-   * @throws IllegalStateException if {@code directory} already holds a log
+   * @throws IllegalArgumentException if {@code directory} already holds a log
    */
   public static void createLog(Path directory) {
+    if (containsLog(directory)) {
+      throw new IllegalArgumentException(
+          directory + " already holds a log, so the cluster cannot be created again");
+    }
     new Metadata(0, true).store(FileDisk.createDirectory(directory));
   }
 
-  /** Opens the entries that are known to be committed, without modifying the directory. */
+  /**
+   * Opens the entries that are known to be committed, without modifying the directory, which may be
+   * a replica's, a backup or an export directory.
+   */
   public static LogReader openReader(Path directory) {
-    throw new UnsupportedOperationException();
+    var disk = new FileDisk(directory);
+    return new SegmentReader(
+        disk, LogFiles.SEGMENT_LENGTH, StoredRange.load(disk, LogFiles.SEGMENT_LENGTH));
+  }
+
+  /**
+   * Takes the lock that keeps a second writer out of an existing directory.
+   *
+   * @throws IllegalArgumentException if a replica is running on it
+   */
+  static FileChannel lock(Path directory) {
+    try {
+      FileChannel channel =
+          FileChannel.open(
+              directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        if (channel.tryLock() != null) {
+          return channel;
+        }
+      } catch (OverlappingFileLockException e) {
+        // This process holds the lock, which is reported like any other holder.
+      }
+      channel.close();
+      throw new IllegalArgumentException(directory + " is in use by a running replica");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock " + directory + ": " + e, e);
+    }
   }
 }

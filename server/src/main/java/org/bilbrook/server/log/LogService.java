@@ -1,102 +1,126 @@
 package org.bilbrook.server.log;
 
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.List;
-import org.agrona.DirectBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
-import org.agrona.concurrent.*;
-import org.bilbrook.server.log.jraft.JRaftEngine;
-import org.bilbrook.server.log.storage.*;
-import org.bilbrook.transport.*;
+import org.agrona.concurrent.SystemEpochClock;
+import org.bilbrook.server.log.history.Retention;
+import org.bilbrook.server.log.storage.Disk;
+import org.bilbrook.server.log.storage.FileDisk;
+import org.bilbrook.server.log.storage.LogFiles;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
 
-/** Runs one replica of the log on its own threads, sockets and directory. */
-public final class LogService implements AutoCloseable, ReplicatedLog {
-  private final JRaftEngine engine;
-  private final EventLoop loop;
-  private final AgentRunner maintenance;
+/** Runs one {@link LogReplica} on its own threads, sockets and directory. */
+public final class LogService implements AutoCloseable {
+  /** Closed from the head, so in the reverse order of creation. */
+  private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
-  private LogService(
+  private final LogReplica replica;
+  private final EventLoop consensusLoop;
+
+  LogService(
       Path directory,
       LogMembership membership,
       LogSettings settings,
+      Supplier<Network> networkFactory,
       Runnable wakeup,
       ErrorHandler errorHandler) {
-    Disk disk = FileDisk.createDirectory(directory);
-    var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 1);
-    var writer = new LogWriter(disk, tail, LogLoader.recover(disk, tail), () -> {});
-    var snapshotWriter = new SnapshotWriter(disk, tail);
-    var network = new NioNetwork();
-    engine =
-        new JRaftEngine(
-            directory,
-            membership,
-            settings.electionTimeoutMs(),
-            network,
-            tail,
-            writer,
-            snapshotWriter,
-            wakeup);
-    loop =
-        EventLoop.start(
-            "log",
-            network,
-            IdlePolicy.valueOf(System.getProperty("log.idle", "LOW_LATENCY")),
-            errorHandler,
-            List.of(engine.getRpcAgent()));
-    maintenance =
-        new AgentRunner(
-            new SleepingMillisIdleStrategy(2),
-            errorHandler,
-            null,
-            new CompositeAgent(snapshotWriter, new SegmentAllocator(disk, tail, System::nanoTime)));
-    AgentRunner.startOnThread(maintenance);
+    try {
+      Disk disk = FileDisk.createDirectory(directory);
+      resources.push(LogDirectory.lock(directory));
+      var writerThread = new DiskThread("log-writer", errorHandler);
+      var maintenanceThread = new DiskThread("log-maintenance", errorHandler);
+      Network consensusNetwork = networkFactory.get();
+      Network historyNetwork = networkFactory.get();
+      resources.push(consensusNetwork);
+      resources.push(historyNetwork);
+      Supplier<Disk> exportDisk =
+          settings.exportDirectory().isEmpty()
+              ? null
+              : () -> new FileDisk(Path.of(settings.exportDirectory()));
+      var environment =
+          new LogReplica.Environment(
+              disk,
+              LogFiles.SEGMENT_LENGTH,
+              consensusNetwork,
+              historyNetwork,
+              new Retention(
+                  settings, SystemEpochClock.INSTANCE, exportDisk, membership.localName()),
+              new SecureRandom(),
+              writerThread::wakeUp,
+              wakeup);
+      replica = new LogReplica(membership, settings, environment);
+      writerThread.start(List.of(replica.getWriter()));
+      maintenanceThread.start(replica.getMaintenanceAgents());
+      resources.push(writerThread);
+      resources.push(maintenanceThread);
+      resources.push(
+          EventLoop.start(
+              "log-history",
+              historyNetwork,
+              IdlePolicy.BLOCKING,
+              errorHandler,
+              List.of(replica.getHistoryAgent())));
+      consensusLoop =
+          EventLoop.start(
+              "log-consensus",
+              consensusNetwork,
+              IdlePolicy.valueOf(System.getProperty("log.idle", "LOW_LATENCY")),
+              errorHandler,
+              List.of(replica.getConsensus()));
+      resources.push(consensusLoop);
+    } catch (RuntimeException e) {
+      CloseHelper.quietCloseAll(resources);
+      throw e;
+    }
   }
 
-  /** Starts the replica; {@code wakeup} wakes the thread that polls it. */
+  /**
+   * Loads the directory and starts the replica.
+   *
+   * @param wakeup wakes the thread that calls {@link ReplicatedLog#poll} when events are ready
+   * @param errorHandler receives a fatal failure, such as a failed write; it must stop the process
+   */
   public static LogService start(
       Path directory,
       LogMembership membership,
       LogSettings settings,
       Runnable wakeup,
       ErrorHandler errorHandler) {
-    return new LogService(directory, membership, settings, wakeup, errorHandler);
+    return new LogService(directory, membership, settings, NioNetwork::new, wakeup, errorHandler);
   }
 
   public ReplicatedLog getLog() {
-    return this;
+    return replica;
   }
 
-  @Override
-  public boolean append(long term, DirectBuffer buffer, int offset, int length) {
-    return engine.append(term, buffer, offset, length);
+  /** Starts to hand the leadership to {@code targetName}, or to any follower if that is empty. */
+  public CompletableFuture<Void> transferLeadership(String targetName) {
+    return CompletableFuture.runAsync(
+        () -> replica.getConsensus().transferLeadership(targetName), consensusLoop);
   }
 
-  @Override
-  public int poll(LogListener listener) {
-    return engine.poll(listener);
+  /** Lets this replica vote for the best reachable log, although a better one may be lost. */
+  public CompletableFuture<Void> forceRecovery() {
+    return CompletableFuture.runAsync(replica.getConsensus()::forceRecovery, consensusLoop);
   }
 
-  @Override
-  public boolean isSpaceExhausted() {
-    return false;
-  }
-
-  @Override
-  public void reportObservedCommit(long index) {}
-
-  @Override
-  public LogStatus getStatus() {
-    throw new UnsupportedOperationException("no status with JRaft");
-  }
-
-  @Override
-  public LogReader openReader() {
-    throw new UnsupportedOperationException("no reader with JRaft");
+  /** Starts to verify every complete segment, and to repair the damaged ones. */
+  public void startScrub() {
+    replica.getHistoryAgent().requestScrub();
   }
 
   @Override
   public void close() {
-    maintenance.close();
-    loop.close();
+    CloseHelper.closeAll(resources);
+    resources.clear();
   }
 }

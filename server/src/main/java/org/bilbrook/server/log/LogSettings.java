@@ -1,38 +1,59 @@
 package org.bilbrook.server.log;
 
+import java.nio.file.Path;
+
 /**
  * The {@code [log]} table of the cluster file.
  *
- * @param electionTimeoutMs silence from the leader after which a follower starts an election
- * @param diskTimeoutMs duration of one write after which a leader treats its disk as hung
- * @param reservedSpaceMib free disk space below which the market halts
- * @param retentionHours age above which segments are deleted; 0 keeps them at any age
- * @param retentionMib total size above which the oldest segments are deleted; 0 is unlimited
- * @param exportDirectory directory to which a segment is copied before deletion; empty for none
+ * @param electionTimeoutMs silence from the leader after which a follower starts an election; it
+ *     grows up to fivefold while the leader's messages arrive late
+ * @param diskTimeoutMs duration without progress after which a leader whose disk or sequencer has
+ *     stalled resigns
+ * @param reservedSpaceBytes free disk space below which the market halts
+ * @param retentionAgeNs age above which segments are deleted; 0 keeps them at any age
+ * @param retentionBytes total size above which the oldest segments are deleted; 0 is unlimited
+ * @param exportDirectory existing directory to which a segment is copied before deletion; empty for
+ *     none
+ * @param backfillRateBytes bytes per second that backfill, repair and scrubbing may transfer
  */
 public record LogSettings(
     int electionTimeoutMs,
     int diskTimeoutMs,
-    long reservedSpaceMib,
-    double retentionHours,
-    long retentionMib,
-    String exportDirectory) {
+    long reservedSpaceBytes,
+    long retentionAgeNs,
+    long retentionBytes,
+    String exportDirectory,
+    long backfillRateBytes) {
 
   /** The defaults, which delete nothing. */
-  public static final LogSettings DEFAULTS = new LogSettings(200, 1000, 1024, 0, 0, "");
+  public static final LogSettings DEFAULTS =
+      new LogSettings(200, 1000, 1L << 30, 0, 0, "", 128L << 20);
 
   public LogSettings {
-    requireRange("election_timeout_ms", electionTimeoutMs, 20, 60_000);
-    requireRange("disk_timeout_ms", diskTimeoutMs, 20, 600_000);
-    requireRange("reserved_space_mib", reservedSpaceMib, 0, 1L << 40);
-    requireRange("retention_hours", retentionHours, 0, 1_000_000);
-    requireRange("retention_mib", retentionMib, 0, 1L << 40);
+    requireMinimum("election_timeout", electionTimeoutMs, 20, " ms");
+    requireMinimum("disk_timeout", diskTimeoutMs, 20, " ms");
+    requireMinimum("reserved_space_bytes", reservedSpaceBytes, 0, "");
+    requireMinimum("retention_age", retentionAgeNs, 0, " ns");
+    requireMinimum("retention_bytes", retentionBytes, 0, "");
+    requireMinimum("backfill_rate_bytes", backfillRateBytes, 1024, "");
   }
 
-  private static void requireRange(String key, double value, long minimum, long maximum) {
-    if (!(value >= minimum && value <= maximum)) {
+  /** Returns these settings with a relative export directory resolved against {@code base}. */
+  LogSettings resolveExportDirectory(Path base) {
+    return new LogSettings(
+        electionTimeoutMs,
+        diskTimeoutMs,
+        reservedSpaceBytes,
+        retentionAgeNs,
+        retentionBytes,
+        exportDirectory.isEmpty() ? "" : base.resolve(exportDirectory).toString(),
+        backfillRateBytes);
+  }
+
+  private static void requireMinimum(String key, long value, long minimum, String unit) {
+    if (value < minimum) {
       throw new IllegalArgumentException(
-          key + " must be between " + minimum + " and " + maximum + ", but is " + value);
+          key + " must be at least " + minimum + unit + ", but is " + value + unit);
     }
   }
 }

@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param role this replica's consensus role
  * @param leaderName the current leader, if known
  * @param firstIndex the lowest stored index
- * @param lastIndex the highest stored index, committed or not
+ * @param lastTerm the term of the last entry
+ * @param lastIndex the position at which the log ends, committed or not
+ * @param commitIndex the position up to which the log is known to be committed
+ * @param observedIndex the position up to which an ingress or relay has seen it committed
+ * @param intact false from the detection of a wiped or damaged disk until it has caught up
+ * @param scrubbing whether stored segments are being verified
  * @param restored whether the replica votes and holds the whole retained history, undamaged
  * @param electionCount the number of elections that this replica has stood in since it started
- * @param detail why the replica is not restored or has failed; empty otherwise
+ * @param detail why the replica is not restored; empty otherwise
  * @param followers the progress of the other replicas; empty unless this replica leads
  */
 public record LogStatus(
@@ -20,10 +25,14 @@ public record LogStatus(
     long term,
     @Nullable String leaderName,
     long firstIndex,
+    long lastTerm,
     long lastIndex,
     long commitIndex,
+    long observedIndex,
     long snapshotIndex,
+    boolean intact,
     boolean restored,
+    boolean scrubbing,
     long freeBytes,
     long electionCount,
     String detail,
@@ -35,15 +44,13 @@ public record LogStatus(
     RECOVERING,
     FOLLOWER,
     CANDIDATE,
-    LEADER,
-    /** Stopped after a storage failure; the process must be restarted. */
-    FAILED
+    LEADER
   }
 
   /**
    * The leader's view of another replica.
    *
-   * @param matchIndex the highest index known to be durable there
+   * @param matchIndex the position up to which the log is known to be durable there
    */
   public record Follower(String name, boolean connected, long matchIndex, boolean restored) {}
 }

@@ -213,7 +213,8 @@ final class Leadership {
 
   private boolean canPropose() {
     return uncommitted.size() < services.settings().maxEntriesInFlight()
-        && unreleased.size() < MAX_UNRELEASED_ENTRY_COUNT;
+        && unreleased.size() < MAX_UNRELEASED_ENTRY_COUNT
+        && services.marketClock().isSynchronized();
   }
 
   private long getEntryIntervalNs() {

@@ -15,6 +15,7 @@ public final class LogFiles {
   public static final String METADATA_NAME = "metadata";
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
+  private static final String RETENTION_NAME = "retention";
   private static final String SEGMENT_SUFFIX = ".segment";
   private static final String SNAPSHOT_SUFFIX = ".snapshot";
   private static final int DIGIT_COUNT = 12;
@@ -40,6 +41,17 @@ public final class LogFiles {
   /** Returns the numbers of the snapshots among {@code names}, ascending. */
   public static long[] selectSnapshotNumbers(List<String> names) {
     return selectNumbers(names, SNAPSHOT_SUFFIX);
+  }
+
+  /** Returns the number below which retention has deleted every segment. */
+  public static long loadFirstRetainedNumber(Disk disk) {
+    byte[] content = disk.readAll(RETENTION_NAME);
+    ByteBuffer body = content == null ? null : openContent("the log in " + disk, content);
+    return body == null ? 0 : body.getLong();
+  }
+
+  public static void storeFirstRetainedNumber(Disk disk, long segmentNumber) {
+    disk.replace(RETENTION_NAME, finishContent(allocateContent(Long.BYTES).putLong(segmentNumber)));
   }
 
   /** Returns a buffer for a file's body, positioned after the envelope. */

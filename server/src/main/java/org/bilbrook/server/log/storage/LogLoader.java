@@ -34,7 +34,7 @@ public final class LogLoader {
   public static Metadata recover(Disk disk, LogTail tail) {
     Metadata stored = Metadata.load(disk);
     boolean isComplete = load(disk, tail);
-    tail.getSnapshot().deleteStaleSegments(disk);
+    tail.getSnapshot().deleteStaleSegments(disk, () -> {});
     if (!isComplete) {
       LOGGER.warn("Committed records after {} are damaged in {}", tail.getVersion(), disk);
     }

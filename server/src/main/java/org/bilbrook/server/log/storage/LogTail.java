@@ -33,6 +33,7 @@ public final class LogTail {
   private final TermHistory terms = new TermHistory();
 
   private volatile Snapshot snapshot = Snapshot.INITIAL;
+  private volatile long baseSegmentNumber;
   private volatile long firstPosition;
   private volatile long firstBoundary;
   private volatile long endPosition;
@@ -153,8 +154,18 @@ public final class LogTail {
     }
   }
 
-  /** Replaces all records with {@code base}, which is not durable until a writer reports it. */
-  public synchronized void reset(Snapshot base) {
+  /** Replaces all records with a leader's snapshot, which the writer then makes durable. */
+  public synchronized void installSnapshot(Snapshot received) {
+    long trustedPosition = Math.min(durablePosition, commitPosition);
+    long firstStaleSegmentNumber =
+        trustedPosition < snapshot.getEndPosition()
+            ? snapshot.getFirstStaleSegmentNumber()
+            : Math.max(snapshot.getSegmentNumber(), trustedPosition / segmentLength);
+    reset(received.withFirstStaleSegmentNumber(firstStaleSegmentNumber));
+  }
+
+  synchronized void reset(Snapshot base) {
+    baseSegmentNumber = base.getSegmentNumber();
     LastRecord last = base.getLastRecord();
     generation = generation + 1;
     snapshot = base;
@@ -240,6 +251,11 @@ public final class LogTail {
   /** Returns the snapshot that the records in memory continue. */
   public Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the segment number of the last snapshot that was loaded or installed. */
+  public long getBaseSegmentNumber() {
+    return baseSegmentNumber;
   }
 
   /** Returns the lowest boundary whose successor is still in memory. */

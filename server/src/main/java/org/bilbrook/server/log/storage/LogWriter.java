@@ -132,9 +132,9 @@ public final class LogWriter implements Agent {
    */
   private void installSnapshot(Snapshot snapshot) {
     onClose();
-    disk.replace(LogFiles.getSnapshotName(snapshot.getSegmentNumber()), snapshot.encode());
+    snapshot.store(disk);
     countWrite();
-    snapshot.deleteStaleSegments(disk);
+    snapshot.deleteStaleSegments(disk, this::countWrite);
   }
 
   /** Writes whole blocks; the durable part of the first block is rewritten with the same bytes. */

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentAllocator implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentAllocator.class);
   private static final String SPARE_NAME = "spare" + LogFiles.TEMPORARY_SUFFIX;
+  private static final String RECYCLED_NAME = "recycled" + LogFiles.TEMPORARY_SUFFIX;
   private static final int SPARE_SEGMENT_COUNT = 2;
   private static final long SPACE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
@@ -33,8 +34,15 @@ public final class SegmentAllocator implements Agent {
     freeBytes = disk.getFreeBytes();
     nextSpaceCheckNs = clock.nanoTime();
     nextAttemptNs = nextSpaceCheckNs;
-    // After a crash this name may still be a second link to a live segment.
-    disk.delete(SPARE_NAME);
+    deleteSpares();
+  }
+
+  /** Removes an expired segment, and keeps its file for reuse if none is waiting. */
+  public static void recycleSegment(Disk disk, long segmentNumber) {
+    String name = LogFiles.getSegmentName(segmentNumber);
+    if (disk.exists(name) && !disk.renameIfAbsent(name, RECYCLED_NAME)) {
+      disk.delete(name);
+    }
   }
 
   /** Thread-safe. */
@@ -59,13 +67,16 @@ public final class SegmentAllocator implements Agent {
     String name = LogFiles.getSegmentName(nextSegmentNumber);
     try {
       if (!disk.exists(name)) {
-        disk.allocate(SPARE_NAME, tail.getSegmentLength());
-        disk.renameIfAbsent(SPARE_NAME, name);
+        // A recycled file is the fastest to write, because its blocks are already initialized.
+        String spareName = disk.exists(RECYCLED_NAME) ? RECYCLED_NAME : SPARE_NAME;
+        disk.allocate(spareName, tail.getSegmentLength());
+        disk.renameIfAbsent(spareName, name);
       }
       nextSegmentNumber++;
     } catch (UncheckedIOException e) {
       LOGGER.warn("Segment {} is not allocated in advance: {}", name, e.getMessage());
       nextAttemptNs = nowNs + RETRY_DELAY_NS;
+      deleteSpares();
     }
     return 1;
   }
@@ -73,5 +84,11 @@ public final class SegmentAllocator implements Agent {
   @Override
   public String roleName() {
     return "segment-allocator";
+  }
+
+  /** After a crash or a failure, either name may still be a second link to a live segment. */
+  private void deleteSpares() {
+    disk.delete(SPARE_NAME);
+    disk.delete(RECYCLED_NAME);
   }
 }

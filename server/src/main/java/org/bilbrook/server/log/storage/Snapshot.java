@@ -76,7 +76,7 @@ public final class Snapshot {
     return segmentNumber;
   }
 
-  public long getFirstStaleSegmentNumber() {
+  long getFirstStaleSegmentNumber() {
     return firstStaleSegmentNumber;
   }
 
@@ -94,14 +94,24 @@ public final class Snapshot {
     return state;
   }
 
-  /** Deletes the segments that this snapshot marks as stale. */
-  void deleteStaleSegments(Disk disk) {
+  Snapshot withFirstStaleSegmentNumber(long number) {
+    return new Snapshot(segmentNumber, number, lastRecord, state);
+  }
+
+  void store(Disk disk) {
+    disk.replace(LogFiles.getSnapshotName(segmentNumber), encode());
+  }
+
+  /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
+  void deleteStaleSegments(Disk disk, Runnable progressListener) {
     if (firstStaleSegmentNumber < segmentNumber) {
       for (long number : LogFiles.selectSegmentNumbers(disk.listNames())) {
         if (number >= firstStaleSegmentNumber && number < segmentNumber) {
           disk.delete(LogFiles.getSegmentName(number));
+          progressListener.run();
         }
       }
+      withFirstStaleSegmentNumber(segmentNumber).store(disk);
     }
   }
 }

@@ -38,7 +38,7 @@ public final class SnapshotWriter implements Agent {
         || tail.getDurablePosition() <= snapshot.getSegmentNumber() * tail.getSegmentLength()) {
       return 0;
     }
-    disk.replace(LogFiles.getSnapshotName(snapshot.getSegmentNumber()), snapshot.encode());
+    snapshot.store(disk);
     tail.adoptSnapshot(snapshot);
     if (baseNumber == lastStoredNumber) {
       storedNumbers.add(snapshot.getSegmentNumber());

@@ -1,15 +1,12 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.storage;
 
-import org.bilbrook.server.log.storage.LogTail;
-import org.bilbrook.server.log.storage.RecordView;
-import org.bilbrook.server.log.storage.Snapshot;
-import org.bilbrook.server.log.storage.SnapshotWriter;
+import org.bilbrook.server.log.LogListener;
 
 /**
  * Turns the committed records of the tail into listener events, on the application's thread and
  * without copying them, and takes a snapshot before the first record of each segment.
  */
-final class LogDelivery {
+public final class LogDelivery {
   private static final int MAX_EVENTS_PER_POLL = 16;
 
   private final LogTail tail;
@@ -21,23 +18,24 @@ final class LogDelivery {
   private long deliveredTerm;
   private long announcedTerm;
 
-  LogDelivery(LogTail tail, SnapshotWriter snapshotWriter) {
+  public LogDelivery(LogTail tail, SnapshotWriter snapshotWriter) {
     this.tail = tail;
     this.snapshotWriter = snapshotWriter;
     view = tail.createView();
   }
 
   /** Returns the boundary up to which records were delivered. Thread-safe. */
-  long getDeliveredPosition() {
+  public long getDeliveredPosition() {
     return deliveredPosition;
   }
 
   /** Replaces the tail's records with a leader's snapshot, between two polls. */
-  synchronized void installSnapshot(Snapshot snapshot) {
-    tail.reset(snapshot);
+  public synchronized void installSnapshot(Snapshot snapshot) {
+    tail.installSnapshot(snapshot);
   }
 
-  int poll(LogListener listener) {
+  /** Delivers a bounded number of events, and returns how many. */
+  public int poll(LogListener listener) {
     return deliveredPosition < tail.getCommitPosition() || hasLostLeadership()
         ? deliverEvents(listener)
         : 0;

@@ -1,0 +1,66 @@
+package org.bilbrook.server.log;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.ErrorHandler;
+import org.agrona.concurrent.Agent;
+
+/**
+ * Runs agents that block on the disk, and parks when they are idle. Unlike Agrona's runner it stops
+ * at the first exception and never interrupts, which would close the file being written.
+ */
+final class DiskThread implements AutoCloseable {
+  private static final long MAX_PARK_NS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long CLOSE_TIMEOUT_MS = 2000;
+
+  private final Thread thread;
+  private final ErrorHandler errorHandler;
+  private Agent[] agents = {};
+  private volatile boolean isRunning = true;
+
+  DiskThread(String name, ErrorHandler errorHandler) {
+    this.errorHandler = errorHandler;
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runAgents);
+  }
+
+  void start(List<Agent> agentList) {
+    agents = agentList.toArray(Agent[]::new);
+    thread.start();
+  }
+
+  void wakeUp() {
+    LockSupport.unpark(thread);
+  }
+
+  /** Stops the thread, without waiting long for a hung disk. */
+  @Override
+  public void close() {
+    isRunning = false;
+    wakeUp();
+    try {
+      thread.join(CLOSE_TIMEOUT_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runAgents() {
+    try {
+      while (isRunning) {
+        int workCount = 0;
+        for (Agent agent : agents) {
+          workCount += agent.doWork();
+        }
+        if (workCount == 0) {
+          LockSupport.parkNanos(MAX_PARK_NS);
+        }
+      }
+      for (Agent agent : agents) {
+        agent.onClose();
+      }
+    } catch (Throwable e) {
+      errorHandler.onError(e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.bilbrook.server.log.storage;
+
+import java.util.Arrays;
+import org.bilbrook.server.log.CorruptLogException;
+
+/** The committed part of a log directory, determined once and without modifying it. */
+public final class StoredRange implements SegmentReader.Range {
+  private final long logId;
+  private final long firstPosition;
+  private final long lastPosition;
+
+  private StoredRange(long logId, long firstPosition, long lastPosition) {
+    this.logId = logId;
+    this.firstPosition = firstPosition;
+    this.lastPosition = lastPosition;
+  }
+
+  /**
+   * Inspects a directory. One with neither metadata nor a snapshot is an export directory, all of
+   * whose segments are complete.
+   */
+  public static StoredRange load(Disk disk, int segmentLength) {
+    long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
+    if (!disk.exists(LogFiles.METADATA_NAME)
+        && LogFiles.selectSnapshotNumbers(disk.listNames()).length == 0) {
+      return loadExport(disk, segmentLength, numbers);
+    }
+    var tail = new LogTail(segmentLength, () -> 0);
+    LogLoader.load(disk, tail);
+    Snapshot snapshot = tail.getSnapshot();
+    long firstNumber =
+        snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
+            ? snapshot.getSegmentNumber()
+            : findRunStart(numbers, snapshot.getSegmentNumber());
+    return new StoredRange(
+        tail.getLogId(), firstNumber * segmentLength, tail.getLastReadablePosition());
+  }
+
+  @Override
+  public long getLogId() {
+    return logId;
+  }
+
+  @Override
+  public long getFirstPosition() {
+    return firstPosition;
+  }
+
+  @Override
+  public long getLastPosition() {
+    return lastPosition;
+  }
+
+  @Override
+  public void reportDamage(long segmentNumber) {
+    // Without a running replica there is no repair; the reader's exception is the report.
+  }
+
+  private static StoredRange loadExport(Disk disk, int segmentLength, long[] numbers) {
+    if (numbers.length == 0) {
+      throw new IllegalArgumentException(disk + " holds no log");
+    }
+    long lastNumber = numbers[numbers.length - 1];
+    var buffer = new SegmentBuffer(segmentLength);
+    RecordView last =
+        buffer.read(disk, lastNumber, 0, segmentLength) ? buffer.findLastRecord(lastNumber) : null;
+    if (last == null) {
+      throw new CorruptLogException(
+          LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
+    }
+    return new StoredRange(
+        last.getLogId(), findRunStart(numbers, lastNumber) * segmentLength, last.getPosition());
+  }
+
+  /** Returns the lowest number from which {@code numbers} has no gap up to {@code endNumber}. */
+  private static long findRunStart(long[] numbers, long endNumber) {
+    long number = endNumber;
+    while (Arrays.binarySearch(numbers, number - 1) >= 0) {
+      number--;
+    }
+    return number;
+  }
+}
