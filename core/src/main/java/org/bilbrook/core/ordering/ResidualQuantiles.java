@@ -3,6 +3,7 @@ package org.bilbrook.core.ordering;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.apache.commons.math3.distribution.NormalDistribution;
 
 /**
@@ -66,10 +67,20 @@ final class ResidualQuantiles {
     int deviationNs =
         Math.max(MIN_OFFSET_DEVIATION_NS, Math.min(MAX_OFFSET_DEVIATION_NS, offsetDeviationNs));
     Shape offsetError = new Shape(computeNormalQuantiles(deviationNs));
-    return roundKnots(
-        i ->
-            handedNs[Shape.MEDIAN_INDEX]
-                + handed.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
+    int[] knotsNs =
+        roundKnots(
+            i ->
+                handedNs[Shape.MEDIAN_INDEX]
+                    + handed.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
+    // Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that.
+    return isSymmetric(jitterNs)
+        ? roundKnots(i -> Math.rint((knotsNs[i] - knotsNs[Shape.BIN_COUNT - i]) / 2.0))
+        : knotsNs;
+  }
+
+  private static boolean isSymmetric(int[] knotsNs) {
+    return IntStream.rangeClosed(0, Shape.MEDIAN_INDEX)
+        .allMatch(i -> knotsNs[i] == -knotsNs[Shape.BIN_COUNT - i]);
   }
 
   /** Rounds quantiles to strictly increasing integers. */

@@ -150,6 +150,27 @@ class ModelBuilderTest {
     }
   }
 
+  /** {@code strict_reported_bounds} relies on this. */
+  @Test
+  void symmetricShapesMoveNoOrder() {
+    List<ClockSummary> symmetric = new ArrayList<>();
+    for (ClockSummary s : TestClocks.drawMarket(random, 300, 1_000, 50_000)) {
+      int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
+      Arrays.setAll(
+          knotsNs, i -> (s.jitterKnotsNs()[i] - s.jitterKnotsNs()[Shape.BIN_COUNT - i]) / 2);
+      symmetric.add(
+          new ClockSummary(
+              s.gatewayId(), s.status(), knotsNs, 900, s.ordersPerSecond(), 0, s.path()));
+    }
+
+    PreparedModel model = TestClocks.buildModel(symmetric);
+
+    for (int gatewayId = 0; gatewayId <= symmetric.size(); gatewayId++) {
+      assertEquals(0, model.getShapeOffsetNs(gatewayId));
+      assertEquals(0, model.getMovementBoundNs(gatewayId));
+    }
+  }
+
   @Test
   void extremeSummariesYieldAValidModelAndBarelyMoveOtherGateways() {
     int[] widestKnotsNs = new int[ClockSummary.KNOT_COUNT];

@@ -103,9 +103,9 @@ class OffsetSolverTest {
     double strongest = path.size() < 3 ? 0.5 : computeCycleStrength(shapes, path);
     for (int next = path.isEmpty() ? 0 : path.get(0); next < shapes.length; next++) {
       if (!path.contains(next)) {
-        path.add(next);
-        strongest = Math.max(strongest, findStrongestCycle(shapes, path));
-        path.remove(path.size() - 1);
+        List<Integer> extended = new ArrayList<>(path);
+        extended.add(next);
+        strongest = Math.max(strongest, findStrongestCycle(shapes, extended));
       }
     }
     return strongest;
