@@ -63,10 +63,6 @@ final class FaultableNode {
     applyActiveFaults();
   }
 
-  synchronized boolean hasActiveFault() {
-    return !activeFaults.isEmpty();
-  }
-
   private void applyActiveFaults() throws IOException {
     flag.setImpairment(
         activeFaults.stream()

@@ -25,6 +25,7 @@ public final class NodeFaults {
   private final Workload workload;
   private final NodeControl control;
   private final Map<String, FaultableNode> nodes = new HashMap<>();
+  private final List<String> earlierFollowerVictims = new ArrayList<>();
 
   public NodeFaults(Workload workload, NodeControl control) throws IOException {
     this.workload = workload;
@@ -55,9 +56,7 @@ public final class NodeFaults {
       case FOLLOWER -> {
         List<String> followers = new ArrayList<>(getReplicaNames(faultIndex));
         followers.remove(findLeaderName());
-        // A second fault on a follower that is already down would test nothing.
-        followers.sort(Comparator.comparing(this::hasActiveFault));
-        yield followers.subList(0, Math.min(fault.count(), followers.size()));
+        yield selectFollowers(followers, fault.count());
       }
       default -> entry.nodeNames();
     };
@@ -86,8 +85,15 @@ public final class NodeFaults {
     return !target.isReplica() || !selectOwnNodes(getReplicaNames(0)).isEmpty();
   }
 
-  private boolean hasActiveFault(String nodeName) {
-    return selectOwnNodes(List.of(nodeName)).stream().anyMatch(FaultableNode::hasActiveFault);
+  /** Successive faults take turns, so that two overlapping ones hit different followers. */
+  private synchronized List<String> selectFollowers(List<String> followers, int count) {
+    List<String> victims =
+        followers.stream()
+            .sorted(Comparator.comparingInt(earlierFollowerVictims::lastIndexOf))
+            .limit(count)
+            .toList();
+    earlierFollowerVictims.addAll(victims);
+    return victims;
   }
 
   private String findLeaderName() throws IOException {

@@ -52,6 +52,9 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     this.payloadBuffer = payloadBuffer;
     schedule = context.getWorkload().createSchedule(gatewayId);
     clock = context.getWorkload().createGatewayClock(gatewayId);
+    if (context.getWorkload().getClockGroup(gatewayId).slewsMonotonicClock()) {
+      timeline.setMonotonicSlew(timeNs -> clock.getSlewedErrorNs(context.toScenarioTimeNs(timeNs)));
+    }
     settings =
         GatewaySettings.create(credentials, gatewayId)
             .withClockSource(new SimulatedClockSource(clock, timeline, context));

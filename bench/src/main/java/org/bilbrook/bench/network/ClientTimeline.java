@@ -1,5 +1,6 @@
 package org.bilbrook.bench.network;
 
+import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.bench.scenario.MonotonicOscillator;
 import org.bilbrook.bench.scenario.SimulatedPath;
@@ -21,6 +22,7 @@ public final class ClientTimeline implements NanoClock {
   private final MonotonicOscillator oscillator;
   private final long oscillatorStartNs;
   private final boolean isLagging;
+  private LongUnaryOperator monotonicSlewNs = _ -> 0;
   private long lagNs;
   private long timeNs;
 
@@ -57,6 +59,11 @@ public final class ClientTimeline implements NanoClock {
         clock, SimulatedPath.createDirect(), new MonotonicOscillator(0, 0), 0, false);
   }
 
+  /** Adds a continuous function of true time to the monotonic clock. */
+  public void setMonotonicSlew(LongUnaryOperator slewNs) {
+    monotonicSlewNs = slewNs;
+  }
+
   @Override
   public long nanoTime() {
     return toMonotonicNs(getTimeNs());
@@ -80,10 +87,11 @@ public final class ClientTimeline implements NanoClock {
 
   /** Converts a true time at the client to a reading of its monotonic clock. */
   public long toMonotonicNs(long clientTimeNs) {
-    return oscillator.toReadingNs(clientTimeNs - oscillatorStartNs);
+    return oscillator.toReadingNs(clientTimeNs - oscillatorStartNs)
+        + monotonicSlewNs.applyAsLong(clientTimeNs);
   }
 
-  /** Converts a reading of the client's monotonic clock to true time, to within 3 ns. */
+  /** Converts a reading of a monotonic clock without slew to true time, to within 3 ns. */
   public long toTrueTimeNs(long monotonicNs) {
     return oscillatorStartNs + oscillator.toElapsedNs(monotonicNs);
   }

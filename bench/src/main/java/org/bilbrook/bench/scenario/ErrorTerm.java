@@ -31,6 +31,15 @@ final class ErrorTerm {
     return evaluateReported(findEventIndex(timeNs), timeNs);
   }
 
+  /** Returns the sum of the instantaneous changes up to {@code timeNs}. */
+  double sumSteps(long timeNs) {
+    double sum = 0;
+    for (int index = findEventIndex(timeNs); index >= 0; index--) {
+      sum += events[index].rampNs() == 0 ? events[index].targetNs() - startValues[index] : 0;
+    }
+    return sum;
+  }
+
   private int findEventIndex(long timeNs) {
     int index = events.length - 1;
     while (index >= 0 && events[index].startNs() > timeNs) {

@@ -61,7 +61,12 @@ public record Scenario(
   /** The {@code [load.races]} table; {@code perSecond} is 0 if it is absent. */
   public record Races(double perSecond, int gatewayCount, long spreadNs, int amongBusiest) {}
 
-  /** One {@code [[clocks]]} table. */
+  /**
+   * One {@code [[clocks]]} table.
+   *
+   * @param slewsMonotonicClock whether a gateway's monotonic clock follows the slewing of its stamp
+   *     clock, as CLOCK_MONOTONIC does on Linux, instead of running free like CLOCK_MONOTONIC_RAW
+   */
   public record ClockGroup(
       String name,
       double share,
@@ -75,7 +80,8 @@ public record Scenario(
       Range boundMargin,
       Range uplinkDelayNs,
       Range downlinkDelayNs,
-      Range delayJitterNs) {}
+      Range delayJitterNs,
+      boolean slewsMonotonicClock) {}
 
   /**
    * One {@code [[clock_events]]} table.

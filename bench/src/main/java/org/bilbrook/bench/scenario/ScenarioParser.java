@@ -131,7 +131,8 @@ public final class ScenarioParser {
         readRange(table, "bound_margin", 1, 0, 1e6, 1),
         readRange(table, "uplink_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
         readRange(table, "downlink_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
-        readRange(table, "delay_jitter_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS));
+        readRange(table, "delay_jitter_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
+        table.getBoolean("slew_monotonic_clock", false));
   }
 
   private ClockEvent readClockEvent(TomlTable table) {

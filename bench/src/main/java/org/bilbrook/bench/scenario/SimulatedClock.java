@@ -66,6 +66,11 @@ public final class SimulatedClock {
         offset.getValue(timeNs) + drift.getErrorNs(timeNs) + wander.getErrorNs(timeNs));
   }
 
+  /** Returns the continuous part of the mean error, which a slewed monotonic clock shares. */
+  public long getSlewedErrorNs(long timeNs) {
+    return getMeanErrorNs(timeNs) - Math.round(offset.sumSteps(timeNs));
+  }
+
   /** Draws what an order's stamp adds to the mean error: jitter and backdating. */
   public long drawStampDeviationNs(long timeNs) {
     return Math.round(

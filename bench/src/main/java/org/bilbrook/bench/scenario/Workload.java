@@ -75,8 +75,13 @@ public final class Workload {
     return SimulatedPath.draw(getClockGroup(gatewayId), createRandom("gateway path", gatewayId));
   }
 
+  /** A slewed monotonic clock has no rate error of its own; the caller adds the slewed error. */
   public MonotonicOscillator createGatewayOscillator(int gatewayId) {
-    return MonotonicOscillator.draw(createRandom("gateway oscillator", gatewayId));
+    MonotonicOscillator free =
+        MonotonicOscillator.draw(createRandom("gateway oscillator", gatewayId));
+    return getClockGroup(gatewayId).slewsMonotonicClock()
+        ? new MonotonicOscillator(free.originNs(), 0)
+        : free;
   }
 
   /** Creates a clock from the clock groups; empty without {@code use_clock_groups}. */

@@ -1,0 +1,41 @@
+package org.bilbrook.bench.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.bilbrook.bench.scenario.ScenarioParser;
+import org.bilbrook.bench.scenario.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ThreadLayoutTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"peak", "fanout", "full-scale", "many-gateways", "high-rate"})
+  void leavesCoresForTheReplicasAndTheChecker(String scenarioName) {
+    for (int coreCount = 16; coreCount <= 128; coreCount++) {
+      ThreadLayout layout = ThreadLayout.compute(readWorkload(scenarioName), coreCount);
+
+      int busyCount =
+          layout.gatewayThreadCount()
+              + layout.ingressWorkerCount()
+              + layout.relayWorkerCount()
+              + layout.participantThreadCount();
+      assertTrue(busyCount + 6 <= coreCount, layout + " on " + coreCount + " cores");
+    }
+  }
+
+  @Test
+  void usesTheSmallestRedundantLayoutOnTwoCores() throws IOException {
+    var expected = new ThreadLayout(1, 2, 2, 1);
+
+    assertEquals(expected, ThreadLayout.compute(readWorkload("smoke"), 2));
+    assertEquals(expected, ThreadLayout.compute(new Workload(DemoScenario.create(2)), 2));
+  }
+
+  private static Workload readWorkload(String name) {
+    return new Workload(ScenarioParser.read(Path.of("..", "scenarios", name + ".toml")));
+  }
+}
