@@ -26,5 +26,12 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- The peer. It bundles an older Agrona, so it is last here and only on the peer's class path. -->
+    <dependency>
+      <groupId>io.aeron</groupId>
+      <artifactId>aeron-all</artifactId>
+      <version>${aeron.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>
