@@ -49,18 +49,18 @@ public final class AeronNode implements ClusteredService {
         .archiveContext()
         .fileSyncLevel(1)
         .catalogFileSyncLevel(1)
-        .fileIoMaxLength(Integer.getInteger("t.io", 1024 * 1024))
+        .fileIoMaxLength(AeronTuning.MAX_FILE_IO_LENGTH)
         .threadingMode(ArchiveThreadingMode.DEDICATED)
         .recorderIdleStrategySupplier(AeronTuning::createIdleStrategy);
     config
         .consensusModuleContext()
         .ingressChannel(AeronTuning.CHANNEL)
         .logChannel(AeronTuning.CHANNEL)
-        .ingressFragmentLimit(Integer.getInteger("t.frag", 50))
+        .ingressFragmentLimit(AeronTuning.FRAGMENT_LIMIT)
         .idleStrategySupplier(AeronTuning::createIdleStrategy);
     config
         .clusteredServiceContext()
-        .logFragmentLimit(Integer.getInteger("t.frag", 50))
+        .logFragmentLimit(AeronTuning.FRAGMENT_LIMIT)
         .idleStrategySupplier(AeronTuning::createIdleStrategy);
     try (var _ =
             ClusteredMediaDriver.launch(

@@ -13,7 +13,9 @@ final class AeronTuning {
   static final int MEMBER_COUNT = 3;
   static final String HOST = "127.0.0.1";
   static final List<String> HOSTS = Collections.nCopies(MEMBER_COUNT, HOST);
-  static final String CHANNEL = "aeron:udp?term-length=" + System.getProperty("t.term", "16m") + "|mtu=" + Integer.getInteger("t.mtu", 8192);
+  static final String CHANNEL = "aeron:udp?term-length=16m|mtu=8192";
+  static final int FRAGMENT_LIMIT = 200;
+  static final int MAX_FILE_IO_LENGTH = 4 * 1024 * 1024;
 
   /** Five threads of each node and four of the client spin. */
   private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 24;

@@ -1,0 +1,28 @@
+# Tuning the peer
+
+**Problem.** A comparison with Aeron Cluster means nothing if the peer is badly set up. It is
+Aeron 1.49.3 with three members, `fileSyncLevel=1`, dedicated spinning driver, recorder, consensus
+and service threads, 4 MiB socket buffers, no bounds checks, no TLS, one client session (its best
+case) and written archive pages dropped from the page cache every 50 ms.
+
+Each row is one 8 s run after 6 s of warm-up, on the shared 32-core machine while builds were
+running, so only large differences count.
+
+| Rate | MTU | Terms | Fragment limit | File I/O | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 2M/s | 8 KiB | 16 MiB | 50 | 1 MiB | 1.9 | 4.6 |
+| 2M/s | 8 KiB | 64 MiB | 50 | 1 MiB | 2.0 | 24 |
+| 2M/s | 32 KiB | 16 MiB | 50 | 1 MiB | 2.1 | 30 |
+| 2M/s | 8 KiB | 16 MiB | 200 | 4 MiB | **1.6** | **3.8** |
+| 3M/s | 8 KiB | 16 MiB | 50 | 1 MiB | 2,960 | never caught up |
+| 3M/s | 32 KiB | 16 MiB | 200 | 1 MiB | 8.1 | 1,000 |
+| 3M/s | 32 KiB | 64 MiB | 200 | 4 MiB | 27 | 199 |
+
+**Choice.** The bold row. Its p99 is well under the 9.4 ms measured for the peer before the project
+began, so halving it is a much harder target than the one first written down.
+
+**Wrong guesses.** A larger MTU was expected to help by saving system calls; it did not at 2M/s. Set
+on the media driver instead of on the data channels, an MTU of 16 KiB or more made the run fail.
+
+**Class path.** `aeron-all` bundles an older Agrona, so it lies in `lib/peer` and only the peer's
+processes load it.
