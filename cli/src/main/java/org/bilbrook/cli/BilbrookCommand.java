@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       BenchCoordinatorCommand.class,
       BenchLoadCommand.class,
+      CompareCommand.class,
       ExplainCommand.class,
       SimulateCommand.class,
       SubmitCommand.class,

@@ -50,7 +50,8 @@ final class CompareCommand implements Callable<Integer> {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     var comparison = new Comparison(Objects.requireNonNull(scenarioFile), output);
     // The report is opened first, so that an unwritable path fails before the long measurement.
-    try (Writer report = reportFile == null ? Writer.nullWriter() : Files.newBufferedWriter(reportFile)) {
+    try (Writer report =
+        reportFile == null ? Writer.nullWriter() : Files.newBufferedWriter(reportFile)) {
       return InterruptOnShutdown.call(() -> runComparison(comparison, report, output));
     }
   }

@@ -52,7 +52,8 @@ public final class AeronLoad implements EgressListener {
     Scenario scenario = ScenarioParser.read(Path.of(arguments[0]));
     var load =
         new AeronLoad(
-            mergeGateways(scenario, Double.parseDouble(arguments[1]), Long.parseLong(arguments[2])));
+            mergeGateways(
+                scenario, Double.parseDouble(arguments[1]), Long.parseLong(arguments[2])));
     String endpoints =
         ClusterConfig.ingressEndpoints(
             AeronTuning.HOSTS,

@@ -46,7 +46,12 @@ final class AeronTrial {
         for (int memberId = 0; memberId < AeronTuning.MEMBER_COUNT; memberId++) {
           processes.add(
               startJava(
-                  classPath, "AeronNode", memberId, basePort, directory.getPath(), driverDirectory));
+                  classPath,
+                  "AeronNode",
+                  memberId,
+                  basePort,
+                  directory.getPath(),
+                  driverDirectory));
         }
         processes.add(
             startJava(
@@ -76,7 +81,8 @@ final class AeronTrial {
         .map(entry -> Path.of(entry).resolveSibling("peer"))
         .filter(Files::isDirectory)
         .findFirst()
-        .orElseThrow(() -> new IOException("the directory lib/peer is missing from this installation"))
+        .orElseThrow(
+            () -> new IOException("the directory lib/peer is missing from this installation"))
         .resolve("*");
   }
 

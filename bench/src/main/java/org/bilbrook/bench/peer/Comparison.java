@@ -30,7 +30,8 @@ public final class Comparison {
    * The report. Ratios are of medians, the service's over the peer's.
    *
    * @param p99Ratio the service's delivery latency over the peer's acknowledgement latency
-   * @param throughputRatio of the highest rates held with p99 under 20 ms; null if the peer held none
+   * @param throughputRatio of the highest rates held with p99 under 20 ms; null if the peer held
+   *     none
    */
   public record Result(
       String scenario,
@@ -68,7 +69,8 @@ public final class Comparison {
     }
     var serviceSearch =
         new RateSearch(
-            trialRate -> runService(trialRate, trialDurationNs, THROUGHPUT_PARTICIPANT_COUNT), rate);
+            trialRate -> runService(trialRate, trialDurationNs, THROUGHPUT_PARTICIPANT_COUNT),
+            rate);
     var peerSearch = new RateSearch(trialRate -> runPeer(trialRate, trialDurationNs), rate);
     for (int i = 0; i < repeatCount; i++) {
       serviceSearch.searchOnce();

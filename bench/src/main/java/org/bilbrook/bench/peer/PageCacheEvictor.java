@@ -27,11 +27,14 @@ final class PageCacheEvictor implements Agent {
   /** Older segments were evicted in full by earlier passes. */
   private static final long MAX_SEGMENT_AGE_MS = 10L * INTERVAL_MS;
 
-  private final MethodHandle open = bindFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-  private final MethodHandle close = bindFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private final MethodHandle open =
+      bindFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+  private final MethodHandle close =
+      bindFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private final MethodHandle advise =
       bindFunction(
-          "posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private final Path archiveDirectory;
 
   private PageCacheEvictor(Path archiveDirectory) {

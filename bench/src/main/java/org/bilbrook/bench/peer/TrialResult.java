@@ -8,5 +8,4 @@ package org.bilbrook.bench.peer;
  * @param valid false if the run was void or broke a promise
  */
 public record TrialResult(
-    double ordersPerSecond, double p50Us, double p99Us, double p999Us, boolean valid) {
-}
+    double ordersPerSecond, double p50Us, double p99Us, double p999Us, boolean valid) {}
