@@ -1,0 +1,35 @@
+package org.bilbrook.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The exit status and the combined output of a command that ran in this process. */
+record CommandResult(int exitStatus, String output) {
+  static CommandResult runCommand(Object... arguments) {
+    PrintStream originalOut = System.out;
+    PrintStream originalErr = System.err;
+    var output = new ByteArrayOutputStream();
+    try (var stream = new PrintStream(output, true, StandardCharsets.UTF_8)) {
+      System.setOut(stream);
+      System.setErr(stream);
+      int exitStatus =
+          BilbrookCommand.createCommandLine()
+              .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+      return new CommandResult(exitStatus, output.toString(StandardCharsets.UTF_8));
+    } finally {
+      System.setOut(originalOut);
+      System.setErr(originalErr);
+    }
+  }
+
+  /** Runs a command that must exit with 0, and returns its output. */
+  static String runSuccessfully(Object... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertEquals(0, result.exitStatus(), result.output());
+    return result.output();
+  }
+}

@@ -1,0 +1,108 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runCommand;
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.SettingsTables;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that need no running cluster. */
+class SetupCommandsTest {
+  @TempDir Path directory;
+
+  @Test
+  void initPlacesEachRoleOnEachHost() {
+    ClusterConfig cluster = initializeCluster();
+
+    for (NodeRole role : NodeRole.values()) {
+      List<NodeConfig> nodes = cluster.getNodes(role);
+      assertEquals(List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), nodes.stream().map(NodeConfig::host).toList());
+      assertEquals(List.of("a", "b", "127.0.0.3"), nodes.stream().map(NodeConfig::zone).toList());
+    }
+  }
+
+  @Test
+  void commentedOutSettingsAreTheDefaults() throws IOException {
+    ClusterConfig original = initializeCluster();
+    String text = Files.readString(original.getFile());
+    String uncommented = text.replaceAll("(?m)^# (\\w+ = )", "$1");
+    Files.writeString(original.getFile(), uncommented);
+
+    assertNotEquals(text, uncommented);
+    ClusterConfig explicit = SettingsTables.loadCluster(original.getFile());
+    for (Record defaults : SettingsTables.DEFAULTS) {
+      assertEquals(original.getSettings(defaults), explicit.getSettings(defaults));
+    }
+  }
+
+  @Test
+  void initRequiresValidRetention() {
+    assertError("--retention", runCommand("init", "a", "b", "c", "--directory", directory));
+    assertError("expected keep", runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "30"));
+    assertFalse(Files.exists(directory.resolve("certificates")));
+  }
+
+  @Test
+  void initNeverReplacesCluster() throws IOException {
+    Path caKeyFile = new CertificateStore(initializeCluster()).getKeyFile("ca");
+    String caKey = Files.readString(caKeyFile);
+
+    assertError("already exists", runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "keep"));
+    assertEquals(caKey, Files.readString(caKeyFile));
+  }
+
+  @Test
+  void namesLineOfUnknownKeyInAnotherRolesTable() throws IOException {
+    Path file = initializeCluster().getFile();
+    List<String> lines = Files.readAllLines(file);
+    int index = lines.indexOf("[release]") + 1;
+    lines.add(index, "spread = \"1ms\"");
+    Files.write(file, lines);
+
+    assertError(
+        file + ":" + (index + 1) + ": release.spread: unknown key",
+        runCommand("node", "--config", file, "--name", "replica-1"));
+  }
+
+  @Test
+  void nodeAsksForNameWhenHostHasSeveralKeys() {
+    assertError("--name", runCommand("node", "--config", initializeCluster().getFile()));
+  }
+
+  @Test
+  void renewsCertificateUnderTheSameCa() throws Exception {
+    ClusterConfig cluster = initializeCluster();
+    var store = new CertificateStore(cluster);
+    var original = store.loadCertificate("relay-2");
+
+    runSuccessfully("certificate", "--config", cluster.getFile(), "relay-2");
+
+    assertNotEquals(original, store.loadCertificate("relay-2"));
+    store.loadCertificate("relay-2").verify(store.loadCertificate("ca").getPublicKey());
+    assertError("no node named ca", runCommand("certificate", "--config", cluster.getFile(), "ca"));
+  }
+
+  private ClusterConfig initializeCluster() {
+    runSuccessfully(
+        "init", "127.0.0.1@a", "127.0.0.2@b", "127.0.0.3", "--directory", directory, "--retention", "30d,2TiB");
+    return SettingsTables.loadCluster(directory.resolve("cluster.toml"));
+  }
+
+  private static void assertError(String expectedText, CommandResult result) {
+    assertEquals(2, result.exitStatus(), result.output());
+    assertTrue(result.output().contains(expectedText), result.output());
+  }
+}
