@@ -1,0 +1,109 @@
+# Prometheus alert rules for one cluster, scraped as the job "bilbrook".
+# Each alert has a runbook under its name in docs/operations.md.
+groups:
+  - name: bilbrook
+    rules:
+      - alert: BilbrookNoLeader
+        expr: max(bilbrook_leader) < 1 or absent(bilbrook_leader)
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: No replica leads, so no order is acknowledged
+          runbook: docs/operations.md#bilbrooknoleader
+
+      - alert: BilbrookTradingHalted
+        expr: max(bilbrook_sequencer_halted) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Orders are refused because the log is short of disk space
+          runbook: docs/operations.md#bilbrooktradinghalted
+
+      - alert: BilbrookNodeDown
+        expr: up{job="bilbrook"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/operations.md#bilbrooknodedown
+
+      - alert: BilbrookNodeNotReady
+        expr: bilbrook_node_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is running but not ready"
+          runbook: docs/operations.md#bilbrooknodenotready
+
+      - alert: BilbrookReplicaLagging
+        expr: max(bilbrook_log_follower_lag_entries) by (follower) > 2000
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.follower }} is {{ $value }} log entries behind the leader"
+          runbook: docs/operations.md#bilbrookreplicalagging
+
+      - alert: BilbrookFrequentElections
+        expr: max(delta(bilbrook_log_term[10m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: More than three elections in ten minutes
+          runbook: docs/operations.md#bilbrookfrequentelections
+
+      - alert: BilbrookDiskFilling
+        expr: predict_linear(bilbrook_log_free_bytes[30m], 4 * 3600) < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log disk of {{ $labels.instance }} will be full within four hours"
+          runbook: docs/operations.md#bilbrookdiskfilling
+
+      - alert: BilbrookOrdersRefused
+        expr: |
+          sum(rate(bilbrook_ingress_refusals_total{reason=~"window_closed|overloaded"}[1m]))
+            > 0.001 * sum(rate(bilbrook_ingress_orders_total[1m]))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: More than 0.1% of orders are refused as late or for overload
+          runbook: docs/operations.md#bilbrookordersrefused
+
+      - alert: BilbrookGatewayDegraded
+        expr: sum(bilbrook_ingress_degraded_gateways) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gateways have a flagged clock"
+          runbook: docs/operations.md#bilbrookgatewaydegraded
+
+      - alert: BilbrookLateDeliveries
+        expr: |
+          sum by (instance) (rate(bilbrook_relay_late_deliveries_total[1m]))
+            > 0.01 * sum by (instance) (rate(bilbrook_relay_deliveries_total[1m]))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} marks more than 1% of its deliveries late"
+          runbook: docs/operations.md#bilbrooklatedeliveries
+
+      - alert: BilbrookParticipantsLate
+        expr: sum(bilbrook_relay_late_participants) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} feeds are replaying, silent or beyond the spread target"
+          runbook: docs/operations.md#bilbrookparticipantslate
+
+      - alert: BilbrookHostClockWrong
+        expr: abs(bilbrook_host_clock_error_seconds) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is more than 1 ms from market time"
+          runbook: docs/operations.md#bilbrookhostclockwrong
+
+      - alert: BilbrookCertificateExpiring
+        expr: bilbrook_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          runbook: docs/operations.md#bilbrookcertificateexpiring
