@@ -1,0 +1,149 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runCommand;
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayException;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.admin.AdminJson;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.launch.LocalTopology;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations.md on a cluster of real processes, while firms trade. */
+class OperationsTest {
+  private static final int ORDER_COUNT = 100;
+
+  // A failed test leaves the nodes' logs.
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private LocalCluster cluster;
+  private String configOption;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = LocalCluster.start(directory, LocalTopology.createDefault());
+    configOption = "--config=" + cluster.getConfig().getFile();
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void managesFirmsWithoutRestart() throws Exception {
+    Credentials original = runFirmCommand("add", "acme");
+    try (var sender = new OrderSender(original, 0);
+        var feed = new FeedRecorder(original)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      feed.awaitPayloads(ORDER_COUNT);
+      assertFalse(sender.hasRefusal(RefusalReason.RATE_LIMITED));
+
+      runSuccessfully("firm", "limit", configOption, "acme", "--rate=10");
+      Polling.waitUntil("the limit applies", () -> sender.hasRefusal(RefusalReason.RATE_LIMITED));
+
+      runSuccessfully("firm", "revoke", configOption, "acme");
+      Polling.waitUntil("the gateway is rejected", () -> sender.getState().isFinal());
+      Polling.waitUntil("the feed is rejected", () -> feed.getError() != null);
+    }
+    String list = runSuccessfully("firm", "list", configOption);
+    assertTrue(list.matches("(?s).*acme +revoked +gateway,participant +0 +10 .*"), list);
+
+    runSuccessfully("firm", "limit", configOption, "acme", "--rate=0");
+    Credentials rotated = runFirmCommand("rotate", "acme");
+    assertThrows(GatewayException.class, () -> new OrderSender(original, 0));
+    try (var sender = new OrderSender(rotated, 0)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+    }
+  }
+
+  @Test
+  void reportsStatusMetricsAndBusyPort() throws Exception {
+    runSuccessfully("status", configOption, "--wait=90s");
+    StringBuilder metrics = new StringBuilder();
+    for (LocalNode node : cluster.getNodes()) {
+      URI uri = URI.create("http://127.0.0.1:" + node.getConfig().ports().getHttpPort() + "/metrics");
+      try (InputStream page = uri.toURL().openStream()) {
+        metrics.append(new String(page.readAllBytes(), StandardCharsets.UTF_8));
+      }
+    }
+    List<String> missingMetrics = new ArrayList<>(AlertRules.readMetricNames());
+    missingMetrics.removeIf(name -> metrics.indexOf("# TYPE " + name + " ") >= 0);
+    assertEquals(List.of(), missingMetrics);
+
+    LocalNode oldLeader = cluster.findLeader();
+    oldLeader.kill();
+    cluster.awaitReady(Polling.TIMEOUT);
+    CommandResult result = runCommand("status", configOption);
+    assertEquals(1, result.exitStatus());
+    assertTrue(result.output().matches("(?s).*" + oldLeader.getName() + " +replica +\\S+ +unreachable.*"), result.output());
+
+    int port = oldLeader.getConfig().ports().getLogPort();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      oldLeader.start();
+      Polling.waitUntil("the node exits", () -> !oldLeader.isAlive());
+    }
+    assertEquals(
+        "bilbrook: cannot listen on 127.0.0.1:" + port + ": Address already in use",
+        oldLeader.describeExit());
+
+    oldLeader.start();
+    JsonNode status = AdminJson.MAPPER.readTree(runSuccessfully("status", configOption, "--json", "--wait=90s"));
+    assertTrue(status.path("leader").asText().startsWith("replica-"), status.toString());
+    assertEquals(2, status.findValues("replica_lag").stream().filter(JsonNode::isNumber).count());
+  }
+
+  @Test
+  void restartsEveryNodeUnderLoadWithoutLoss() throws Exception {
+    Credentials credentials = runFirmCommand("add", "acme", "--gateways=2");
+    try (var first = new OrderSender(credentials, 0);
+        var second = new OrderSender(credentials, 1);
+        var feed = new FeedRecorder(credentials)) {
+      for (LocalNode node : cluster.getNodes()) {
+        node.stop();
+        first.awaitAcknowledgements(ORDER_COUNT);
+        second.awaitAcknowledgements(ORDER_COUNT);
+        node.start();
+        runSuccessfully("status", configOption, "--wait=90s");
+      }
+      first.finishSending();
+      second.finishSending();
+
+      List<String> expected = OrderSender.mergeAcknowledgements(1, first, second);
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  private Credentials runFirmCommand(String verb, String name, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("firm", verb, name, configOption));
+    arguments.add("--output-directory=" + directory);
+    arguments.addAll(List.of(options));
+    runSuccessfully(arguments.toArray());
+    return Credentials.load(directory.resolve(name + ".credentials"));
+  }
+}
