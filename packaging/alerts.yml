@@ -35,11 +35,11 @@ groups:
           runbook: docs/operations.md#bilbrooknodenotready
 
       - alert: BilbrookReplicaLagging
-        expr: max(bilbrook_log_follower_lag_entries) by (follower) > 2000
+        expr: max(bilbrook_log_follower_lag_bytes) by (follower) > 100e6
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.follower }} is {{ $value }} log entries behind the leader"
+          summary: "{{ $labels.follower }} is {{ $value | humanize }}B behind the leader"
           runbook: docs/operations.md#bilbrookreplicalagging
 
       - alert: BilbrookFrequentElections

@@ -34,7 +34,7 @@ record ClusterStatus(
   /**
    * The status of one node.
    *
-   * @param replicaLag log entries that the leader has committed and this replica does not hold
+   * @param replicaLagBytes bytes that the leader has committed and this replica does not hold
    * @param details the node's own status sections; missing if it did not reply
    */
   record Node(
@@ -43,7 +43,7 @@ record ClusterStatus(
       String zone,
       String state,
       List<String> unmetConditions,
-      @Nullable Long replicaLag,
+      @Nullable Long replicaLagBytes,
       JsonNode details) {}
 
   static ClusterStatus summarize(String cluster, Map<NodeConfig, AdminClient.Reply> replies) {
@@ -73,7 +73,7 @@ record ClusterStatus(
                   node.zone(),
                   getState(node, health, getLog(reply)),
                   health.unmetConditions(),
-                  getReplicaLag(node, leaderLog),
+                  getReplicaLagBytes(node, leaderLog),
                   details));
         });
     return new ClusterStatus(
@@ -86,9 +86,9 @@ record ClusterStatus(
   }
 
   String formatText() {
-    var table = new TextTable("NODE", "ROLE", "ZONE", "STATE", "LAG", "DETAIL");
+    var table = new TextTable("NODE", "ROLE", "ZONE", "STATE", "LAG BYTES", "DETAIL");
     for (Node node : nodes) {
-      Object lag = node.replicaLag() == null ? "-" : node.replicaLag();
+      Object lag = node.replicaLagBytes() == null ? "-" : node.replicaLagBytes();
       table.addRow(node.name(), node.role(), node.zone(), node.state(), lag, formatDetail(node));
     }
     var text = new StringBuilder();
@@ -153,7 +153,7 @@ record ClusterStatus(
   }
 
   /** Uses the leader's view alone, because two nodes' indexes are sampled at different times. */
-  private static @Nullable Long getReplicaLag(NodeConfig node, JsonNode leaderLog) {
+  private static @Nullable Long getReplicaLagBytes(NodeConfig node, JsonNode leaderLog) {
     for (JsonNode follower : leaderLog.path("followers")) {
       if (follower.path("name").asText().equals(node.name())) {
         return Math.max(

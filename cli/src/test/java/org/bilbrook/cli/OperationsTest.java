@@ -4,7 +4,6 @@ import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,7 +21,6 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayException;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.admin.AdminJson;
-import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.launch.LocalCluster;
 import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.LocalTopology;
@@ -87,7 +85,8 @@ class OperationsTest {
     runSuccessfully("status", configOption, "--wait=90s");
     StringBuilder metrics = new StringBuilder();
     for (LocalNode node : cluster.getNodes()) {
-      URI uri = URI.create("http://127.0.0.1:" + node.getConfig().ports().getHttpPort() + "/metrics");
+      URI uri =
+          URI.create("http://127.0.0.1:" + node.getConfig().ports().getHttpPort() + "/metrics");
       try (InputStream page = uri.toURL().openStream()) {
         metrics.append(new String(page.readAllBytes(), StandardCharsets.UTF_8));
       }
@@ -101,7 +100,9 @@ class OperationsTest {
     cluster.awaitReady(Polling.TIMEOUT);
     CommandResult result = runCommand("status", configOption);
     assertEquals(1, result.exitStatus());
-    assertTrue(result.output().matches("(?s).*" + oldLeader.getName() + " +replica +\\S+ +unreachable.*"), result.output());
+    assertTrue(
+        result.output().matches("(?s).*" + oldLeader.getName() + " +replica +\\S+ +unreachable.*"),
+        result.output());
 
     int port = oldLeader.getConfig().ports().getLogPort();
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
@@ -113,9 +114,11 @@ class OperationsTest {
         oldLeader.describeExit());
 
     oldLeader.start();
-    JsonNode status = AdminJson.MAPPER.readTree(runSuccessfully("status", configOption, "--json", "--wait=90s"));
+    JsonNode status =
+        AdminJson.MAPPER.readTree(runSuccessfully("status", configOption, "--json", "--wait=90s"));
     assertTrue(status.path("leader").asText().startsWith("replica-"), status.toString());
-    assertEquals(2, status.findValues("replica_lag").stream().filter(JsonNode::isNumber).count());
+    assertEquals(
+        2, status.findValues("replica_lag_bytes").stream().filter(JsonNode::isNumber).count());
   }
 
   @Test
@@ -139,7 +142,8 @@ class OperationsTest {
     }
   }
 
-  private Credentials runFirmCommand(String verb, String name, String... options) throws IOException {
+  private Credentials runFirmCommand(String verb, String name, String... options)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of("firm", verb, name, configOption));
     arguments.add("--output-directory=" + directory);
     arguments.addAll(List.of(options));

@@ -27,7 +27,8 @@ final class OrderSender implements GatewayListener, AutoCloseable {
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
   private final GatewayClient client;
 
-  OrderSender(Credentials credentials, int gatewayId) throws GatewayException, InterruptedException {
+  OrderSender(Credentials credentials, int gatewayId)
+      throws GatewayException, InterruptedException {
     this.gatewayId = gatewayId;
     client =
         GatewayClient.connect(
@@ -39,7 +40,8 @@ final class OrderSender implements GatewayListener, AutoCloseable {
   static List<String> mergeAcknowledgements(long firstSequence, OrderSender... senders) {
     NavigableMap<Long, String> merged = new ConcurrentSkipListMap<>();
     for (OrderSender sender : senders) {
-      sender.acknowledgements.forEach((sequence, payload) -> merged.merge(sequence, payload, String::concat));
+      sender.acknowledgements.forEach(
+          (sequence, payload) -> merged.merge(sequence, payload, String::concat));
     }
     assertEquals(firstSequence, merged.firstKey());
     assertEquals(firstSequence + merged.size() - 1, merged.lastKey());
@@ -86,7 +88,8 @@ final class OrderSender implements GatewayListener, AutoCloseable {
 
   private void submitOrder() {
     try {
-      client.submit((gatewayId + ":" + client.getNextGatewaySequence()).getBytes(StandardCharsets.UTF_8));
+      client.submit(
+          (gatewayId + ":" + client.getNextGatewaySequence()).getBytes(StandardCharsets.UTF_8));
     } catch (GatewayException e) {
       scheduler.shutdown();
     }

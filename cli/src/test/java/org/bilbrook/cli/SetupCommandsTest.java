@@ -29,7 +29,9 @@ class SetupCommandsTest {
 
     for (NodeRole role : NodeRole.values()) {
       List<NodeConfig> nodes = cluster.getNodes(role);
-      assertEquals(List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), nodes.stream().map(NodeConfig::host).toList());
+      assertEquals(
+          List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"),
+          nodes.stream().map(NodeConfig::host).toList());
       assertEquals(List.of("a", "b", "127.0.0.3"), nodes.stream().map(NodeConfig::zone).toList());
     }
   }
@@ -51,7 +53,9 @@ class SetupCommandsTest {
   @Test
   void initRequiresValidRetention() {
     assertError("--retention", runCommand("init", "a", "b", "c", "--directory", directory));
-    assertError("expected keep", runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "30"));
+    assertError(
+        "expected keep",
+        runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "30"));
     assertFalse(Files.exists(directory.resolve("certificates")));
   }
 
@@ -60,7 +64,9 @@ class SetupCommandsTest {
     Path caKeyFile = new CertificateStore(initializeCluster()).getKeyFile("ca");
     String caKey = Files.readString(caKeyFile);
 
-    assertError("already exists", runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "keep"));
+    assertError(
+        "already exists",
+        runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "keep"));
     assertEquals(caKey, Files.readString(caKeyFile));
   }
 
@@ -97,7 +103,14 @@ class SetupCommandsTest {
 
   private ClusterConfig initializeCluster() {
     runSuccessfully(
-        "init", "127.0.0.1@a", "127.0.0.2@b", "127.0.0.3", "--directory", directory, "--retention", "30d,2TiB");
+        "init",
+        "127.0.0.1@a",
+        "127.0.0.2@b",
+        "127.0.0.3",
+        "--directory",
+        directory,
+        "--retention",
+        "30d,2TiB");
     return SettingsTables.loadCluster(directory.resolve("cluster.toml"));
   }
 

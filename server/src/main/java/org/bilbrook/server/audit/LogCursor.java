@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.server.archive.BatchArchive;
 import org.bilbrook.server.log.LogReader;
-import org.bilbrook.server.sequencer.BatchArchive;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed batches of a replica's log without modifying it. */

@@ -105,6 +105,23 @@ public final class LogNodeService {
             "log_elections",
             "Elections in which the replica has stood",
             () -> log.getStatus().electionCount());
+    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
+      context
+          .getMetrics()
+          .addGauge(
+              "log_follower_lag_bytes",
+              "Committed bytes that a follower does not hold; 0 unless this replica leads",
+              () -> getLagBytes(log.getStatus(), replica.name()),
+              "follower",
+              replica.name());
+    }
+  }
+
+  private static long getLagBytes(LogStatus status, String followerName) {
+    return status.followers().stream()
+        .filter(follower -> follower.name().equals(followerName))
+        .mapToLong(follower -> status.commitIndex() - follower.matchIndex())
+        .reduce(0, Math::max);
   }
 
   private static boolean awaitStart(CompletableFuture<Void> operation) throws Exception {

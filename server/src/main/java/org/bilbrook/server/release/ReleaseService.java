@@ -2,9 +2,9 @@ package org.bilbrook.server.release;
 
 import java.util.List;
 import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.server.archive.BatchArchive;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
-import org.bilbrook.server.sequencer.BatchArchive;
 import org.bilbrook.transport.IdlePolicy;
 
 /** Starts a replica's release thread and its replay thread. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.server.archive.BatchArchive;
 import org.bilbrook.server.sequencer.ScriptedSource.OrderId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

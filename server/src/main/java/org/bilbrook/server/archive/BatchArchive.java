@@ -1,4 +1,4 @@
-package org.bilbrook.server.sequencer;
+package org.bilbrook.server.archive;
 
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
