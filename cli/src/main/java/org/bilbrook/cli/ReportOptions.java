@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import org.bilbrook.bench.report.HtmlReport;
 import org.bilbrook.bench.run.InterruptOnShutdown;
 import org.bilbrook.bench.run.RunResult;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ final class ReportOptions {
       description = "Write all race orders and 200,000 consecutive orders as CSV.")
   private @Nullable Path sampleFile;
 
+  @Option(
+      names = "--html",
+      paramLabel = "FILE",
+      description = "Write the report as one self-contained page with charts.")
+  private @Nullable Path htmlFile;
+
   @Nullable Path getSampleFile() {
     return sampleFile;
   }
@@ -35,6 +42,7 @@ final class ReportOptions {
   int runAndReport(Run run, PrintWriter output) throws Exception {
     checkWritable(reportFile);
     checkWritable(sampleFile);
+    checkWritable(htmlFile);
     return InterruptOnShutdown.call(
         () -> {
           RunResult result = run.run();
@@ -43,6 +51,9 @@ final class ReportOptions {
           output.flush();
           if (reportFile != null) {
             result.report().writeJson(reportFile);
+          }
+          if (htmlFile != null) {
+            HtmlReport.write(result.report(), htmlFile);
           }
           return result.getExitStatus();
         });

@@ -159,7 +159,7 @@ final class NioConnection extends FramedConnection {
       DirectBuffer body,
       int bodyOffset,
       int bodyLength) {
-    return canWriteThrough(bodyLength) && headerLength < MIN_WRITE_THROUGH_LENGTH
+    return (canWriteThrough(bodyLength) && headerLength < MIN_WRITE_THROUGH_LENGTH)
         ? writeThrough(header, headerOffset, headerLength, body, bodyOffset, bodyLength)
         : super.send(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
   }

@@ -22,6 +22,7 @@ import java.util.Random;
 import org.bilbrook.bench.check.History.Batch;
 import org.bilbrook.bench.check.History.Order;
 import org.bilbrook.bench.check.History.Outcome;
+import org.bilbrook.bench.report.HtmlReport;
 import org.bilbrook.bench.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -211,6 +212,26 @@ class ReportFiguresTest {
         .flatMap(line -> List.of(line.split(" ", -1)).stream())
         .forEach(pointer -> assertFalse(root.at("/" + pointer).isMissingNode(), pointer));
     assertTrue(root.get("full_restart_ms").isNull());
+  }
+
+  @Test
+  void writesSelfContainedPageWithEscapedText(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("report.html");
+    HtmlReport.write(history.check(), file);
+    assertTrue(Files.readString(file).contains("Void run"));
+    history.faults.add(new RunFacts.Fault("<script>", START_NS, START_NS + MS, START_NS, false));
+    history.addRegularBatches(300, 0).batches.getLast().orders.removeLast();
+    history.submitOrder(0, 5 * SECOND).outcome = Outcome.REFUSED;
+
+    HtmlReport.write(history.check(), file);
+
+    String page = Files.readString(file);
+    assertTrue(page.contains("A promise was broken"));
+    assertTrue(page.contains("aria-label='Latency'"));
+    assertTrue(page.contains("&lt;script&gt;"));
+    for (String text : List.of("<script", "http", "NaN", "Infinity")) {
+      assertFalse(page.contains(text), text);
+    }
   }
 
   @Test
