@@ -62,6 +62,7 @@ final class Leadership {
   private long lastTickNs;
   private long lastModelNs;
   private boolean isMergeDue = true;
+  private boolean wasBatchFull;
   private @Nullable Document unwrittenDocument;
   private @Nullable CompletableFuture<Boolean> documentFuture;
 
@@ -218,7 +219,11 @@ final class Leadership {
   }
 
   private long getEntryIntervalNs() {
-    return isHalted ? HALTED_ENTRY_INTERVAL_NS : distributor.getMinBatchIntervalNs();
+    if (isHalted) {
+      return HALTED_ENTRY_INTERVAL_NS;
+    }
+    // Waiting saves the relays messages only while it makes batches larger.
+    return wasBatchFull ? 0 : distributor.getMinBatchIntervalNs();
   }
 
   private void sendPrior() {
@@ -247,7 +252,8 @@ final class Leadership {
       controlOffset =
           merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
       outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
-      isMergeDue = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
+      wasBatchFull = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
+      isMergeDue = wasBatchFull;
       sources.updateFlowControl();
     }
     int limit = writeControlRecords(controlOffset, document);

@@ -29,6 +29,12 @@ final class SourceManager {
   /** A replica that has just started needs longer to complete its TLS handshakes. */
   private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
 
+  /**
+   * A source is read this far beyond the horizon whatever the backlog. Otherwise sources that are
+   * ahead would fill the backlog, and the one that is behind would add one slot to each batch.
+   */
+  private static final long MIN_LOOKAHEAD_NS = 8_000_000;
+
   private final ReplicatedState state;
   private final SessionTable sessions;
   private final OrderMerger merger;
@@ -228,7 +234,7 @@ final class SourceManager {
         source.sessionCount > 0
             && source.getOpenLink() != null
             && merger.isBacklogged()
-            && source.closedThroughNs > merger.getMinOpenTimeNs());
+            && source.closedThroughNs > merger.getMinOpenTimeNs() + MIN_LOOKAHEAD_NS);
   }
 
   /** Closes a gateway's session, if it has one. Its queued orders remain until its next logon. */

@@ -28,6 +28,7 @@ final class SequencerFixture implements BatchDistributor {
   final List<ScriptedSource> sources = new ArrayList<>();
   Sequencer sequencer;
   boolean isReleasing = true;
+  long minBatchIntervalNs;
   private final HostMarketClock marketClock;
   private SimulatedNetwork network;
   private long committedBatchNumber;
@@ -148,7 +149,7 @@ final class SequencerFixture implements BatchDistributor {
 
   @Override
   public long getMinBatchIntervalNs() {
-    return 0;
+    return minBatchIntervalNs;
   }
 
   @Override

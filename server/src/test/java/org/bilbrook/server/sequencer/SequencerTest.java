@@ -190,6 +190,25 @@ class SequencerTest {
   }
 
   @Test
+  void laggingSourceCatchesUpInLargeBatches() {
+    int slotCount = 200;
+    long slotNs = 500_000;
+    fixture.runMilliseconds(110);
+    for (ScriptedSource source : List.of(first, second)) {
+      for (int slot = 1; slot <= slotCount; slot++) {
+        source.addOrders(source == first ? 0 : 1, timeNs + slot * slotNs, 1000, 500, 8);
+        source.closeThrough(timeNs + slot * slotNs);
+      }
+      fixture.minBatchIntervalNs = 3_000_000;
+      fixture.runMilliseconds(20);
+    }
+    fixture.closeAllSlots();
+    fixture.runMilliseconds(30);
+
+    assertEquals(2 * slotCount * 500, fixture.readFeed().size());
+  }
+
+  @Test
   void sequencesResultsWithoutWaitingForWindows() {
     OrderId result = first.addResult(0);
     first.closeThrough(0);
