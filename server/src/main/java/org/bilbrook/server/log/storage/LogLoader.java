@@ -16,6 +16,10 @@ import org.slf4j.LoggerFactory;
 public final class LogLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogLoader.class);
 
+  /** The furthest that one torn write reaches beyond the last record: a gap, a record, a write. */
+  private static final int MAX_TORN_LENGTH =
+      2 * RecordView.MAX_RECORD_LENGTH + LogWriter.MAX_WRITE_LENGTH;
+
   private final Disk disk;
   private final LogTail tail;
   private final RecordView view;
@@ -87,7 +91,7 @@ public final class LogLoader {
       isContinuous = offset > 0 && isZero(new UnsafeBuffer(segment), offset);
       if (!isContinuous) {
         provenCommitPosition =
-            Math.max(provenCommitPosition, findCommitPosition(segment, segmentStart, offset));
+            Math.max(provenCommitPosition, findCommitPosition(segment, segmentStart));
       }
     }
     hasLostRecords |= provenCommitPosition > tail.getEndPosition();
@@ -121,8 +125,10 @@ public final class LogLoader {
     return offset;
   }
 
-  /** Returns the highest commit position in the undamaged headers from {@code startOffset} on. */
-  private long findCommitPosition(ByteBuffer segment, long segmentStart, int startOffset) {
+  /** Returns the highest commit position in the headers that a torn write cannot have left. */
+  private long findCommitPosition(ByteBuffer segment, long segmentStart) {
+    long tornEndPosition = tail.getEndPosition() + Math.min(MAX_TORN_LENGTH, 2 * segmentLength);
+    int startOffset = Math.clamp(tornEndPosition - segmentStart, 0, segmentLength);
     var scanner = new RecordView(segment);
     long position = 0;
     for (int offset = startOffset; offset < segmentLength; offset += RecordView.HEADER_LENGTH) {

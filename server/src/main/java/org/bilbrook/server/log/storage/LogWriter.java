@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * write is never retried, because the state of the file is unknown; the exception ends the replica.
  */
 public final class LogWriter implements Agent {
-  private static final int MAX_WRITE_LENGTH = 1 << 20;
+  static final int MAX_WRITE_LENGTH = 1 << 20;
 
   private final Disk disk;
   private final LogTail tail;

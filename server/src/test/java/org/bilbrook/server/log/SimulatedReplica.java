@@ -1,0 +1,211 @@
+package org.bilbrook.server.log;
+
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.log.history.Retention;
+import org.bilbrook.server.log.storage.Metadata;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+
+/**
+ * The real log of one host in a {@link Simulation}, on a {@link MemoryDisk}. Each {@link #start}
+ * creates a new {@link LogReplica}. It stops by itself when its disk fails or loses power.
+ */
+public final class SimulatedReplica {
+  private static final int LOG_PORT = 7101;
+  private static final int HISTORY_PORT = 7102;
+
+  private final Simulation simulation;
+  private final Random random;
+  private final LogMembership membership;
+  private final LogSettings settings;
+  private final int segmentLength;
+  private final List<SimulatedNetwork> networks = new ArrayList<>();
+
+  private MemoryDisk disk;
+  private MemoryDisk exportDisk;
+  private LogReplica replica;
+  private RuntimeException failure;
+  private long maxDiskDelayNs = 400_000;
+  private boolean isDiskHung;
+  private boolean isPaused;
+
+  /**
+   * Creates the empty log of a new cluster on the host {@code name}.
+   *
+   * @param segmentLength a power of two, at least four times the largest entry
+   */
+  public SimulatedReplica(
+      Simulation simulation,
+      String name,
+      List<String> replicaNames,
+      LogSettings settings,
+      int segmentLength) {
+    this.simulation = simulation;
+    this.settings = settings;
+    this.segmentLength = segmentLength;
+    random = simulation.getRandom();
+    List<LogMembership.Member> members =
+        replicaNames.stream()
+            .map(
+                host ->
+                    new LogMembership.Member(
+                        host,
+                        InetSocketAddress.createUnresolved(host, LOG_PORT),
+                        InetSocketAddress.createUnresolved(host, HISTORY_PORT)))
+            .toList();
+    membership = new LogMembership(name, members, Security.PLAIN, _ -> Security.PLAIN);
+    disk = createEmptyDisk();
+    new Metadata(0, true).store(disk);
+  }
+
+  /** Loads the disk and starts the log. */
+  public LogReplica start() {
+    SimulatedNetwork consensusNetwork = createNetwork();
+    SimulatedNetwork diskNetwork = createNetwork();
+    var retention =
+        new Retention(
+            settings, this::getTimeMs, exportDisk == null ? null : () -> exportDisk, getName());
+    disk.setWriteHook(() -> {});
+    var started =
+        new LogReplica(
+            membership,
+            settings,
+            new LogReplica.Environment(
+                disk,
+                segmentLength,
+                consensusNetwork,
+                diskNetwork,
+                retention,
+                new Random(random.nextLong()),
+                () -> {},
+                () -> {}));
+    Agent consensus = new GuardedAgent(started.getConsensus(), false);
+    consensusNetwork.addAgent(consensus);
+    disk.setWriteHook(
+        () -> {
+          consensusNetwork.poll();
+          started.getConsensus().doWork();
+        });
+    diskNetwork.addAgent(new GuardedAgent(started.getWriter(), true));
+    diskNetwork.addAgent(new GuardedAgent(started.getHistoryAgent(), true));
+    started.getMaintenanceAgents().forEach(a -> diskNetwork.addAgent(new GuardedAgent(a, true)));
+    replica = started;
+    failure = null;
+    isPaused = false;
+    isDiskHung = false;
+    return started;
+  }
+
+  /** Kills the process and cuts the disk's power. */
+  public void crash() {
+    networks.forEach(SimulatedNetwork::close);
+    networks.clear();
+    disk.cutPower();
+    replica = null;
+  }
+
+  /** Creates a network on this host that pauses and crashes with the log. */
+  public SimulatedNetwork createNetwork() {
+    networks.add(simulation.createNetwork(getName()));
+    return networks.getLast();
+  }
+
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    networks.forEach(network -> network.setPaused(isPaused));
+  }
+
+  /** Stops or resumes all disk work, while heartbeats go on. */
+  public void setDiskHung(boolean isDiskHung) {
+    this.isDiskHung = isDiskHung;
+  }
+
+  /** Makes each step of disk work wait for a random time up to {@code maxDiskDelayNs}. */
+  public void setMaxDiskDelayNs(long maxDiskDelayNs) {
+    this.maxDiskDelayNs = maxDiskDelayNs;
+  }
+
+  /** Replaces the disk of a stopped replica, with an empty one or an old copy. */
+  public void setDisk(MemoryDisk disk) {
+    this.disk = disk;
+  }
+
+  public void setExportDisk(MemoryDisk exportDisk) {
+    this.exportDisk = exportDisk;
+  }
+
+  public MemoryDisk createEmptyDisk() {
+    return new MemoryDisk(random, this::getTimeMs);
+  }
+
+  public MemoryDisk getDisk() {
+    return disk;
+  }
+
+  public String getName() {
+    return membership.localName();
+  }
+
+  /** Returns the running log, or null. */
+  public LogReplica getLog() {
+    return replica;
+  }
+
+  public boolean isRunning() {
+    return replica != null;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Returns the exception that stopped the replica, or null. */
+  public RuntimeException getFailure() {
+    return failure;
+  }
+
+  private long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(simulation.getTimeNs());
+  }
+
+  /** Adds disk delays, and ends the process where an event loop's error handler would. */
+  private final class GuardedAgent implements Agent {
+    private final Agent agent;
+    private final boolean usesDisk;
+    private long nextRunNs;
+
+    GuardedAgent(Agent agent, boolean usesDisk) {
+      this.agent = agent;
+      this.usesDisk = usesDisk;
+    }
+
+    @Override
+    public int doWork() throws Exception {
+      if (usesDisk) {
+        if (isDiskHung || simulation.getTimeNs() < nextRunNs) {
+          return 0;
+        }
+        nextRunNs = simulation.getTimeNs() + random.nextLong(maxDiskDelayNs + 1);
+      }
+      try {
+        return agent.doWork();
+      } catch (MemoryDisk.PowerLoss | UncheckedIOException e) {
+        failure = e;
+        crash();
+        return 1;
+      }
+    }
+
+    @Override
+    public String roleName() {
+      return agent.roleName();
+    }
+  }
+}
