@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       SubmitCommand.class,
       VerifyCommand.class,
       TailCommand.class,
+      BenchReleaseCommand.class,
       DeliveriesCommand.class,
       ExampleEngineCommand.class,
       LocalCommand.class,
