@@ -2,8 +2,6 @@ package org.bilbrook.bench.release;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +10,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
-import org.agrona.IoUtil;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.bench.run.WorkDirectory;
+import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.launch.PortAllocator;
-import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -29,14 +27,13 @@ final class BenchmarkThreads implements AutoCloseable {
   private static final long TIMEOUT_S = 60;
 
   private final PortAllocator ports = new PortAllocator();
-  private final Path directory;
+  private final WorkDirectory directory = new WorkDirectory(null);
   private final ClusterConfig cluster;
   private final List<EventLoop> loops = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   BenchmarkThreads(LocalTopology topology) throws IOException {
-    directory = Files.createTempDirectory("bilbrook-release-");
-    cluster = topology.initializeCluster(directory, ports);
+    cluster = topology.initializeCluster(directory.getPath(), ports);
   }
 
   ClusterConfig getCluster() {
@@ -96,6 +93,6 @@ final class BenchmarkThreads implements AutoCloseable {
   public void close() throws IOException {
     stopThreads();
     ports.close();
-    IoUtil.delete(directory.toFile(), true);
+    directory.close();
   }
 }

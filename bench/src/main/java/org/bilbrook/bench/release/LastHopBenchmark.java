@@ -11,7 +11,6 @@ import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,8 +29,8 @@ import org.bilbrook.transport.TlsMaterial;
 
 /**
  * Measures only what is sent at the release time, from busy-polling senders that all start at the
- * same instant. {@link Variant#TCP_KEY} is therefore the limit for the relay's design, and the other
- * variants are the alternatives to it. Latency counts from the release time.
+ * same instant. {@link Variant#TCP_KEY} is therefore the limit for the relay's design, and the
+ * other variants are the alternatives to it. Latency counts from the release time.
  */
 public final class LastHopBenchmark {
   /** What leaves at the release time. */
@@ -250,8 +249,8 @@ public final class LastHopBenchmark {
           boolean isLate = nowNs - getReleaseTimeNs(nextBatch) > FALLBACK_TIMEOUT_NS;
           recorder.recordDelivery(nextBatch, nowNs, isLate);
           if (nextBatch == batchCount) {
- finishedCount.incrementAndGet();
- }
+            finishedCount.incrementAndGet();
+          }
         }
       }
     }

@@ -27,7 +27,8 @@ public record ReleaseLoad(
       throw new IllegalArgumentException(
           "batchLength must be in [%d, %d]".formatted(minLength, Limits.MAX_BATCH_LENGTH));
     }
-    if (intervalNs <= 0 || (warmupNs + durationNs) / intervalNs > DeliveryTimes.MAX_BATCH_COUNT / 2) {
+    if (intervalNs <= 0
+        || (warmupNs + durationNs) / intervalNs > DeliveryTimes.MAX_BATCH_COUNT / 2) {
       throw new IllegalArgumentException(
           "a run has at most " + DeliveryTimes.MAX_BATCH_COUNT / 2 + " batches");
     }

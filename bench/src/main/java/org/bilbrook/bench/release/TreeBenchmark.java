@@ -214,7 +214,12 @@ public final class TreeBenchmark {
     for (int id = threadIndex; id < load.participantCount(); id += load.workerCount()) {
       var credentials =
           new Credentials(
-              "firm-" + id, TOKEN, caCertificate, List.of(), List.of(), cluster.getRelayEndpoints(id));
+              "firm-" + id,
+              TOKEN,
+              caCertificate,
+              List.of(),
+              List.of(),
+              cluster.getRelayEndpoints(id));
       own.add(
           new ParticipantClient(
               credentials, ParticipantSettings.createDefault(), network, decryptor, listener));
