@@ -63,7 +63,7 @@ final class RawGateway implements ConnectionHandler {
   }
 
   void send(ByteBuffer message) {
-    connection.send(new UnsafeBuffer(message.array()), 0, message.limit());
+    connection.send(new UnsafeBuffer(message), 0, message.limit());
   }
 
   @Override

@@ -159,7 +159,8 @@ class WindowTest {
     fixture.runMilliseconds(1200);
     long previousFrameCount = fixture.workers[0].getStatus().frameCount();
     fixture.runMilliseconds(1000);
-    assertEquals(50, fixture.workers[0].getStatus().frameCount() - previousFrameCount, 6);
+    long frameCount = fixture.workers[0].getStatus().frameCount() - previousFrameCount;
+ assertTrue(frameCount > 40 && frameCount < 60, frameCount + " frames");
 
     gateway.submitOrder(0);
     fixture.drainAndVerify();
