@@ -43,7 +43,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   /** Result of {@code submit} in a final state. */
   public static final long CLOSED = -3;
 
-  private static final long LINK_POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  /** Silence takes two checks, so a stalled thread has this long to read what has arrived. */
+  private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+  private static final long CONNECT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
   private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
   private static final long FIRST_CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
@@ -153,18 +156,13 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     if (nowNs - getNextDeadlineNs() < 0) {
       return 0;
     }
-    linkDueNs = nowNs + LINK_POLL_INTERVAL_NS;
-    if (state == GatewayState.CONNECTING && link.getFailureCount() > handledFailureCount) {
-      handledFailureCount = link.getFailureCount();
-      selectNextIngress(link.getLastCloseReason());
-    }
     int workCount = 0;
     Connection connection = link.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
       sender.sendFrames(connection, nextOutcomeSequence - 1, nowNs);
       workCount++;
     }
-    return workCount + link.doWork();
+    return nowNs - linkDueNs >= 0 ? workCount + maintainLink(nowNs) : workCount;
   }
 
   public GatewayState getState() {
@@ -223,6 +221,16 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private static InetSocketAddress getAddress(Endpoint endpoint) {
     return InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+  }
+
+  private int maintainLink(long nowNs) {
+    boolean isLoggedOn = state == GatewayState.LOGGED_ON;
+    linkDueNs = nowNs + (isLoggedOn ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
+    if (state == GatewayState.CONNECTING && link.getFailureCount() > handledFailureCount) {
+      handledFailureCount = link.getFailureCount();
+      selectNextIngress(link.getLastCloseReason());
+    }
+    return link.doWork();
   }
 
   private Endpoint getIngress() {

@@ -23,6 +23,7 @@ final class FramePacer {
   /** A trading gateway gets a fresh timestamp this often, even without an outcome. */
   private static final long MIN_TIMESTAMP_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
+  private static final long TYPICAL_TRANSIT_NS = MICROSECONDS.toNanos(150);
   private static final int FRAMES_PER_REPLY = 4;
   private static final long INTERVAL_STEP_NS = MICROSECONDS.toNanos(250);
 
@@ -45,6 +46,25 @@ final class FramePacer {
   /** Returns the time between the frames of a trading gateway. */
   long getFrameIntervalNs() {
     return frameIntervalNs;
+  }
+
+  /**
+   * Returns the frame interval of {@code session}. A slot waits for the largest sum of interval and
+   * transit time, so a distant or noisy gateway sends up to twice as often to make up for it.
+   */
+  long selectFrameIntervalNs(GatewaySession session, long nowNs) {
+    if (!session.isTrading(nowNs) || session.isPublisher()) {
+      return IDLE_FRAME_INTERVAL_NS;
+    }
+    long intervalNs =
+        Math.clamp(
+            frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
+            frameIntervalNs / 2,
+            frameIntervalNs);
+    // Each change costs a reply, so small ones are ignored.
+    boolean isSmallChange =
+        Math.abs(intervalNs - session.announcedFrameIntervalNs) < frameIntervalNs / 16;
+    return isSmallChange ? session.announcedFrameIntervalNs : intervalNs;
   }
 
   /** Returns whether so few gateways trade that outcomes need not wait for a frame. */

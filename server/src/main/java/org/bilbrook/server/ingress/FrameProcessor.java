@@ -66,7 +66,7 @@ final class FrameProcessor {
       admission.admitResults(session, frame, receiveTimeNs);
     }
     if (hasStatusChanged
-        || session.announcedFrameIntervalNs != replies.selectFrameIntervalNs(session, receiveTimeNs)
+        || session.announcedFrameIntervalNs != pacer.selectFrameIntervalNs(session, receiveTimeNs)
         || pacer.isReplyDue(
             receiveTimeNs - session.lastReplyTimeNs, session.unsentOutcomesLength > 0)) {
       replies.sendReply(session, receiveTimeNs);
@@ -119,11 +119,12 @@ final class FrameProcessor {
     long uncertaintyNs =
         Math.clamp(estimator.getJitterExtentNs() / 2, 0, maxWindowNs) + WATERMARK_MARGIN_NS;
     long watermarkNs = Math.clamp(estimator.getWatermarkNs(), 0, marketTimeNs - delayNs);
-    long transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs) + settings.slackNs();
+    session.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
+    long toleranceNs = session.transitNs + settings.slackNs();
     session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
-        replies.selectFrameIntervalNs(session, receiveTimeNs) + transitNs,
-        session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + transitNs);
+        pacer.selectFrameIntervalNs(session, receiveTimeNs) + toleranceNs,
+        session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + toleranceNs);
     session.hasWatermark = true;
   }
 

@@ -44,6 +44,9 @@ final class GatewaySession {
   /** False while the frames still carry orders that were stamped before this session. */
   boolean hasWatermark;
 
+  /** The learned uplink delay plus the clock's uncertainty: the age of a watermark on arrival. */
+  long transitNs;
+
   ClockStatus clockStatus = ClockStatus.COLD;
   long summaryDueTimeNs;
 

@@ -114,9 +114,13 @@ final class IngressMonitor {
       windowsNs.reset();
     }
     int gatewayCount = 0;
+    GatewaySession slowest = null;
     List<IngressStatus.DegradedGateway> degradedGateways = new ArrayList<>();
     for (GatewaySession session : sessions) {
       gatewayCount += session.isEstablished ? 1 : 0;
+      if (session.window.isAwaited && (slowest == null || session.transitNs > slowest.transitNs)) {
+        slowest = session;
+      }
       if (session.clockStatus.isFlagged()) {
         degradedGateways.add(
             new IngressStatus.DegradedGateway(
@@ -147,6 +151,10 @@ final class IngressMonitor {
         disconnectCount,
         windowP50Ns,
         windowP99Ns,
+        slowest == null
+            ? null
+            : new IngressStatus.SlowestGateway(
+                slowest.gatewayId, slowest.firm.name(), slowest.transitNs),
         degradedGateways);
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of one ingress worker. Counts are totals since the process started.
@@ -33,7 +34,11 @@ public record IngressStatus(
     long disconnectCount,
     long windowP50Ns,
     long windowP99Ns,
+    @Nullable SlowestGateway slowestGateway,
     List<DegradedGateway> degradedGateways) {
+
+  /** The awaited gateway with the largest learned delay plus clock uncertainty. */
+  public record SlowestGateway(int gatewayId, String firm, long transitNs) {}
 
   /** A gateway whose clock is flagged. */
   public record DegradedGateway(

@@ -16,7 +16,10 @@ import java.util.List;
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(400);
   private static final long FULL_SHEDDING_AGE_NS = MILLISECONDS.toNanos(800);
-  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+
+  /** Below the shedding age, so that an outage is recognized before it would shed. */
+  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(300);
+
   private static final long CATCH_UP_NS = MILLISECONDS.toNanos(1000);
 
   private final FragmentQueue fragments;

@@ -41,13 +41,6 @@ final class ReplyWriter {
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
   }
 
-  /** Returns the frame interval that {@code session} should use now. */
-  long selectFrameIntervalNs(GatewaySession session, long nowNs) {
-    return session.isTrading(nowNs) && !session.isPublisher()
-        ? pacer.getFrameIntervalNs()
-        : FramePacer.IDLE_FRAME_INTERVAL_NS;
-  }
-
   /** Adds an outcome block to the next reply. */
   void appendOutcomes(GatewaySession session, DirectBuffer buffer, int offset, int length) {
     session.unsentOutcomes.putBytes(session.unsentOutcomesLength, buffer, offset, length);
@@ -104,7 +97,7 @@ final class ReplyWriter {
   }
 
   private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session, long nowNs) {
-    long intervalNs = selectFrameIntervalNs(session, nowNs);
+    long intervalNs = pacer.selectFrameIntervalNs(session, nowNs);
     long lingerNs = session.isTrading(nowNs) ? intervalNs : 0;
     session.announcedFrameIntervalNs = intervalNs;
     statusEncoder

@@ -148,6 +148,8 @@ class WindowTest {
     fixture.simulation.setDelay("ingress0", "gateway0", 2 * MILLISECOND_NS, 100_000);
     fixture.startTrading(2, 2000);
     fixture.runMilliseconds(500);
+    assertEquals("firm0", fixture.workers[0].getStatus().slowestGateway().firm());
+    assertEquals(0, fixture.workers[0].getStatus().expiredWaitCount());
     fixture.drainAndVerify();
 
     assertEquals(0, fixture.countRefusals());
@@ -160,7 +162,7 @@ class WindowTest {
     long previousFrameCount = fixture.workers[0].getStatus().frameCount();
     fixture.runMilliseconds(1000);
     long frameCount = fixture.workers[0].getStatus().frameCount() - previousFrameCount;
- assertTrue(frameCount > 40 && frameCount < 60, frameCount + " frames");
+    assertTrue(frameCount > 40 && frameCount < 60, frameCount + " frames");
 
     gateway.submitOrder(0);
     fixture.drainAndVerify();
