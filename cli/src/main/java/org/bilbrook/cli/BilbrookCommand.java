@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import org.bilbrook.server.config.ConfigException;
+import org.bilbrook.server.log.CorruptLogException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       FirmCommand.class,
+      LogCommand.class,
       CertificateCommand.class,
       CommandLine.HelpCommand.class,
     })
@@ -64,7 +66,10 @@ public final class BilbrookCommand {
           case NoSuchFileException e -> e.getFile() + ": no such file or directory";
           case AccessDeniedException e -> e.getFile() + ": permission denied";
           case FileAlreadyExistsException e -> e.getFile() + ": already exists";
-          case IOException _, ConfigException _, IllegalArgumentException _ ->
+          case IOException _,
+              ConfigException _,
+              CorruptLogException _,
+              IllegalArgumentException _ ->
               exception.getMessage();
           case null, default -> null;
         };

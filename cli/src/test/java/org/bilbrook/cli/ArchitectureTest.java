@@ -94,13 +94,13 @@ class ArchitectureTest {
   }
 
   @Test
-  void raftLibraryStaysBehindTheLogInterface() {
+  void consensusStaysBehindTheLogInterface() {
     noClasses()
         .that()
         .resideOutsideOfPackage("org.bilbrook.server.log..")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("com.alipay..")
+        .resideInAPackage("..server.log.consensus..")
         .check(CLASSES);
   }
 

@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
-import org.bilbrook.server.log.LogDirectory;
 import org.bilbrook.server.log.LogMembership;
-import org.bilbrook.server.log.LogService;
 import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.replica.LogDirectory;
+import org.bilbrook.server.log.replica.LogService;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Model;
-import org.bilbrook.server.log.LogDirectory;
+import org.bilbrook.server.log.replica.LogDirectory;
 
 /**
  * A position in a history of batches. A move that returns false leaves no current batch. Memory use

@@ -39,7 +39,7 @@ public record LogSettings(
   }
 
   /** Returns these settings with a relative export directory resolved against {@code base}. */
-  LogSettings resolveExportDirectory(Path base) {
+  public LogSettings resolveExportDirectory(Path base) {
     return new LogSettings(
         electionTimeoutMs,
         diskTimeoutMs,

@@ -1,2 +1,2 @@
-/** The replicated log: its public interfaces and the wiring of consensus, storage and threads. */
+/** The interfaces and settings of the replicated log. {@code replica} assembles one. */
 package org.bilbrook.server.log;

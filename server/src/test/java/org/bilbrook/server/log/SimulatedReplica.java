@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.log.history.Retention;
+import org.bilbrook.server.log.replica.LogReplica;
 import org.bilbrook.server.log.storage.Metadata;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;

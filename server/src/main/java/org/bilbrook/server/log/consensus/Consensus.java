@@ -195,6 +195,7 @@ public final class Consensus implements Agent {
     } else if (deliveryStall.getStallNs() >= stallTimeoutNs) {
       leader.resign("the application has stalled");
     } else {
+      leader.recordIdleCommit();
       leader.sealSegment(storage.health().get().damagedSegmentNumber());
       for (Peer peer : context.peers()) {
         if (peer.report != null) {

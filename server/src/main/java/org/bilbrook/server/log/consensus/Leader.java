@@ -33,6 +33,8 @@ final class Leader {
   /** The end of the term's first record; 0 until it is appended. */
   private long termStartPosition;
 
+  private long idleEndPosition;
+  private long idleMarkerEndPosition;
   private @Nullable Replicator transferTarget;
   private boolean isTimeoutNowSent;
   private long transferDeadlineNs;
@@ -111,6 +113,23 @@ final class Leader {
         && tail.appendMarker(true)) {
       context.writerWakeup().run();
     }
+  }
+
+  /**
+   * Appends a marker once the log has been idle since the previous call. Its header records the
+   * commit position, so that the files alone show the last entry to be committed.
+   */
+  void recordIdleCommit() {
+    long endPosition = tail.getEndPosition();
+    if (endPosition == idleEndPosition
+        && endPosition != idleMarkerEndPosition
+        && endPosition == tail.getCommitPosition()
+        && transferTarget == null
+        && tail.appendMarker(false)) {
+      idleMarkerEndPosition = tail.getEndPosition();
+      context.writerWakeup().run();
+    }
+    idleEndPosition = endPosition;
   }
 
   int doWork() {

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.bilbrook.server.log.storage.LogVersion;
+import org.bilbrook.server.log.storage.Metadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * when the replica's own disk reaches the floor. model/recovery-gate.pml checks both rules.
  */
 final class RecoveryGate {
-  /** Skipped by a forced recovery, so that no term of a lost log is used again. */
-  private static final long FORCED_TERM_INCREMENT = 1000;
-
   enum State {
     /** Neither confirms nor votes. */
     CLOSED,
@@ -141,6 +139,6 @@ final class RecoveryGate {
   /** Evaluates the reports of the reachable replicas for an operator who accepts data loss. */
   Decision decideForced(ReplicaReport own, List<ReplicaReport> peerReports) {
     Decision decision = decide(own, peerReports);
-    return new Decision(decision.term() + FORCED_TERM_INCREMENT, decision.floor(), "");
+    return new Decision(decision.term() + Metadata.RECOVERY_TERM_INCREMENT, decision.floor(), "");
   }
 }

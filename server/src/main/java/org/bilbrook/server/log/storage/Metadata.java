@@ -13,6 +13,9 @@ public record Metadata(long term, boolean isIntact) {
   /** The state of a directory whose metadata file is missing or damaged. */
   public static final Metadata WIPED = new Metadata(0, false);
 
+  /** Skipped by a forced recovery or a restore, so that no term of a lost log is used again. */
+  public static final long RECOVERY_TERM_INCREMENT = 1000;
+
   public static Metadata load(Disk disk) {
     byte[] content = disk.readAll(LogFiles.METADATA_NAME);
     ByteBuffer body = content == null ? null : LogFiles.openContent("the log in " + disk, content);

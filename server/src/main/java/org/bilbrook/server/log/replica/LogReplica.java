@@ -1,10 +1,16 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.replica;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.log.LogListener;
+import org.bilbrook.server.log.LogMembership;
+import org.bilbrook.server.log.LogReader;
+import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.LogStatus;
+import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.log.consensus.Consensus;
 import org.bilbrook.server.log.consensus.StorageHealth;
 import org.bilbrook.server.log.history.History;

@@ -1,4 +1,4 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.replica;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,8 +7,11 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.agrona.CloseHelper;
 import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.log.LogReader;
 import org.bilbrook.server.log.storage.FileDisk;
+import org.bilbrook.server.log.storage.LogCopier;
 import org.bilbrook.server.log.storage.LogFiles;
 import org.bilbrook.server.log.storage.Metadata;
 import org.bilbrook.server.log.storage.SegmentReader;
@@ -52,6 +55,34 @@ public final class LogDirectory {
     var disk = new FileDisk(directory);
     return new SegmentReader(
         disk, LogFiles.SEGMENT_LENGTH, StoredRange.load(disk, LogFiles.SEGMENT_LENGTH));
+  }
+
+  /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
+  public static LogCopier.Result createBackup(Path directory, Path backupDirectory) {
+    return copyLog(directory, backupDirectory, 0);
+  }
+
+  /**
+   * Copies a backup to a replica's log directory.
+   *
+   * @throws IllegalArgumentException if {@code directory} already holds a log
+   */
+  public static LogCopier.Result restoreBackup(Path backupDirectory, Path directory) {
+    if (containsLog(directory)) {
+      throw new IllegalArgumentException(directory + " already holds a log; move it aside first");
+    }
+    return copyLog(backupDirectory, directory, Metadata.RECOVERY_TERM_INCREMENT);
+  }
+
+  private static LogCopier.Result copyLog(Path source, Path target, long termIncrement) {
+    var sourceDisk = new FileDisk(source);
+    FileDisk targetDisk = FileDisk.createDirectory(target);
+    FileChannel lock = lock(target);
+    try {
+      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog(termIncrement);
+    } finally {
+      CloseHelper.close(lock);
+    }
   }
 
   /**

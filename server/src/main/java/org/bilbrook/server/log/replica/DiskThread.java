@@ -1,4 +1,4 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.replica;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.replica;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -9,6 +9,9 @@ import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.SystemEpochClock;
+import org.bilbrook.server.log.LogMembership;
+import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.log.history.Retention;
 import org.bilbrook.server.log.storage.Disk;
 import org.bilbrook.server.log.storage.FileDisk;

@@ -1,4 +1,4 @@
-package org.bilbrook.server.log;
+package org.bilbrook.server.log.replica;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -9,6 +9,10 @@ import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.log.LogMembership;
+import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.LogStatus;
+import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.transport.Security;
 

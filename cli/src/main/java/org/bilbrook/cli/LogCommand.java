@@ -1,0 +1,129 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.log.replica.LogDirectory;
+import org.bilbrook.server.log.replica.LogOperations;
+import org.bilbrook.server.log.storage.LogCopier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "log", description = "Operates the replicated log; see docs/replication.md.")
+final class LogCommand {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Command(
+      name = "transfer",
+      description = "Moves the leadership to another replica while trading.")
+  void transferLeadership(
+      @Mixin ClusterOptions clusterOptions,
+      @Parameters(
+              paramLabel = "REPLICA",
+              arity = "0..1",
+              defaultValue = "",
+              description = "The new leader (default: any follower).")
+          String targetName)
+      throws IOException {
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      getOutput().println(new LogOperations(client).transferLeadership(targetName) + " leads");
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description =
+          "Checks that a replica's disk or host can be replaced, and ends its leadership.")
+  void prepareReplacement(
+      @Mixin ClusterOptions clusterOptions, @Parameters(paramLabel = "REPLICA") String name)
+      throws IOException {
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      new LogOperations(client).prepareReplacement(name);
+    }
+    getOutput()
+        .printf(
+            "The other replicas hold the whole log. Stop %s, start it on an empty data directory"
+                + " without --create-cluster, and wait for 'bilbrook status' to show it ready.%n",
+            name);
+  }
+
+  @Command(
+      name = "recover",
+      description = "Shows what a forced recovery would lose, after a majority of disks was lost.")
+  void recoverCluster(
+      @Mixin ClusterOptions clusterOptions,
+      @Option(names = "--accept-data-loss", description = "Carry out the recovery.")
+          boolean acceptsDataLoss)
+      throws IOException {
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      var operations = new LogOperations(client);
+      getOutput().println(operations.describeRecovery());
+      getOutput()
+          .println(
+              acceptsDataLoss
+                  ? "Recovered; " + operations.forceRecovery() + " leads."
+                  : "Nothing was changed. Stop every ingress and relay, then repeat this with"
+                      + " --accept-data-loss.");
+    }
+  }
+
+  @Command(
+      name = "scrub",
+      description = "Starts to verify and repair the segments of all replicas.")
+  void startScrub(@Mixin ClusterOptions clusterOptions) throws IOException {
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      getOutput().println("Scrubbing on " + new LogOperations(client).startScrub());
+    }
+  }
+
+  @Command(
+      name = "backup",
+      description = "Copies and verifies the log of a replica on this host, which may be running.")
+  void createBackup(
+      @Mixin ClusterOptions clusterOptions,
+      @Parameters(paramLabel = "REPLICA") String name,
+      @Parameters(paramLabel = "DIRECTORY", description = "New, or an earlier backup to extend.")
+          Path backupDirectory) {
+    printCopy(
+        backupDirectory,
+        LogDirectory.createBackup(getLogDirectory(clusterOptions, name), backupDirectory));
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Copies and verifies a backup into the empty log directory of a stopped replica.")
+  void restoreBackup(
+      @Mixin ClusterOptions clusterOptions,
+      @Parameters(paramLabel = "REPLICA") String name,
+      @Parameters(paramLabel = "DIRECTORY", description = "The backup.") Path backupDirectory) {
+    Path directory = getLogDirectory(clusterOptions, name);
+    printCopy(directory, LogDirectory.restoreBackup(backupDirectory, directory));
+  }
+
+  private static Path getLogDirectory(ClusterOptions clusterOptions, String name) {
+    NodeConfig node = clusterOptions.loadCluster().getNode(name);
+    if (node.role() != NodeRole.REPLICA) {
+      throw new IllegalArgumentException("'" + name + "' is not a replica");
+    }
+    return LogDirectory.getPath(node);
+  }
+
+  private void printCopy(Path directory, LogCopier.Result result) {
+    getOutput()
+        .printf(
+            "%s holds the log from position %d to %s; %d segments were copied%n",
+            directory, result.firstPosition(), result.version(), result.copiedSegmentCount());
+  }
+
+  private PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+}
