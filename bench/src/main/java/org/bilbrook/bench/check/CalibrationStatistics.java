@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CalibrationStatistics {
   private static final long MAX_PAIR_DISTANCE_NS = 500_000;
-  private static final long PUBLISHED_NS_PER_PAIR = 2_000;
+  private static final long STRIDE_PERIOD_NS = 10_000_000;
+  private static final long SAMPLED_PAIRS_PER_PERIOD = 5_000;
   private static final int BIN_COUNT = 10;
   private static final long MIN_BIN_PAIR_COUNT = 1_000;
   private static final int WINDOW_LENGTH = 1 << 14;
@@ -28,7 +29,10 @@ final class CalibrationStatistics {
   private ResidualDistribution @Nullable [] distributions;
   private long windowStart;
   private long windowEnd;
-  private long budgetTimeNs;
+  private int skipCount;
+  private int meanStride = 1;
+  private long periodStartNs;
+  private long periodPairCount;
 
   void setModel(ResidualDistribution[] distributions) {
     this.distributions = distributions;
@@ -40,20 +44,17 @@ final class CalibrationStatistics {
     if (current == null) {
       return;
     }
-    long pairBudget = (order.correctedNs - budgetTimeNs) / PUBLISHED_NS_PER_PAIR;
-    if (pairBudget > 0) {
-      budgetTimeNs += pairBudget * PUBLISHED_NS_PER_PAIR;
-      windowStart = Math.max(windowStart, windowEnd - WINDOW_LENGTH);
-      while (windowStart < windowEnd
-          && order.correctedNs - correctedTimesNs[toIndex(windowStart)] >= MAX_PAIR_DISTANCE_NS) {
-        windowStart++;
-      }
-      int partnerCount = (int) (windowEnd - windowStart);
-      for (int i = 0; i < Math.min(pairBudget, partnerCount); i++) {
-        int partner = pairBudget >= partnerCount ? i : random.nextInt(partnerCount);
-        recordPair(current, order, toIndex(windowStart + partner));
-      }
+    windowStart = Math.max(windowStart, windowEnd - WINDOW_LENGTH);
+    while (windowStart < windowEnd
+        && order.correctedNs - correctedTimesNs[toIndex(windowStart)] >= MAX_PAIR_DISTANCE_NS) {
+      windowStart++;
     }
+    int partnerCount = (int) (windowEnd - windowStart);
+    for (; skipCount < partnerCount; skipCount += 1 + random.nextInt(2 * meanStride - 1)) {
+      recordPair(current, order, toIndex(windowStart + skipCount));
+    }
+    skipCount -= partnerCount;
+    updateStride(order.correctedNs, partnerCount);
     int index = toIndex(windowEnd++);
     correctedTimesNs[index] = order.correctedNs;
     trueTimesNs[index] = order.trueTimeNs;
@@ -75,6 +76,16 @@ final class CalibrationStatistics {
   @Nullable Double getError() {
     return Ratios.findMax(
         getBins().stream().map(bin -> Math.abs(bin.published() - bin.observed())).toList());
+  }
+
+  /** The stride depends only on the last period, so all pairs of a period are equally likely. */
+  private void updateStride(long timeNs, int partnerCount) {
+    periodPairCount += partnerCount;
+    if (timeNs - periodStartNs >= STRIDE_PERIOD_NS) {
+      meanStride = (int) Math.max(1, periodPairCount / SAMPLED_PAIRS_PER_PERIOD);
+      periodStartNs = timeNs;
+      periodPairCount = 0;
+    }
   }
 
   private void recordPair(ResidualDistribution[] current, SequencedOrder order, int index) {

@@ -141,7 +141,7 @@ final class FeedAudit {
     return stages;
   }
 
-  /** Returns the flags in the published models, timed by the orders that precede them. */
+  /** Returns the flags in the published models, timed by their first delivery. */
   FlagHistory getPublishedFlags(int gatewayId) {
     return publishedFlags[gatewayId];
   }
@@ -174,7 +174,8 @@ final class FeedAudit {
     nextBatchNumber = batchNumber + 1;
     nextSequence = batch.getNextSequence();
     if (batch.hasModel()) {
-      loadModel(batch.decodeModel());
+      long deliveryNs = deliveries.getFirstDeliveryNs(batchNumber);
+      loadModel(batch.decodeModel(), deliveryNs == RunFacts.NEVER ? lastOrderTimeNs : deliveryNs);
     }
     if (sample != null) {
       sample.startBatch(lastOrderTimeNs);
@@ -190,7 +191,7 @@ final class FeedAudit {
     newestOrderNs = Long.MIN_VALUE;
   }
 
-  private void loadModel(Model model) {
+  private void loadModel(Model model, long publicationTimeNs) {
     modelCount++;
     threshold = model.getThreshold();
     calibration.setModel(ResidualDistribution.createAll(model, penaltiesNs.length));
@@ -199,7 +200,7 @@ final class FeedAudit {
       int flags = model.getEntry(i).getFlags();
       publishedFlags[i].setFlagged(
           (flags & (GatewayModel.FLAG_DEGRADED | GatewayModel.FLAG_BACKDATING)) != 0,
-          lastOrderTimeNs);
+          publicationTimeNs);
     }
   }
 

@@ -172,7 +172,7 @@ final class Chart {
       }
       html.append("'/>");
     }
-    double radius = series.points.size() > 100 ? 1.6 : 3;
+    double radius = series.points.size() > 100 ? 2.2 : 3;
     for (Point point : series.points) {
       if (Double.isInfinite(point.y)) {
         html.append("<path fill='%s' d='M%.1f %.0fl4 7h-8z'/>", series.color, toX(x, point.x), TOP);

@@ -155,9 +155,16 @@ public final class HtmlReport {
           "td",
           Integer.toString(detection.gatewayId()),
           formatNumber(detection.startSeconds(), 2) + " s",
-          detection.flagged() ? formatMillis(detection.detectionMs()) : "not flagged");
+          describeDetection(detection));
     }
     html.append("</table><p>Flags on sound clocks: %d.</p>\n", report.falseFlagCount());
+  }
+
+  private static String describeDetection(Report.Detection detection) {
+    if (!detection.flagged()) {
+      return "not flagged";
+    }
+    return detection.detectionMs() == 0 ? "already flagged" : formatMillis(detection.detectionMs());
   }
 
   private void renderPromises() {

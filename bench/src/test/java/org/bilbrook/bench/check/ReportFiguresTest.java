@@ -123,7 +123,11 @@ class ReportFiguresTest {
 
   @Test
   void findsCalibrationErrorOnlyIfPublishedDistributionIsWrong() {
-    assertEquals(0, createNoisyHistory(16_000).check().fairness().calibrationError(), 0.03);
+    Report calibrated = createNoisyHistory(16_000).check();
+    assertEquals(0, calibrated.fairness().calibrationError(), 0.03);
+    // Gaps are uniform, so tenths 1 and 4 hold gaps of 11.8 to 17.7 and of 0 to 3.4 µs.
+    List<Report.CalibrationBin> bins = calibrated.details().calibration();
+    assertEquals(3.38 / 5.93, (double) bins.get(4).pairCount() / bins.get(1).pairCount(), 0.05);
     assertTrue(createNoisyHistory(4_000).check().fairness().calibrationError() > 0.2);
   }
 
