@@ -8,6 +8,7 @@ import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.AgentTerminationException;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * A thread that repeats a duty cycle: poll the network, run submitted tasks, run each agent, flush.
@@ -90,11 +91,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       for (Agent agent : agents) {
         agent.onStart();
       }
-      var idleController = new IdleController(idlePolicy, network.getClock());
-      long timeoutNs = 0;
-      while (isRunning) {
-        timeoutNs = idleController.selectTimeoutNs(runDutyCycle(timeoutNs));
-      }
+      runDutyCycles();
     } catch (AgentTerminationException e) {
       isRunning = false;
     } catch (Throwable e) {
@@ -106,6 +103,30 @@ public final class EventLoop implements Executor, AutoCloseable {
       }
       CloseHelper.closeAll(errorHandler, network::flush, network);
     }
+  }
+
+  private void runDutyCycles() throws Exception {
+    NanoClock clock = network.getClock();
+    var controller =
+        new IdleController(Runtime.getRuntime().availableProcessors(), clock.nanoTime());
+    long timeoutNs = 0;
+    while (isRunning) {
+      int workCount = runDutyCycle(timeoutNs);
+      if (idlePolicy == IdlePolicy.BLOCKING || isOnStandby()) {
+        timeoutNs = workCount > 0 ? 0 : IdleController.LONG_TIMEOUT_NS;
+      } else {
+        timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());
+      }
+    }
+  }
+
+  private boolean isOnStandby() {
+    for (Agent agent : agents) {
+      if (agent instanceof StandbyAgent standbyAgent && standbyAgent.isOnStandby()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int runDutyCycle(long timeoutNs) throws Exception {

@@ -1,64 +1,79 @@
 package org.bilbrook.transport;
 
 import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.NanoClock;
 
 /**
- * Applies an {@link IdlePolicy}: decides after each duty cycle whether to poll again or to block.
+ * Applies {@link IdlePolicy#LOW_LATENCY}: decides after each duty cycle whether to poll again or to
+ * block. The alternatives that were measured are in journal/transport.md.
  *
- * <p>A polling thread yields between empty cycles, so that a runnable thread on the same core goes
- * first. The duration of that yield also shows whether the core is shared; while it is, the thread
- * blocks instead, because the scheduler favours a waking thread over one that has been polling.
+ * <p>A long gap between two empty cycles means that the thread was preempted. A thread that loses
+ * much time that way shares its core, so it sleeps briefly between polls for a while: that leaves
+ * the core to others, and the scheduler runs a waking thread sooner than one that used up its
+ * slice.
  */
 final class IdleController {
   static final long LONG_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1);
   static final long SHORT_TIMEOUT_NS = TimeUnit.MICROSECONDS.toNanos(50);
-  static final long POLLING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(2);
-  static final long CONTENDED_YIELD_NS = TimeUnit.MICROSECONDS.toNanos(200);
-  static final long CONTENTION_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int MIN_POLLING_CORE_COUNT = 8;
 
-  private final IdlePolicy policy;
-  private final NanoClock clock;
-  private final Runnable yieldAction;
+  /** Polling continues for this long after the last work. */
+  static final long POLLING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_PREEMPTION_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  // The core counts as shared after this many preemptions within one period.
+  static final int MAX_PREEMPTION_COUNT = 4;
+  private static final long PREEMPTION_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With fewer cores, even the short sleeps of a local cluster's threads would use them up. */
+  private static final int MIN_POLLING_CORE_COUNT = 4;
+
   private final boolean hasSpareCores;
   private long lastWorkTimeNs;
-  private long lastContentionTimeNs;
+  private long lastCycleTimeNs;
+  private boolean wasPolling;
+  private long periodStartNs;
+  private int preemptionCount;
+  private long backoffNs;
+  private long backoffEndNs;
 
-  IdleController(IdlePolicy policy, NanoClock clock) {
-    this(policy, clock, Thread::yield, Runtime.getRuntime().availableProcessors());
-  }
-
-  IdleController(IdlePolicy policy, NanoClock clock, Runnable yieldAction, int coreCount) {
-    this.policy = policy;
-    this.clock = clock;
-    this.yieldAction = yieldAction;
-    this.hasSpareCores = coreCount >= MIN_POLLING_CORE_COUNT;
-    this.lastWorkTimeNs = clock.nanoTime();
-    this.lastContentionTimeNs = lastWorkTimeNs - CONTENTION_BACKOFF_NS;
+  IdleController(int coreCount, long nowNs) {
+    hasSpareCores = coreCount >= MIN_POLLING_CORE_COUNT;
+    lastWorkTimeNs = nowNs;
+    periodStartNs = nowNs;
+    backoffEndNs = nowNs;
   }
 
   /** Returns how long the next poll may block; 0 means not at all. */
-  long selectTimeoutNs(int workCount) {
-    if (policy == IdlePolicy.BLOCKING) {
-      return workCount > 0 ? 0 : LONG_TIMEOUT_NS;
-    }
-    long nowNs = clock.nanoTime();
+  long selectTimeoutNs(int workCount, long nowNs) {
     if (workCount > 0) {
       lastWorkTimeNs = nowNs;
-      return 0;
+    } else if (wasPolling && nowNs - lastCycleTimeNs > MIN_PREEMPTION_NS) {
+      recordPreemption(nowNs);
     }
-    if (!hasSpareCores || nowNs - lastWorkTimeNs > POLLING_PERIOD_NS) {
-      return LONG_TIMEOUT_NS;
+    long timeoutNs = 0;
+    if (workCount == 0 && (!hasSpareCores || nowNs - lastWorkTimeNs > POLLING_PERIOD_NS)) {
+      timeoutNs = LONG_TIMEOUT_NS;
+    } else if (workCount == 0 && nowNs - backoffEndNs < 0) {
+      timeoutNs = SHORT_TIMEOUT_NS;
     }
-    if (nowNs - lastContentionTimeNs < CONTENTION_BACKOFF_NS) {
-      return SHORT_TIMEOUT_NS;
+    wasPolling = timeoutNs == 0;
+    lastCycleTimeNs = nowNs;
+    return timeoutNs;
+  }
+
+  private void recordPreemption(long nowNs) {
+    if (nowNs - periodStartNs > PREEMPTION_PERIOD_NS) {
+      periodStartNs = nowNs;
+      preemptionCount = 0;
     }
-    yieldAction.run();
-    long resumeTimeNs = clock.nanoTime();
-    if (resumeTimeNs - nowNs > CONTENDED_YIELD_NS) {
-      lastContentionTimeNs = resumeTimeNs;
+    if (++preemptionCount == MAX_PREEMPTION_COUNT) {
+      boolean isRepeated = nowNs - backoffEndNs < MAX_BACKOFF_NS;
+      backoffNs =
+          Math.max(MIN_BACKOFF_NS, isRepeated ? Math.min(MAX_BACKOFF_NS, 2 * backoffNs) : 0);
+      backoffEndNs = nowNs + backoffNs;
+      preemptionCount = 0;
     }
-    return 0;
   }
 }

@@ -5,6 +5,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.bilbrook.transport.StandbyAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,12 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
   /** Returns the agent that must run on the thread of the network given to the constructor. */
   public Agent createReleaseAgent() {
-    return new Agent() {
+    return new StandbyAgent() {
+      @Override
+      public boolean isOnStandby() {
+        return !coordinator.isLeading();
+      }
+
       @Override
       public int doWork() {
         return dispatchEvent(events.poll()) + coordinator.doWork();

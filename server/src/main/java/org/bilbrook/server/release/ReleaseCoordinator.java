@@ -66,6 +66,10 @@ final class ReleaseCoordinator {
     addPendingRelease(holdOffEndNs + 2 * marketClock.getBoundNs(), lastCommittedBatchNumber);
   }
 
+  boolean isLeading() {
+    return term != NOT_LEADING;
+  }
+
   void onLeadershipLost() {
     term = NOT_LEADING;
     publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
-import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
@@ -30,6 +29,7 @@ import org.bilbrook.server.release.BatchDistributor;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.StandbyAgent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore}
  * methods may be called from other threads.
  */
-public final class Sequencer implements Agent, LogListener, ConfigurationStore {
+public final class Sequencer implements StandbyAgent, LogListener, ConfigurationStore {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final long HEARTBEAT_INTERVAL_NS = 50_000_000;
 
@@ -167,6 +167,11 @@ public final class Sequencer implements Agent, LogListener, ConfigurationStore {
   @Override
   public Document getDocument() {
     return document;
+  }
+
+  @Override
+  public boolean isOnStandby() {
+    return !isLeader;
   }
 
   @Override
