@@ -33,7 +33,8 @@ final class DeliveriesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var output = new PrintWriter(new BufferedWriter(spec.commandLine().getOut(), 1 << 16));
-    output.println("relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns");
+    output.println(
+        "relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns,compensation_ns");
     for (Path dataDirectory : dataDirectories) {
       Path relay = dataDirectory.toAbsolutePath().normalize().getFileName();
       DeliveryRecordReader.readEvents(
@@ -63,6 +64,7 @@ final class DeliveriesCommand implements Callable<Integer> {
         String.valueOf(event.lastBatchNumber()),
         String.valueOf(event.timeNs()),
         event.releaseTimeNs() == 0 ? "" : String.valueOf(event.releaseTimeNs()),
-        event.kind() == DeliveryRecordReader.Kind.REPLAY ? "" : String.valueOf(event.lagNs()));
+        event.kind() == DeliveryRecordReader.Kind.REPLAY ? "" : String.valueOf(event.lagNs()),
+        event.releaseTimeNs() == 0 ? "" : String.valueOf(event.pathCompensationNs()));
   }
 }

@@ -20,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
@@ -168,16 +167,9 @@ class OrderEntryClusterTest {
   }
 
   private static ProcessResult runJava(String input, String... arguments) throws Exception {
-    Stream<String> java =
-        Stream.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"));
     Process process =
-        new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList())
+        JavaProcess.createBuilder(arguments)
             .redirectInput(Files.writeString(directory.resolve("input"), input).toFile())
-            .redirectErrorStream(true)
             .start();
     try {
       String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

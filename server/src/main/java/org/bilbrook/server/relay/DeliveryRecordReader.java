@@ -38,6 +38,7 @@ public final class DeliveryRecordReader {
    * @param releaseTimeNs the batch's release time; 0 unless a key was sent
    * @param lagNs for a key, its expected arrival minus the release time; for a report, the
    *     participant's own measurement; 0 for replay
+   * @param pathCompensationNs how much earlier a key was sent; otherwise 0
    */
   public record Event(
       Kind kind,
@@ -46,7 +47,8 @@ public final class DeliveryRecordReader {
       long lastBatchNumber,
       long timeNs,
       long releaseTimeNs,
-      long lagNs) {}
+      long lagNs,
+      long pathCompensationNs) {}
 
   private static final String SUFFIX = ".deliveries";
 
@@ -112,7 +114,8 @@ public final class DeliveryRecordReader {
                   release.batchNumber(),
                   release.releaseTimeNs() + delivery.sendOffsetNs(),
                   release.releaseTimeNs(),
-                  (long) delivery.sendOffsetNs() + delivery.pathCompensationNs()));
+                  (long) delivery.sendOffsetNs() + delivery.pathCompensationNs(),
+                  delivery.pathCompensationNs()));
         }
       }
       case ProgressEntryDecoder.TEMPLATE_ID -> {
@@ -121,7 +124,14 @@ public final class DeliveryRecordReader {
         long last = report.nextBatchNumber() - 1;
         consumer.accept(
             new Event(
-                Kind.REPORT, report.firmId(), last, last, report.timeNs(), 0, report.maxLagNs()));
+                Kind.REPORT,
+                report.firmId(),
+                last,
+                last,
+                report.timeNs(),
+                0,
+                report.maxLagNs(),
+                0));
       }
       case ReplayEntryDecoder.TEMPLATE_ID -> {
         var replay = new ReplayEntryDecoder();
@@ -129,7 +139,7 @@ public final class DeliveryRecordReader {
         long first = replay.firstBatchNumber();
         long last = first + replay.batchCount() - 1;
         consumer.accept(
-            new Event(Kind.REPLAY, replay.firmId(), first, last, replay.timeNs(), 0, 0));
+            new Event(Kind.REPLAY, replay.firmId(), first, last, replay.timeNs(), 0, 0, 0));
       }
       default -> throw codec.createUnexpectedMessageError();
     }

@@ -1,0 +1,31 @@
+package org.bilbrook.cli.engine;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OrderBookTest {
+  private final OrderBook book = new OrderBook();
+
+  @Test
+  void matchesByPriceAndThenBySequenceAtRestingPrice() {
+    book.matchOrder(1, "SELL 5 10");
+    book.matchOrder(2, "SELL 5 -3");
+    book.matchOrder(3, "SELL 5 10");
+
+    assertEquals(
+        List.of("TRADE buy=4 sell=2 quantity=5 price=-3", "TRADE buy=4 sell=1 quantity=2 price=10"),
+        book.matchOrder(4, "BUY 7 12"));
+    assertEquals(List.of("TRADE buy=5 sell=1 quantity=3 price=10"), book.matchOrder(5, "BUY 3 10"));
+  }
+
+  @Test
+  void ignoresOtherTextAndPricesThatDoNotCross() {
+    book.matchOrder(1, "SELL 5 10");
+
+    for (String text : List.of("BUY 5 9", "BUY 0 10", "BUY 99999999999 10", "buy 5 10", "")) {
+      assertEquals(List.of(), book.matchOrder(2, text), text);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.bilbrook.server.relay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.relay.DeliveryRecordReader.Event;
+import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeliveryRecordTest {
+  @TempDir Path directory;
+
+  private List<Event> readEvents() throws IOException {
+    List<Event> events = new ArrayList<>();
+    DeliveryRecordReader.readEvents(directory, events::add);
+    return events;
+  }
+
+  @Test
+  void recordsWhoGotWhatWhen() throws IOException {
+    var tree =
+        new SimulatedTree(
+            1, directory.resolve("cluster"), LocalTopology.createDefault().withRelays(1, 1));
+    tree.addLiveParticipants(1);
+    tree.runBatches(50);
+    tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+    tree.simulation.runFor(200 * SimulatedTree.MILLISECOND_NS);
+
+    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> 0)
+        .onClose();
+
+    List<Event> events = readEvents();
+    List<Event> keys = events.stream().filter(event -> event.kind() == Kind.ON_TIME).toList();
+    assertEquals(50, keys.size());
+    for (Event key : keys) {
+      Received received = tree.participants.getFirst().getDelivery(key.firstBatchNumber());
+      assertEquals(received.releaseTimeNs(), key.releaseTimeNs());
+      assertEquals(received.compensationNs(), key.pathCompensationNs());
+      assertTrue(key.timeNs() < received.timeNs() && key.lagNs() >= 0, key::toString);
+    }
+    List<String> others =
+        events.stream()
+            .map(
+                e ->
+                    e.kind()
+                        + " "
+                        + e.firmId()
+                        + " "
+                        + e.firstBatchNumber()
+                        + "-"
+                        + e.lastBatchNumber())
+            .toList();
+    assertTrue(others.containsAll(List.of("REPLAY 1 1-50", "REPORT 0 50-50")), others::toString);
+  }
+
+  @Test
+  void deletesOldestSegmentsAndSkipsTornEntry() throws IOException {
+    var recorder = new DeliveryRecorder();
+    long[] nowNs = {0};
+    var writer = new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> nowNs[0]);
+    for (int i = 1; i <= 500; i++) {
+      recorder.recordReplay(7, i, 1, 0);
+      nowNs[0] += SimulatedTree.SECOND_NS;
+      writer.doWork();
+    }
+    writer.onClose();
+    Files.write(
+        DeliveryRecordReader.listSegments(directory).getLast(),
+        new byte[] {36, 0, 0, 0, 1},
+        StandardOpenOption.APPEND);
+
+    List<Event> events = readEvents();
+
+    assertEquals(100, events.size());
+    assertEquals(500, events.getLast().firstBatchNumber());
+  }
+}
