@@ -46,7 +46,7 @@ final class ModelScorer {
   /** Scores the window that the service rule has just ordered. */
   void scoreWindow(OrderWindow window, long windowDurationNs) {
     Model model = learner.getModel().getModel();
-    modelCount += model.equals(lastModel) ? 0 : 1;
+    modelCount += lastModel != null && model.equals(lastModel) ? 0 : 1;
     lastModel = model;
     maxThreshold = Math.max(maxThreshold, model.getThreshold());
     scoreBounds(window);
