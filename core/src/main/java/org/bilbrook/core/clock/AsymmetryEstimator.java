@@ -4,18 +4,20 @@ package org.bilbrook.core.clock;
  * Splits one path's apparent offset into clock error and path asymmetry.
  *
  * <p>The split is the posterior median given the prior and the reported bound, evaluated at a
- * baseline: the long-run mean of the apparent offset. The baseline ignores a shift that the round
- * trip does not explain, so such a shift is attributed entirely to the clock, whatever is reported.
- * Apparent offsets here are net of the prior's centre.
+ * baseline: the long-run mean of the apparent offset. The baseline ignores a shift that neither the
+ * round trip nor noise explains, so such a shift is attributed entirely to the clock, whatever is
+ * reported. Apparent offsets here are net of the prior's centre.
  */
 final class AsymmetryEstimator {
   /** Movement of a healthy clock around its baseline. */
   private static final double WANDER_NS = 20_000;
 
-  /** During these first blocks the baseline follows the offset, since the envelopes still fall. */
+  /** During these first blocks the baseline follows the offset. */
   private static final int SETTLING_BLOCK_COUNT = 20;
 
-  private static final int MAX_WEIGHT_BLOCK_COUNT = 600;
+  /** Below this, less noise no longer gives a block more weight in the baseline. */
+  private static final double MIN_NOISE_NS = 2_000;
+
   private static final int PATH_CHANGE_BLOCK_COUNT = 10;
   private static final double MIN_PATH_CHANGE_NS = 8_000;
   private static final int BISECTION_COUNT = 12;
@@ -25,11 +27,17 @@ final class AsymmetryEstimator {
   private double weightSum;
   private double baselineOffsetNs;
   private double baselineHalfRoundTripNs;
+  private double baselineNoiseNs;
   private double baselineBoundNs;
   private double baselineExtentNs;
+  private boolean isInherited;
+
+  // The posterior, and the baseline for which it was computed.
+  private double splitOffsetNs;
+  private double splitHalfRoundTripNs;
+  private double splitNoiseNs;
   private double asymmetryNs;
   private double deviationNs;
-  private boolean isInherited;
 
   /** Discards the baseline. */
   void reset() {
@@ -43,50 +51,59 @@ final class AsymmetryEstimator {
   void inherit(PathEvidence path) {
     isInherited = true;
     asymmetryNs = (double) path.asymmetryNs();
-    baselineHalfRoundTripNs = (double) path.halfRoundTripNs();
+    splitOffsetNs = asymmetryNs;
+    splitHalfRoundTripNs = (double) path.halfRoundTripNs();
+    splitNoiseNs = 0;
   }
 
   /**
    * Updates the baseline. Call it once per block.
    *
+   * @param noiseNs standard deviation of the error of {@code offsetNs}
    * @param boundNs the reported bound, or infinity
    * @param extentNs the part of the bound that jitter certainly takes up
-   * @return whether the baseline was replaced, which invalidates the split
+   * @return whether the baseline was largely replaced, which outdates the split
    */
-  boolean addBlock(double offsetNs, double halfRoundTripNs, double boundNs, double extentNs) {
+  boolean addBlock(
+      double offsetNs, double halfRoundTripNs, double noiseNs, double boundNs, double extentNs) {
     if (isInherited) {
       // The inherited split has served its purpose once the clock is back within its bound.
-      isInherited = Math.abs(offsetNs - asymmetryNs) > boundNs + getPathChangeNs(halfRoundTripNs);
+      isInherited =
+          Math.abs(offsetNs - asymmetryNs) + 3 * noiseNs
+                  > boundNs + getPathChangeNs(halfRoundTripNs)
+              || noiseNs > WANDER_NS;
       return false;
     }
-    double shiftNs = Math.abs(offsetNs - baselineOffsetNs);
-    double pathChangeNs = getPathChangeNs(halfRoundTripNs);
     if (blockCount < SETTLING_BLOCK_COUNT) {
+      blockCount++;
       weightSum = 0;
       baselineBoundNs = boundNs;
       baselineExtentNs = extentNs;
     } else {
+      double shiftNs = Math.abs(offsetNs - baselineOffsetNs);
+      double pathChangeNs = Math.abs(halfRoundTripNs - baselineHalfRoundTripNs);
       baselineBoundNs = Math.min(baselineBoundNs, boundNs + Math.max(0, shiftNs - WANDER_NS));
       baselineExtentNs = Math.min(baselineExtentNs, extentNs);
-      if (shiftNs > WANDER_NS + pathChangeNs) {
+      if (shiftNs > WANDER_NS + pathChangeNs + 4 * baselineNoiseNs) {
         return false;
       }
-      changedBlockCount = pathChangeNs > MIN_PATH_CHANGE_NS ? changedBlockCount + 1 : 0;
+      boolean isPathChanged = pathChangeNs > MIN_PATH_CHANGE_NS + 3 * noiseNs;
+      changedBlockCount = isPathChanged ? changedBlockCount + 1 : 0;
       if (changedBlockCount >= PATH_CHANGE_BLOCK_COUNT) {
         changedBlockCount = 0;
-        blockCount = SETTLING_BLOCK_COUNT;
         weightSum = 0;
-      } else if (changedBlockCount > 0) {
+      } else if (isPathChanged && noiseNs > baselineNoiseNs / 2) {
         return false;
       }
     }
-    // Later blocks weigh more, because their envelopes rest on more probes.
-    blockCount = Math.min(blockCount + 1, MAX_WEIGHT_BLOCK_COUNT);
-    double weight = Numbers.square(blockCount);
+    // Steeper than inverse variance, because the errors of successive blocks are not independent.
+    double weight = Numbers.square(1 / Numbers.square(Math.max(MIN_NOISE_NS, noiseNs)));
     weightSum += weight;
-    baselineOffsetNs += weight / weightSum * (offsetNs - baselineOffsetNs);
-    baselineHalfRoundTripNs += weight / weightSum * (halfRoundTripNs - baselineHalfRoundTripNs);
-    return weightSum == weight;
+    double gain = weight / weightSum;
+    baselineOffsetNs += gain * (offsetNs - baselineOffsetNs);
+    baselineHalfRoundTripNs += gain * (halfRoundTripNs - baselineHalfRoundTripNs);
+    baselineNoiseNs += gain * (noiseNs - baselineNoiseNs);
+    return gain > 0.2;
   }
 
   /**
@@ -99,29 +116,48 @@ final class AsymmetryEstimator {
     if (isInherited || blockCount == 0) {
       return;
     }
+    splitOffsetNs = baselineOffsetNs;
+    splitHalfRoundTripNs = baselineHalfRoundTripNs;
+    splitNoiseNs = baselineNoiseNs;
     // Mirrored into the lower tail, which does not lose precision to cancellation.
-    double offsetNs = -Math.abs(baselineOffsetNs);
-    double maxAsymmetryNs = baselineHalfRoundTripNs + toleranceNs;
-    double lowNs = Math.max(-maxAsymmetryNs, offsetNs - getOffsetLimitNs());
-    double highNs = Math.min(maxAsymmetryNs, offsetNs + getOffsetLimitNs());
+    double offsetNs = -Math.abs(splitOffsetNs);
+    double limitNs = getOffsetLimitNs(baselineBoundNs, baselineExtentNs);
+    double maxAsymmetryNs = splitHalfRoundTripNs + toleranceNs + 3 * splitNoiseNs;
+    double lowNs = Math.max(-maxAsymmetryNs, offsetNs - limitNs);
+    double highNs = Math.min(maxAsymmetryNs, offsetNs + limitNs);
     if (lowNs > highNs) {
       // The report is refuted, so only the prior is left.
       lowNs = -maxAsymmetryNs;
       highNs = maxAsymmetryNs;
     }
     double medianNs = findQuantileNs(prior, lowNs, highNs, 0.5);
-    asymmetryNs = baselineOffsetNs > 0 ? -medianNs : medianNs;
+    asymmetryNs = splitOffsetNs > 0 ? -medianNs : medianNs;
     deviationNs =
         (findQuantileNs(prior, lowNs, highNs, 0.9) - findQuantileNs(prior, lowNs, highNs, 0.1))
             / 2.56;
   }
 
-  /** Returns the part of the apparent offset that is due to the path. */
+  /** Returns the largest error without jitter that a reported bound admits. */
+  static double getOffsetLimitNs(double boundNs, double extentNs) {
+    return Math.max(boundNs / 4, boundNs - extentNs);
+  }
+
+  /** Returns the apparent offset that was split. */
+  double getBaselineNs() {
+    return splitOffsetNs;
+  }
+
+  /** Returns the standard deviation of the baseline's own error. */
+  double getBaselineNoiseNs() {
+    return splitNoiseNs;
+  }
+
+  /** Returns the part of the baseline that is due to the path. */
   double getAsymmetryNs() {
     return asymmetryNs;
   }
 
-  /** Returns the posterior's standard deviation. */
+  /** Returns the posterior's standard deviation, which includes the baseline's noise. */
   double getDeviationNs() {
     return deviationNs;
   }
@@ -133,28 +169,28 @@ final class AsymmetryEstimator {
 
   /** Returns how much of a shift a change in the round trip since the baseline can explain. */
   double getPathChangeNs(double halfRoundTripNs) {
-    return Math.abs(halfRoundTripNs - baselineHalfRoundTripNs);
-  }
-
-  private double getOffsetLimitNs() {
-    return Math.max(baselineBoundNs / 4, baselineBoundNs - baselineExtentNs);
+    return Math.abs(halfRoundTripNs - splitHalfRoundTripNs);
   }
 
   private double findQuantileNs(
       AsymmetryPrior prior, double minNs, double maxNs, double probability) {
     double target =
-        (1 - probability) * prior.computeCumulative(minNs, baselineHalfRoundTripNs)
-            + probability * prior.computeCumulative(maxNs, baselineHalfRoundTripNs);
+        (1 - probability) * computeCumulative(prior, minNs)
+            + probability * computeCumulative(prior, maxNs);
     double lowNs = minNs;
     double highNs = maxNs;
     for (int step = 0; step < BISECTION_COUNT; step++) {
       double middleNs = (lowNs + highNs) / 2;
-      if (prior.computeCumulative(middleNs, baselineHalfRoundTripNs) < target) {
+      if (computeCumulative(prior, middleNs) < target) {
         lowNs = middleNs;
       } else {
         highNs = middleNs;
       }
     }
     return (lowNs + highNs) / 2;
+  }
+
+  private double computeCumulative(AsymmetryPrior prior, double valueNs) {
+    return prior.computeCumulative(valueNs, splitHalfRoundTripNs, splitNoiseNs);
   }
 }

@@ -13,8 +13,12 @@ import org.agrona.DirectBuffer;
  * half round trip. The weights say how far probes can be trusted in this market.
  */
 public final class AsymmetryPrior {
-  private static final double[] RELATIVE_SCALES = {0.002, 0.01, 0.03, 0.08, 0.2, 0.45};
-  private static final double MIN_SCALE_NS = 500;
+  private static final double[] RELATIVE_SCALES = {0, 0.04, 0.15, 0.45};
+  private static final double MIN_SCALE_NS = 100;
+
+  /** The scale of a logistic distribution with a standard deviation of 1. */
+  private static final double SCALE_PER_DEVIATION = 0.55;
+
   private static final byte VERSION = 1;
 
   static final int COMPONENT_COUNT = RELATIVE_SCALES.length;
@@ -26,7 +30,7 @@ public final class AsymmetryPrior {
 
   /** The prior before any fit. */
   public static final AsymmetryPrior INITIAL =
-      new AsymmetryPrior(false, 0, 100_000, 0, new double[] {0.3, 0.25, 0.15, 0.1, 0.1, 0.1});
+      new AsymmetryPrior(false, 0, 100_000, 0, new double[] {0.55, 0.1, 0.15, 0.2});
 
   private final boolean isFitted;
   private final long marketOffsetNs;
@@ -109,19 +113,23 @@ public final class AsymmetryPrior {
   }
 
   /**
-   * Returns the probability that a path's asymmetry, net of the centre, is below {@code valueNs}.
+   * Returns the probability that a path's asymmetry, net of the centre and plus measurement noise
+   * with the standard deviation {@code noiseNs}, is below {@code valueNs}.
    */
-  double computeCumulative(double valueNs, double halfRoundTripNs) {
+  double computeCumulative(double valueNs, double halfRoundTripNs, double noiseNs) {
     double probability = 0;
     for (int component = 0; component < COMPONENT_COUNT; component++) {
       probability +=
-          weights[component] * computeComponentCumulative(component, valueNs, halfRoundTripNs);
+          weights[component]
+              * computeComponentCumulative(component, valueNs, halfRoundTripNs, noiseNs);
     }
     return probability;
   }
 
-  static double computeComponentCumulative(int component, double valueNs, double halfRoundTripNs) {
-    return 1
-        / (1 + Math.exp(-valueNs / (MIN_SCALE_NS + RELATIVE_SCALES[component] * halfRoundTripNs)));
+  static double computeComponentCumulative(
+      int component, double valueNs, double halfRoundTripNs, double noiseNs) {
+    double scaleNs =
+        MIN_SCALE_NS + SCALE_PER_DEVIATION * noiseNs + RELATIVE_SCALES[component] * halfRoundTripNs;
+    return 1 / (1 + Math.exp(-valueNs / scaleNs));
   }
 }

@@ -58,7 +58,7 @@ final class AsymmetryPriorFitter {
   }
 
   private static double getRadiusNs(PathEvidence path) {
-    return path.halfRoundTripNs() + getLimitNs(path);
+    return path.halfRoundTripNs() + getLimitNs(path) + 3.0 * path.noiseNs();
   }
 
   private static double computePercentile(
@@ -78,7 +78,10 @@ final class AsymmetryPriorFitter {
       double weightSum = 0;
       double shiftSum = 0;
       for (PathEvidence path : paths) {
-        double variance = Numbers.square(2 * Math.max(minScaleNs, getLimitNs(path)));
+        double variance =
+            4
+                * (Numbers.square(Math.max(minScaleNs, getLimitNs(path)))
+                    + Numbers.square(2.0 * path.noiseNs()));
         double residualNs = path.apparentOffsetNs() - centreNs;
         double weight = variance / Numbers.square(variance + residualNs * residualNs);
         weightSum += weight;
@@ -98,14 +101,15 @@ final class AsymmetryPriorFitter {
       // The lower tail of the symmetric distribution does not lose precision to cancellation.
       double offsetNs = -Math.abs(path.apparentOffsetNs() - centreNs);
       double halfRoundTripNs = (double) path.halfRoundTripNs();
+      double noiseNs = (double) path.noiseNs();
       if (-offsetNs <= getRadiusNs(path)) {
         Arrays.setAll(
             likelihoods[index],
             component ->
                 AsymmetryPrior.computeComponentCumulative(
-                        component, offsetNs + getLimitNs(path), halfRoundTripNs)
+                        component, offsetNs + getLimitNs(path), halfRoundTripNs, noiseNs)
                     - AsymmetryPrior.computeComponentCumulative(
-                        component, offsetNs - getLimitNs(path), halfRoundTripNs));
+                        component, offsetNs - getLimitNs(path), halfRoundTripNs, noiseNs));
       }
     }
     double[] weights = new double[componentCount];

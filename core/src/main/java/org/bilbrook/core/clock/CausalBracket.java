@@ -8,11 +8,18 @@ final class CausalBracket {
   /** Covers an oscillator's error together with the kernel's 500 ppm frequency adjustment. */
   static final double MAX_RATE_ERROR = 1e-3;
 
-  private double probeMinNs;
-  private double probeMaxNs;
+  /** Covers chrony's default {@code maxslewrate} of 83,333 ppm. */
+  static final double MAX_SLEW_RATE = 0.1;
+
+  private final double maxRate;
   private double minNs = Double.NEGATIVE_INFINITY;
   private double maxNs = Double.POSITIVE_INFINITY;
   private double previousMonotonicNs;
+
+  /** The interval widens at {@code maxRate} between probes. */
+  CausalBracket(double maxRate) {
+    this.maxRate = maxRate;
+  }
 
   /**
    * Intersects the interval with one probe's. If they are disjoint, the probe's replaces it.
@@ -21,30 +28,22 @@ final class CausalBracket {
    */
   double addProbe(
       double monotonicNs, double uplinkTransitNs, double downlinkTransitNs, double heldNs) {
-    double driftNs = MAX_RATE_ERROR * Math.abs(monotonicNs - previousMonotonicNs);
+    double driftNs = maxRate * Math.abs(monotonicNs - previousMonotonicNs);
     previousMonotonicNs = monotonicNs;
-    probeMinNs = -uplinkTransitNs;
-    probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + MAX_RATE_ERROR * heldNs);
+    double probeMinNs = -uplinkTransitNs;
+    double probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + MAX_RATE_ERROR * heldNs);
     minNs = Math.max(minNs - driftNs, probeMinNs);
     maxNs = Math.min(maxNs + driftNs, probeMaxNs);
     double gapNs = minNs - maxNs;
-
     if (gapNs <= 0) {
       return 0;
     }
-
     minNs = probeMinNs;
     maxNs = probeMaxNs;
     return gapNs;
   }
 
-  /** Returns how far the latest probe's own interval, which a fast slew cannot outrun, reaches. */
-  double getProbeRadiusNs(double centreNs) {
-    return Math.max(probeMaxNs - centreNs, centreNs - probeMinNs);
-  }
-
   void clear() {
-
     minNs = Double.NEGATIVE_INFINITY;
     maxNs = Double.POSITIVE_INFINITY;
   }
@@ -55,5 +54,10 @@ final class CausalBracket {
 
   double getMaxNs() {
     return maxNs;
+  }
+
+  /** Returns the radius around {@code centreNs} that covers the interval. */
+  double getRadiusNs(double centreNs) {
+    return Math.max(maxNs - centreNs, centreNs - minNs);
   }
 }

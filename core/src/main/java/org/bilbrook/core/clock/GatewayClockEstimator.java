@@ -165,11 +165,23 @@ public final class GatewayClockEstimator {
     return new ClockSummary(
         gatewayId,
         status,
-        estimator.jitter.createKnots(),
+        createKnots(),
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_HORIZON_NS,
         status == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         estimator.createEvidence());
+  }
+
+  /** A skewed shape makes the leader move times, which strict mode must not allow. */
+  private int[] createKnots() {
+    int[] knotsNs = estimator.jitter.createKnots();
+    for (int low = 0, high = knotsNs.length - 1;
+        settings.strictReportedBounds() && low <= high;
+        low++, high--) {
+      knotsNs[high] = (knotsNs[high] - knotsNs[low]) / 2;
+      knotsNs[low] = -knotsNs[high];
+    }
+    return knotsNs;
   }
 
   private void inheritPath(PathEvidence path) {

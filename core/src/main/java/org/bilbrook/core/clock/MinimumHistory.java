@@ -2,9 +2,6 @@ package org.bilbrook.core.clock;
 
 /** A ring of one direction's minimum transit times, one per block of time. Age 0 is the newest. */
 final class MinimumHistory {
-  /** Minima within a few times this of the lowest are averaged, which halves the floor's noise. */
-  private static final double SOFTNESS_NS = 1_000;
-
   private final double[] timesNs;
   private final double[] transitsNs;
   private final int mask;
@@ -67,21 +64,8 @@ final class MinimumHistory {
     return lowestAge;
   }
 
-  /** Returns the lowest of the newest {@code blockCount} minima, moved to {@code nowNs}. */
-  double getLowestNs(int blockCount, double slope, double nowNs) {
-    return getTransitNs(findLowestAge(blockCount, slope), slope, nowNs);
-  }
-
-  /** Returns the lower envelope at {@code nowNs}: the soft minimum of the newest blocks. */
-  double computeFloorNs(int blockCount, double slope, double nowNs) {
-    double lowestNs = getLowestNs(blockCount, slope, nowNs);
-    double weightSum = 0;
-    for (int age = 0; age < blockCount; age++) {
-      double excess = (getTransitNs(age, slope, nowNs) - lowestNs) / SOFTNESS_NS;
-      if (excess < 6) {
-        weightSum += Math.exp(-excess);
-      }
-    }
-    return lowestNs - SOFTNESS_NS * Math.log(weightSum / blockCount);
+  /** Returns the lowest of the newest {@code blockCount} minima, moved to time 0. */
+  double getLowestNs(int blockCount, double slope) {
+    return getTransitNs(findLowestAge(blockCount, slope), slope, 0);
   }
 }

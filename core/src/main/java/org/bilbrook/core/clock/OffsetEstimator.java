@@ -16,6 +16,9 @@ final class OffsetEstimator {
   /** A report that tightens by more than this could contradict the split in force. */
   private static final double MAX_BOUND_DECREASE_NS = 5_000;
 
+  /** Typical movement of a healthy clock around its baseline. */
+  private static final double WANDER_DEVIATION_NS = 5_000;
+
   final JitterModel jitter = new JitterModel();
   final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
@@ -81,6 +84,7 @@ final class OffsetEstimator {
           asymmetry.addBlock(
               getApparentOffsetNs() - prior.getCentreNs(),
               link.getHalfRoundTripNs(),
+              getNoiseNs(),
               boundNs,
               getCertainExtentNs());
       if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0 || isNewBaseline || isBoundTighter) {
@@ -112,18 +116,26 @@ final class OffsetEstimator {
   }
 
   /**
-   * Returns the best estimate of the clock's error without jitter. It leaves the reported bound
-   * only by what a change of the path cannot explain.
+   * Returns the best estimate of the clock's error without jitter. A shift from the baseline counts
+   * to the extent that it stands out from noise and from a change of the path.
    */
   double getErrorNs() {
-    double errorNs = getFollowedErrorNs();
-    double excessNs = Math.max(0, Math.abs(errorNs) - boundNs);
-    return errorNs - Math.copySign(Math.min(excessNs, getPathChangeNs()), errorNs);
+    double shiftNs = getApparentOffsetNs() - prior.getCentreNs() - asymmetry.getBaselineNs();
+    double noiseNs = link.getDeviationNs();
+    double doubtNs =
+        Math.max(0, asymmetry.getPathChangeNs(link.getHalfRoundTripNs()) - WANDER_DEVIATION_NS)
+            + link.getContradictionNs();
+    double unexplainedNs = Math.max(0, Math.abs(shiftNs) - doubtNs - 3 * noiseNs);
+    double clockVariance = Numbers.square(WANDER_DEVIATION_NS) + Numbers.square(unexplainedNs);
+    double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs + doubtNs * doubtNs);
+    return getFollowedErrorNs() - (1 - clockShare) * shiftNs;
   }
 
-  /** Returns how much of a shift in the followed error may be due to the path. */
+  /** Returns how much of a shift in the followed error may be due to the path or to noise. */
   double getPathChangeNs() {
-    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs()) + link.getUnsettledNs();
+    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs())
+        + link.getUnsettledNs()
+        + 3 * (link.getDeviationNs() + asymmetry.getBaselineNoiseNs());
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
@@ -147,12 +159,9 @@ final class OffsetEstimator {
         + getToleranceNs();
   }
 
-  /**
-   * Returns how far from {@code errorNs} the latest probe allows the error without jitter to be.
-   */
+  /** Returns how far from {@code errorNs} causality allows the error without jitter to be. */
   double getCausalRadiusNs(double errorNs) {
-    return link.getProbeRadiusNs(errorNs + prior.getMarketOffsetNs() - readings.getOffsetNs())
-        + link.getUnsettledNs()
+    return link.getSlewProofRadiusNs(errorNs + prior.getMarketOffsetNs() - readings.getOffsetNs())
         + getToleranceNs();
   }
 
@@ -161,8 +170,12 @@ final class OffsetEstimator {
     double deviationNs =
         Math.sqrt(
             readings.getOffsetVariance()
-                + Numbers.square(link.getDeviationNs())
-                + Numbers.square(asymmetry.getDeviationNs()));
+                + Numbers.square(Math.min(link.getDeviationNs(), 2 * WANDER_DEVIATION_NS))
+                + Math.max(
+                    0,
+                    Numbers.square(asymmetry.getDeviationNs())
+                        - Numbers.square(
+                            Math.min(asymmetry.getBaselineNoiseNs(), WANDER_DEVIATION_NS))));
     return Math.min(deviationNs, Math.max(boundNs, Math.abs(getErrorNs())) / 2);
   }
 
@@ -170,12 +183,18 @@ final class OffsetEstimator {
     if (link.getBlockCount() < 2 || probeCount == 0) {
       return PathEvidence.NONE;
     }
-    double limitNs = Math.max(boundNs / 4, boundNs - getCertainExtentNs());
+    double limitNs = AsymmetryEstimator.getOffsetLimitNs(boundNs, getCertainExtentNs());
     return new PathEvidence(
         Math.round(getApparentOffsetNs()),
+        Math.round(getNoiseNs()),
         Math.round(link.getHalfRoundTripNs()),
         Double.isInfinite(boundNs) ? Probe.NO_BOUND : Math.round(limitNs),
         Math.round(asymmetry.getAsymmetryNs()));
+  }
+
+  /** Returns the standard deviation of the apparent offset's error. */
+  private double getNoiseNs() {
+    return Math.sqrt(Numbers.square(link.getDeviationNs()) + readings.getOffsetVariance());
   }
 
   /** Returns an extent that jitter of any usual shape reaches, and so a true bound includes. */

@@ -131,6 +131,8 @@ class GatewayClockEstimatorTest {
       gateway.uplinkUs = timeS -> 180;
       gateway.runUntil(10);
       maxResidualsUs[index] = gateway.maxResidualUs;
+      int[] knotsNs = gateway.estimator.createSummary().jitterKnotsNs();
+      assertEquals(index == 1, knotsNs[1] == -knotsNs[31] && knotsNs[16] == 0, "symmetric shape");
     }
 
     assertTrue(maxResidualsUs[0] > 45, "default residual " + maxResidualsUs[0]);
