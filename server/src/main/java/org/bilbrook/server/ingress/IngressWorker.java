@@ -222,6 +222,7 @@ public final class IngressWorker implements Agent {
     @Override
     public void onSourceAccepted(LongHashSet sessionIds) {
       fragments.rewindFragments();
+      shedder.recordLeaderChange(clock.nanoTime());
       sessions.resumeSessions(sessionIds, clock.nanoTime());
     }
 

@@ -9,38 +9,42 @@ import java.util.List;
  * Decides how many bytes each gateway may add in one period while the backlog is too large. The
  * limit is max-min fair, so the heaviest senders are refused first.
  *
- * <p>Pressure rises from 0 to 1 with the backlog's memory, and with its age while the leader makes
+ * <p>The admitted share falls with the backlog's memory, and with its age while the leader makes
  * progress. Age does not count during a failover or the catch-up after it, which therefore refuse
  * nothing. See journal/overload.md.
  */
 final class LoadShedder {
-  private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(400);
-  private static final long FULL_SHEDDING_AGE_NS = MILLISECONDS.toNanos(800);
+  private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
 
   /** Below the shedding age, so that an outage is recognized before it would shed. */
-  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(300);
+  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
-  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(1000);
+  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
 
   private final FragmentQueue fragments;
   private final long maxRetainedBytes;
   private long lastProgressTimeNs;
-  private long progressStartTimeNs;
+  private long lastOutageTimeNs;
   private long byteLimit = Long.MAX_VALUE;
 
   LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
     this.maxRetainedBytes = maxRetainedBytes;
-    lastProgressTimeNs = nowNs - PROGRESS_TIMEOUT_NS;
-    progressStartTimeNs = nowNs;
+    lastProgressTimeNs = nowNs;
+    lastOutageTimeNs = nowNs - CATCH_UP_NS;
   }
 
   /** Records that the leader resolved a fragment. */
   void recordProgress(long nowNs) {
-    if (nowNs - lastProgressTimeNs >= PROGRESS_TIMEOUT_NS) {
-      progressStartTimeNs = nowNs;
-    }
+
     lastProgressTimeNs = nowNs;
+  }
+
+  /** Starts the catch-up period, since even a short failover leaves a backlog and a cold leader. */
+  void recordLeaderChange(long nowNs) {
+    if (fragments.getRetainedBytes() > 0) {
+      lastOutageTimeNs = nowNs;
+    }
   }
 
   /** Returns whether nothing more may be retained, not even refusals. */
@@ -57,13 +61,13 @@ final class LoadShedder {
 
   /** Starts a period, whose limit follows from what the sessions offered in the last one. */
   void startPeriod(List<GatewaySession> sessions, long nowNs) {
-    double pressure = computePressure(nowNs);
+    double admittedShare = computeAdmittedShare(nowNs);
     byteLimit =
-        pressure <= 0
+        admittedShare >= 1
             ? Long.MAX_VALUE
             : computeFairLimit(
                 sessions.stream().mapToLong(session -> session.offeredBytes).toArray(),
-                1 - pressure);
+                admittedShare);
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).offeredBytes = 0;
     }
@@ -83,14 +87,16 @@ final class LoadShedder {
     return remaining;
   }
 
-  private double computePressure(long nowNs) {
-    double memoryPressure = 2.0 * fragments.getRetainedBytes() / maxRetainedBytes - 1;
-    boolean isSteady =
-        nowNs - lastProgressTimeNs < PROGRESS_TIMEOUT_NS
-            && nowNs - progressStartTimeNs > CATCH_UP_NS;
-    double agePressure =
-        (double) (fragments.getBacklogAgeNs(nowNs) - MIN_SHEDDING_AGE_NS)
-            / (FULL_SHEDDING_AGE_NS - MIN_SHEDDING_AGE_NS);
-    return isSteady ? Math.max(memoryPressure, agePressure) : memoryPressure;
+  private double computeAdmittedShare(long nowNs) {
+    long ageNs = fragments.getBacklogAgeNs(nowNs);
+    if (Math.min(ageNs, nowNs - lastProgressTimeNs) >= PROGRESS_TIMEOUT_NS) {
+      lastOutageTimeNs = nowNs;
+    }
+    double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+    if (ageNs <= MIN_SHEDDING_AGE_NS || nowNs - lastOutageTimeNs < CATCH_UP_NS) {
+      return memoryShare;
+    }
+    // The age responds late and overshoots, so this share never reaches 0 and light senders pass.
+    return Math.min(memoryShare, Math.pow((double) MIN_SHEDDING_AGE_NS / ageNs, 3));
   }
 }

@@ -109,6 +109,29 @@ class AdmissionLimitsTest {
     assertFalse(heavy.refusals.containsKey(order));
   }
 
+  /** A socket buffer of 256 KiB and a delay of 20 ms limit the path to the leader to 13 MB/s. */
+  @Test
+  void boundsDelayAtTwiceTheSustainableLoad() {
+    var overloaded = new OrderEntryFixture(1);
+    overloaded.startTrading(2, 500);
+    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    SimulatedGateway heavy = overloaded.gateways.get(0);
+    SimulatedGateway light = overloaded.gateways.get(1);
+    heavy.payloadLength = 1000;
+    heavy.setOrderRate(26_000);
+    overloaded.runMilliseconds(3000);
+    assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
+    assertTrue(light.maxLatencyNs < 1000 * MILLISECOND_NS, "latency " + light.maxLatencyNs);
+
+    heavy.setOrderRate(6500);
+    overloaded.runMilliseconds(1000);
+    light.maxLatencyNs = 0;
+    overloaded.runMilliseconds(100);
+    assertTrue(light.maxLatencyNs < 50 * MILLISECOND_NS, "latency " + light.maxLatencyNs);
+    overloaded.drainAndVerify();
+    assertEquals(Map.of(), light.refusals);
+  }
+
   @Test
   void boundsMemoryWhileNothingCommits() {
     fixture.startTrading(2, 5000);

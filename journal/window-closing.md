@@ -1,0 +1,56 @@
+# When a slot closes
+
+## Problem
+
+Closing a slot early refuses the orders of a gateway that was merely late. Closing it late delays
+the whole market. The targets are 0.01% refused and about 2 ms from stamp to closed slot at p99. Hosts
+stall for milliseconds, often with many gateways at once, and one dead or hostile gateway must not
+hold up the others.
+
+## Options
+
+A simulation in virtual time with the real client, ingress and sequencer: 48 gateways of different
+firms at 1,000 orders a second each, for 10 s. Latency is the worst time to an acknowledgement in
+each millisecond, for a gateway that never stalls. It includes the simulated leader and 100 µs
+scheduling steps, so only the differences matter. Without stalls it is 3.2 ms at p50 and 3.4 ms at
+p99.
+
+- **Shared stalls:** four hosts with 11 gateways each. Each host stalls about once a second, for an
+  exponential time with a mean of 4 ms.
+- **One staller:** one gateway is paused for 6 ms in every 7.
+
+| Rule | Shared stalls: refused | p99 / max, ms | One staller: p99 / max, ms |
+|---|---|---|---|
+| Nearly fixed allowance (`max_window` 0.2 ms) | 0.234% | 3.36 / 4.4 | 4.32 / 4.4 |
+| Wait up to 5 ms for a watermark | 0.115% | 3.38 / 9.2 | 4.28 / 9.2 |
+| **The same, and up to 50 ms when several firms are late** | **0** | 3.38 / 17.2 | 4.28 / 9.2 |
+
+The 5 ms wait alone only halved the refusals, because most of the lost orders are in the few long
+stalls. Rare waits cost nothing at p99.
+
+## Choice
+
+- A trading gateway sends a frame at a fixed interval, with or without orders, and a slot closes the
+  moment the last watermark passes it. No allowance has to be guessed in the normal case.
+- Waiting beyond a gateway's learned transit time plus `slack` is charged to its firm. The credit
+  accrues at 0.5% of real time, so a staller cannot reach p99. In the table it still costs the others
+  0.9 ms, which is the uncharged `slack`.
+- With n firms late together, each pays 1/n² of the wait. One firm gets 5 ms, two get 20 ms, and four
+  or more get `max_shared_stall`. Counting firms, not gateways, stops one firm from imitating a
+  shared stall. Two colluding firms can stall the market for 2% of the time.
+- The charge accumulates for each gateway. A limit computed from the current n would fail at the end
+  of a shared stall: n falls to 1 while the frames arrive, and the last gateway would be dropped.
+- Lateness is judged at the time of the previous duty cycle, since a poll has drained everything that
+  arrived before it. A stall of the ingress itself therefore refuses nobody.
+
+## Idle gateways
+
+A gateway without an order for 250 ms sends a frame only every 20 ms, and sends its next order at
+once. A slot waits a fixed allowance for it. Its overdue frames still count as lateness, so a shared
+stall is detected from them, and the allowance is extended by `slack` after such a stall.
+
+## What remains
+
+A firm can fake a long path or a noisy clock, and so delay the market by up to `max_window` without a
+charge. The ingress cannot tell that from a distant firm. It halves that gateway's frame interval,
+and its status names the slowest gateway for the operator.
