@@ -27,7 +27,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
 
   private static final long NOT_STARTED = 0;
   private static final int REPLAY_CHUNK_LENGTH = 4 << 20;
-  private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REPLAY_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Further behind than this, live batches would overflow the buffer before they are reached. */
@@ -49,6 +49,8 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private long spreadTargetNs;
   private long maxLagNs;
   private long heldCiphertextId;
+  private long awaitedCiphertextId;
+  private long awaitStartTimeNs;
   private long modelVersion;
   private @Nullable PublishedModel model;
   private long missingModelVersion;
@@ -83,10 +85,10 @@ final class FeedAssembler implements ReplayClient.Receiver {
     deliverLiveBatches();
   }
 
-  void onKey(KeyDecoder message, long receiveTimeNs) {
+  void onKey(KeyDecoder message) {
     onReleased(message.batchNumber() - 1);
     releasedBatchNumber = Math.max(releasedBatchNumber, message.batchNumber());
-    liveBuffer.addKey(message, receiveTimeNs);
+    liveBuffer.addKey(message);
     deliverLiveBatches();
   }
 
@@ -108,9 +110,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
       }
       Ciphertext ciphertext = liveBuffer.findCiphertext(key);
       if (ciphertext == null) {
-        if (clock.nanoTime() - key.receiveTimeNs > CIPHERTEXT_TIMEOUT_NS) {
-          liveBuffer.removeKey();
-        }
+        awaitCiphertext(key);
         break;
       }
       BatchView batch =
@@ -267,6 +267,20 @@ final class FeedAssembler implements ReplayClient.Receiver {
         - (marketTime.isKnown()
             ? marketTime.getEstimateNs(nowNs)
             : marketTime.getLowerBoundNs(nowNs));
+  }
+
+  /**
+   * Abandons a key whose ciphertext is overdue. The timeout counts from when the key became the next
+   * one, so that a client that is merely behind does not add a replay to its load.
+   */
+  private void awaitCiphertext(ReceivedKey key) {
+    long nowNs = clock.nanoTime();
+    if (key.ciphertextId != awaitedCiphertextId) {
+      awaitedCiphertextId = key.ciphertextId;
+      awaitStartTimeNs = nowNs;
+    } else if (nowNs - awaitStartTimeNs > CIPHERTEXT_TIMEOUT_NS) {
+      liveBuffer.removeKey();
+    }
   }
 
   /** Keeps the plaintext, so that nothing but the listener's call remains at the release time. */

@@ -18,11 +18,11 @@ final class LiveBuffer {
   private final PooledQueue<Ciphertext> ciphertexts = new PooledQueue<>(Ciphertext::new);
   private int ciphertextBytes;
 
-  void addKey(KeyDecoder message, long receiveTimeNs) {
+  void addKey(KeyDecoder message) {
     if (keys.getSize() == MAX_ENTRY_COUNT) {
       removeKey();
     }
-    keys.addLast().copyFrom(message, receiveTimeNs);
+    keys.addLast().copyFrom(message);
   }
 
   void addCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {

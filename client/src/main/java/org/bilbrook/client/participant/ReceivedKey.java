@@ -13,9 +13,8 @@ final class ReceivedKey {
   int clockBoundNs;
   boolean isLate;
   boolean isHeld;
-  long receiveTimeNs;
 
-  void copyFrom(KeyDecoder message, long messageReceiveTimeNs) {
+  void copyFrom(KeyDecoder message) {
     message.getKey(bytes, 0, bytes.length);
     ciphertextId = message.ciphertextId();
     batchNumber = message.batchNumber();
@@ -24,6 +23,5 @@ final class ReceivedKey {
     clockBoundNs = message.clockBoundNs();
     isLate = message.flags().late();
     isHeld = message.flags().hold();
-    receiveTimeNs = messageReceiveTimeNs;
   }
 }

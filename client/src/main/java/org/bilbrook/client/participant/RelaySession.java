@@ -151,7 +151,7 @@ final class RelaySession implements ConnectionHandler {
     if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
       codec.wrapDecoder(keyDecoder);
       recordRelayState(keyDecoder.relayTime(), keyDecoder.flags(), receiveTimeNs);
-      assembler.onKey(keyDecoder, receiveTimeNs);
+      assembler.onKey(keyDecoder);
     } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && isLoggedOn()) {
       codec.wrapDecoder(heartbeatDecoder);
       recordRelayState(heartbeatDecoder.relayTime(), heartbeatDecoder.flags(), receiveTimeNs);

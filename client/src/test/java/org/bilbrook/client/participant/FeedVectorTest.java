@@ -35,7 +35,7 @@ class FeedVectorTest {
   @Test
   void decryptsBatchUnlessAltered() throws IOException {
     var key = new ReceivedKey();
-    key.copyFrom(readMessage("Key", new KeyDecoder()), 0);
+    key.copyFrom(readMessage("Key", new KeyDecoder()));
     long id = readMessage("Ciphertext", new CiphertextDecoder()).ciphertextId();
     var ciphertext = new Ciphertext();
     int length = codec.getBodyLength();
