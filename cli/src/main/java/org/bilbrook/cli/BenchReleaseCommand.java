@@ -1,7 +1,6 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -9,9 +8,7 @@ import org.bilbrook.bench.release.LastHopBenchmark;
 import org.bilbrook.bench.release.ReleaseLoad;
 import org.bilbrook.bench.release.TreeBenchmark;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Compares designs of the release path, alternately, in one process. */
 @Command(
@@ -19,8 +16,6 @@ import picocli.CommandLine.Spec;
     description = "Measure the release path alone, and the designs that it was compared with.",
     showDefaultValues = true)
 final class BenchReleaseCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
-
   @Option(
       names = "--tree",
       split = ",",
@@ -69,13 +64,12 @@ final class BenchReleaseCommand implements Callable<Integer> {
             intervalUs * 1000,
             (long) (warmupS * 1e9),
             (long) (durationS * 1e9));
-    PrintWriter output = spec.commandLine().getOut();
     for (int i = 0; i < repeatCount; i++) {
       for (TreeBenchmark.Variant variant : treeVariants) {
-        output.println(variant + ": " + TreeBenchmark.runBenchmark(load, variant));
+        System.out.println(variant + ": " + TreeBenchmark.runBenchmark(load, variant));
       }
       for (LastHopBenchmark.Variant variant : lastHopVariants) {
-        output.println(variant + ": " + LastHopBenchmark.runBenchmark(load, variant));
+        System.out.println(variant + ": " + LastHopBenchmark.runBenchmark(load, variant));
       }
     }
     return 0;

@@ -1,8 +1,8 @@
 package org.bilbrook.cli;
 
-import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -11,16 +11,12 @@ import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** Prints who was sent which batch when, from the relays' delivery records. */
 @Command(name = "deliveries", description = "Print who was sent which batch when, as CSV.")
 final class DeliveriesCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
-
   @Parameters(paramLabel = "DIRECTORY", arity = "1..*", description = "A relay's data directory.")
   private List<Path> dataDirectories = List.of();
 
@@ -32,7 +28,7 @@ final class DeliveriesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var output = new PrintWriter(new BufferedWriter(spec.commandLine().getOut(), 1 << 16));
+    var output = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
     output.println(
         "relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns,compensation_ns");
     for (Path dataDirectory : dataDirectories) {

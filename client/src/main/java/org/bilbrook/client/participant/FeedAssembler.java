@@ -37,12 +37,12 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private final Delivery delivery = new Delivery();
   private final ExpandableArrayBuffer heldPlaintext = new ExpandableArrayBuffer(0);
   private final BatchView heldBatch = new BatchView();
-  private final MarketTimeBracket marketTime;
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
   private final Sink sink;
   private final long startSequence;
 
+  private MarketTimeBracket marketTime = new MarketTimeBracket();
   private long nextBatchNumber = NOT_STARTED;
   private long nextSequence;
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
@@ -58,24 +58,23 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private long replayRetryTimeNs;
   private volatile boolean isStopped;
 
-  FeedAssembler(
-      long startSequence,
-      MarketTimeBracket marketTime,
-      BatchDecryptor decryptor,
-      NanoClock clock,
-      Sink sink) {
+  FeedAssembler(long startSequence, BatchDecryptor decryptor, NanoClock clock, Sink sink) {
     this.startSequence = startSequence;
     this.nextSequence = startSequence;
-    this.marketTime = marketTime;
     this.decryptor = decryptor;
     this.clock = clock;
     this.sink = sink;
     this.replayRetryTimeNs = clock.nanoTime();
   }
 
-  /** Starts a session with a relay. */
-  void onLogon(long relaySpreadTargetNs) {
+  /** Judges lateness by another relay's clock from now on. */
+  void setRelay(MarketTimeBracket relayTime, long relaySpreadTargetNs) {
+    marketTime = relayTime;
     spreadTargetNs = relaySpreadTargetNs;
+  }
+
+  /** Forgets what the lost relay had announced. */
+  void onRelayLost() {
     releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
     liveBuffer.clear();
   }
@@ -270,8 +269,8 @@ final class FeedAssembler implements ReplayClient.Receiver {
   }
 
   /**
-   * Abandons a key whose ciphertext is overdue. The timeout counts from when the key became the next
-   * one, so that a client that is merely behind does not add a replay to its load.
+   * Abandons a key whose ciphertext is overdue. The timeout counts from when the key became the
+   * next one, so that a client that is merely behind does not add a replay to its load.
    */
   private void awaitCiphertext(ReceivedKey key) {
     long nowNs = clock.nanoTime();

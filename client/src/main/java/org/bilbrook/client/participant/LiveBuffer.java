@@ -17,8 +17,15 @@ final class LiveBuffer {
   private final PooledQueue<ReceivedKey> keys = new PooledQueue<>(ReceivedKey::new);
   private final PooledQueue<Ciphertext> ciphertexts = new PooledQueue<>(Ciphertext::new);
   private int ciphertextBytes;
+  private long lastBatchNumber;
+  private long lastCiphertextId;
 
+  /** Ignores a duplicate, as arrives while the client moves between two relays. */
   void addKey(KeyDecoder message) {
+    if (message.batchNumber() <= lastBatchNumber) {
+      return;
+    }
+    lastBatchNumber = message.batchNumber();
     if (keys.getSize() == MAX_ENTRY_COUNT) {
       removeKey();
     }
@@ -26,6 +33,10 @@ final class LiveBuffer {
   }
 
   void addCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+    if (ciphertextId <= lastCiphertextId) {
+      return;
+    }
+    lastCiphertextId = ciphertextId;
     while (ciphertexts.getSize() == MAX_ENTRY_COUNT
         || ciphertextBytes + length > MAX_CIPHERTEXT_BYTES) {
       removeCiphertext();
@@ -71,6 +82,8 @@ final class LiveBuffer {
     keys.clear();
     ciphertexts.clear();
     ciphertextBytes = 0;
+    lastBatchNumber = 0;
+    lastCiphertextId = 0;
   }
 
   private void removeCiphertext() {

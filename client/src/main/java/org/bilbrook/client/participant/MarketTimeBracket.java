@@ -36,12 +36,6 @@ final class MarketTimeBracket {
     }
   }
 
-  /** Discards both bounds, which hold only for one relay's clock. */
-  void reset() {
-    hasLowerBound = false;
-    hasUpperBound = false;
-  }
-
   /** Returns whether both bounds are known, as the upper bound and the estimate require. */
   boolean isKnown() {
     return hasLowerBound && hasUpperBound;

@@ -2,6 +2,7 @@ package org.bilbrook.client.participant;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Hashing;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.AgentTerminationException;
 import org.bilbrook.client.Credentials;
@@ -27,6 +28,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_LOGON_TIMEOUT_FACTOR = 8;
 
+  /** A client away from its preferred relay tries to return after one to two of these. */
+  private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
   /** An own thread polls instead of blocking when a held batch is due within this time. */
   private static final long POLLING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -35,7 +39,6 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private final Network network;
   private final FeedListener listener;
   private final TlsMaterial tlsMaterial;
-  private final MarketTimeBracket marketTime = new MarketTimeBracket();
   private final Events events = new Events();
   private final FeedAssembler assembler;
 
@@ -44,6 +47,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private volatile long nextSequence;
   private volatile int relayIndex;
   private @Nullable RelaySession session;
+  private @Nullable RelaySession standby;
+  private long returnTimeNs;
   private long nextDeadlineNs;
   private long disconnectTimeNs;
   private int failureCount;
@@ -71,7 +76,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     this.listener = listener;
     tlsMaterial = credentials.createTlsMaterial();
     nextSequence = settings.startSequence();
-    assembler = new FeedAssembler(nextSequence, marketTime, decryptor, network.getClock(), events);
+    assembler = new FeedAssembler(nextSequence, decryptor, network.getClock(), events);
     nextDeadlineNs = network.getClock().nanoTime();
     disconnectTimeNs = nextDeadlineNs;
   }
@@ -143,10 +148,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 1;
     }
     if (session == null) {
-      session = openSession();
+      session = openSession(relayIndex, false);
       workCount++;
     }
-    nextDeadlineNs = nowNs + assembler.getWaitNs(nowNs, session.runTimers(nowNs));
+    long waitNs = Math.min(session.runTimers(nowNs), returnToPreferredRelay(nowNs));
+    nextDeadlineNs = nowNs + assembler.getWaitNs(nowNs, waitNs);
     updateState();
     return workCount;
   }
@@ -173,8 +179,26 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
   }
 
-  private RelaySession openSession() {
-    Endpoint relay = credentials.relays().get(relayIndex);
+  /**
+   * Keeps the audience evenly spread after a relay has restarted, since the fullest worker sets
+   * everyone's spread. Returns the time until it must run again.
+   */
+  private long returnToPreferredRelay(long nowNs) {
+    if (standby == null && relayIndex != 0 && state == FeedState.LIVE && nowNs - returnTimeNs > 0) {
+      standby = openSession(0, true);
+    }
+    return standby == null ? RETURN_DELAY_NS : standby.runTimers(nowNs);
+  }
+
+  private void closeStandby(String reason) {
+    if (standby != null) {
+      standby.close(reason);
+      standby = null;
+    }
+  }
+
+  private RelaySession openSession(int index, boolean isStandby) {
+    Endpoint relay = credentials.relays().get(index);
     // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
     int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
     return new RelaySession(
@@ -185,7 +209,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         Security.forClient(tlsMaterial, relay.node()),
         timeoutFactor * settings.idleTimeout().toNanos(),
         assembler,
-        marketTime,
+        isStandby,
         events);
   }
 
@@ -212,6 +236,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   private void closeFeed(String reason) {
     assembler.stop();
+    closeStandby(reason);
     if (session != null) {
       session.close(reason);
     }
@@ -259,8 +284,31 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
 
     @Override
-    public void onSessionClosed(String reason) {
+    public void onPromoted() {
+      if (session != null) {
+        session.close("returned to the preferred relay");
+      }
+      session = standby;
+      standby = null;
+      relayIndex = 0;
+    }
+
+    @Override
+    public void onSessionClosed(RelaySession closed, String reason) {
+      boolean wasActive = closed.equals(session);
+      if (!wasActive && !closed.equals(standby)) {
+        return;
+      }
       long nowNs = network.getClock().nanoTime();
+      closeStandby(reason);
+      // Firms return at different times, so that their handshakes do not coincide.
+      long jitterNs =
+          Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) * RETURN_DELAY_NS / 1000;
+      returnTimeNs = nowNs + RETURN_DELAY_NS + jitterNs;
+      if (!wasActive) {
+        return;
+      }
+      assembler.onRelayLost();
       lastCloseReason = getRelayName() + ": " + reason;
       if (isLoggedOn()) {
         disconnectTimeNs = nowNs;

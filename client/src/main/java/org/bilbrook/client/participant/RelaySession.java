@@ -23,7 +23,12 @@ import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to receive the feed from one relay worker: its key, data and replay connections. */
+/**
+ * One attempt to receive the feed from one relay worker: its key, data and replay connections.
+ *
+ * <p>A standby session runs beside the active one. It measures its path first, then requests the
+ * live stream, and takes over at its first key, so that moving to it makes no batch late.
+ */
 final class RelaySession implements ConnectionHandler {
   /** Learns how the session ends. */
   interface Observer {
@@ -33,7 +38,10 @@ final class RelaySession implements ConnectionHandler {
     /** Something arrived that may change the state or require replay. */
     void onActivity(long nowNs);
 
-    void onSessionClosed(String reason);
+    /** The standby session has taken over. */
+    void onPromoted();
+
+    void onSessionClosed(RelaySession closed, String reason);
   }
 
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -53,7 +61,7 @@ final class RelaySession implements ConnectionHandler {
   private final Credentials credentials;
   private final Security security;
   private final FeedAssembler assembler;
-  private final MarketTimeBracket marketTime;
+  private final MarketTimeBracket marketTime = new MarketTimeBracket();
   private final ProbeSampler probeSampler;
   private final Observer observer;
   private final long idleTimeoutNs;
@@ -66,7 +74,9 @@ final class RelaySession implements ConnectionHandler {
   private long lastHealthyTimeNs;
   private long lastReplayTimeNs;
   private long nextProgressTimeNs;
-  private int progressCount;
+  private long progressCount;
+  private long spreadTargetNs;
+  private boolean isStandby;
   private boolean wasLiveRequested;
   private boolean isTimeoutSuspected;
 
@@ -78,13 +88,13 @@ final class RelaySession implements ConnectionHandler {
       Security security,
       long logonTimeoutNs,
       FeedAssembler assembler,
-      MarketTimeBracket marketTime,
+      boolean isStandby,
       Observer observer) {
     this.network = network;
     this.credentials = credentials;
     this.security = security;
     this.assembler = assembler;
-    this.marketTime = marketTime;
+    this.isStandby = isStandby;
     this.observer = observer;
     this.logonTimeoutNs = logonTimeoutNs;
     idleTimeoutNs = settings.idleTimeout().toNanos();
@@ -114,10 +124,13 @@ final class RelaySession implements ConnectionHandler {
       return INITIAL_PROGRESS_INTERVAL_NS;
     }
     replay.doWork(nowNs);
-    assembler.requestReplay(replay, nowNs);
-    if (nowNs - nextProgressTimeNs >= 0 || assembler.isLiveRequested() != wasLiveRequested) {
+    if (nowNs - nextProgressTimeNs >= 0 || isLiveRequested() != wasLiveRequested) {
       sendProgress(nowNs);
     }
+    if (isStandby) {
+      return nextProgressTimeNs - nowNs;
+    }
+    assembler.requestReplay(replay, nowNs);
     boolean isReplayNeeded = assembler.isReplayNeeded();
     if (!isReplayNeeded || replay.isConnected()) {
       lastReplayTimeNs = nowNs;
@@ -151,11 +164,16 @@ final class RelaySession implements ConnectionHandler {
     if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
       codec.wrapDecoder(keyDecoder);
       recordRelayState(keyDecoder.relayTime(), keyDecoder.flags(), receiveTimeNs);
-      assembler.onKey(keyDecoder);
+      if (takeOverIfReady()) {
+        assembler.onKey(keyDecoder);
+      }
     } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && isLoggedOn()) {
       codec.wrapDecoder(heartbeatDecoder);
       recordRelayState(heartbeatDecoder.relayTime(), heartbeatDecoder.flags(), receiveTimeNs);
-      assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
+      // In an idle market no key comes, so a heartbeat long after the request is as good.
+      if ((!isStandby || progressCount > INITIAL_PROGRESS_COUNT + 1) && takeOverIfReady()) {
+        assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
+      }
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && !isLoggedOn()) {
       lastHealthyTimeNs = receiveTimeNs;
       onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()));
@@ -173,7 +191,7 @@ final class RelaySession implements ConnectionHandler {
   @Override
   public void onClosed(Connection closed, String reason) {
     close(reason);
-    observer.onSessionClosed(reason);
+    observer.onSessionClosed(this, reason);
   }
 
   private void sendLogon(Connection target) {
@@ -182,9 +200,11 @@ final class RelaySession implements ConnectionHandler {
   }
 
   private void onLogonReply(LogonReplyDecoder reply) {
-    marketTime.reset();
-    assembler.onLogon(reply.spreadTargetNs());
-    data = new CiphertextChannel(network, connection, reply, assembler::onCiphertext);
+    spreadTargetNs = reply.spreadTargetNs();
+    if (!isStandby) {
+      assembler.setRelay(marketTime, spreadTargetNs);
+    }
+    data = new CiphertextChannel(network, connection, reply, this::onCiphertext);
     replay =
         new ReplayClient(
             network,
@@ -198,6 +218,12 @@ final class RelaySession implements ConnectionHandler {
     sendProgress(lastMessageTimeNs);
   }
 
+  private void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+    if (!connection.isClosed()) {
+      assembler.onCiphertext(ciphertextId, buffer, offset, length);
+    }
+  }
+
   private void recordRelayState(RelayTimeDecoder time, FeedFlagsDecoder flags, long receiveTimeNs) {
     if (time.sendTimeNs() != 0) {
       probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
@@ -208,18 +234,33 @@ final class RelaySession implements ConnectionHandler {
     }
     if (!flags.relayDegraded()) {
       lastHealthyTimeNs = receiveTimeNs;
-    } else if (receiveTimeNs - lastHealthyTimeNs > DEGRADED_TIMEOUT_NS
-        && credentials.relays().size() > 1) {
+    } else if (isStandby
+        || (receiveTimeNs - lastHealthyTimeNs > DEGRADED_TIMEOUT_NS
+            && credentials.relays().size() > 1)) {
       close("the relay is slow or has no leader");
     }
   }
 
+  /** Returns whether this session is now the active one. */
+  private boolean takeOverIfReady() {
+    if (isStandby && wasLiveRequested && !connection.isClosed()) {
+      isStandby = false;
+      assembler.setRelay(marketTime, spreadTargetNs);
+      observer.onPromoted();
+    }
+    return !isStandby;
+  }
+
+  private boolean isLiveRequested() {
+    return isStandby ? progressCount >= INITIAL_PROGRESS_COUNT : assembler.isLiveRequested();
+  }
+
   private void sendProgress(long nowNs) {
-    wasLiveRequested = assembler.isLiveRequested();
+    wasLiveRequested = isLiveRequested();
     codec
         .startMessage(progressEncoder)
         .nextBatchNumber(assembler.getNextBatchNumber())
-        .maxLagNs(assembler.takeMaxLagNs())
+        .maxLagNs(isStandby ? 0 : assembler.takeMaxLagNs())
         .isLiveRequested((short) (wasLiveRequested ? 1 : 0));
     probeSampler
         .sampleProbe()
@@ -227,8 +268,7 @@ final class RelaySession implements ConnectionHandler {
             codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
     codec.send(connection, progressEncoder);
     connection.flush();
-    boolean isInitial = progressCount < INITIAL_PROGRESS_COUNT;
-    progressCount += isInitial ? 1 : 0;
+    boolean isInitial = progressCount++ < INITIAL_PROGRESS_COUNT;
     nextProgressTimeNs = nowNs + (isInitial ? INITIAL_PROGRESS_INTERVAL_NS : PROGRESS_INTERVAL_NS);
   }
 }

@@ -13,11 +13,10 @@ import org.junit.jupiter.api.Test;
 class MarketTimeBracketTest {
   private static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
-  private final MarketTimeBracket bracket = new MarketTimeBracket();
-
   @Property(tries = 200)
   void containsMarketTimeUnderDriftAndStalls(
       @ForAll long seed, @ForAll @IntRange(min = -400, max = 400) int driftPpm) {
+    var bracket = new MarketTimeBracket();
     var random = new Random(seed);
     long originNs = random.nextLong() / 4;
     long trueTimeNs = 0;
@@ -35,11 +34,11 @@ class MarketTimeBracketTest {
       assertTrue(bracket.getLowerBoundNs(nowNs) <= EPOCH_NS + trueTimeNs);
       assertTrue(bracket.getUpperBoundNs(nowNs) >= EPOCH_NS + trueTimeNs);
     }
-    bracket.reset();
   }
 
   @Test
   void estimateIsExactOnSymmetricPath() {
+    var bracket = new MarketTimeBracket();
     bracket.addRelayTime(EPOCH_NS + 300, 600);
     bracket.addProbeArrival(0, EPOCH_NS + 300);
 
@@ -48,6 +47,7 @@ class MarketTimeBracketTest {
 
   @Test
   void forwardStepOfMarketTimeVoidsUpperBound() {
+    var bracket = new MarketTimeBracket();
     bracket.addRelayTime(EPOCH_NS + 300, 600);
     bracket.addProbeArrival(0, EPOCH_NS + 300);
 
@@ -58,6 +58,6 @@ class MarketTimeBracketTest {
   }
 
   private static long drawDelayNs(Random random) {
-    return 10_000 + random.nextInt(random.nextInt(10) == 0 ? 2_000_000_000 : 100_000);
+    return 10_000L + random.nextInt(random.nextInt(10) == 0 ? 2_000_000_000 : 100_000);
   }
 }

@@ -20,7 +20,7 @@ class BatchCacheTest {
     Map<Long, UnsafeBuffer> batches = new HashMap<>();
 
     for (int i = 0; i < 300; i++) {
-      long batchNumber = 1 + random.nextInt(40);
+      long batchNumber = 1L + random.nextInt(40);
       UnsafeBuffer batch = batches.computeIfAbsent(batchNumber, key -> createBatch(key, random));
       cache.add(new BatchView().wrap(batch, 0, batch.capacity()));
 

@@ -124,6 +124,28 @@ class FeedFaultTest {
     assertEquals(0, tree.participants.get(1).countLateAfter(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1000})
+  void returnsToRestartedRelayWithoutLateBatch(int batchIntervalMs) throws IOException {
+    startTree(1, LocalTopology.createDefault(), 1);
+    RecordingParticipant participant = tree.participants.getFirst();
+    tree.killNode("relay-1");
+    tree.runBatches(300);
+    tree.startRelay("relay-1");
+    tree.simulation.setTickNs(250_000);
+
+    for (int i = 0; participant.client.getRelayName().equals("relay-2"); i++) {
+      assertTrue(i * batchIntervalMs < 22_000);
+      tree.runBatches(1);
+      tree.simulation.runFor((batchIntervalMs - 1) * MILLISECOND_NS);
+    }
+    tree.runBatches(100);
+
+    tree.assertPromisesHold();
+    assertEquals(0, participant.countLateAfter(400));
+    assertEquals(0, tree.firstWorkerByRelay.get("relay-2").getStatus().participantCount());
+  }
+
   @Test
   void marksBatchesOfPausedRelayLate() throws IOException {
     startDefaultTree();
@@ -166,7 +188,7 @@ class FeedFaultTest {
     tree.assertPromisesHold();
     long nearTimeNs = tree.participants.get(1).getDelivery(690).timeNs();
     long farTimeNs = tree.participants.get(0).getDelivery(690).timeNs();
-    assertEquals(0, farTimeNs - nearTimeNs, 300_000);
+    assertEquals(0, (double) (farTimeNs - nearTimeNs), 300_000);
   }
 
   @ParameterizedTest

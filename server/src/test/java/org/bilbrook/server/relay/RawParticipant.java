@@ -44,7 +44,9 @@ final class RawParticipant {
     private long lastProbeTimeNs;
 
     Link(int port) {
-      connection = network.connect(new InetSocketAddress("127.0.0.1", port), Security.PLAIN, this);
+      connection =
+          network.connect(
+              InetSocketAddress.createUnresolved("127.0.0.1", port), Security.PLAIN, this);
     }
 
     Link logOn() {

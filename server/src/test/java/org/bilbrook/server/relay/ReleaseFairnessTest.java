@@ -122,9 +122,9 @@ class ReleaseFairnessTest {
 
     tree.assertPromisesHold();
     List<Received> last = tree.participants.stream().map(p -> p.getDelivery(200)).toList();
-    assertEquals(0, last.get(1).timeNs() - last.get(0).timeNs(), 80_000);
+    assertEquals(0, (double) (last.get(1).timeNs() - last.get(0).timeNs()), 80_000);
     assertEquals(tree.settings.maxPathCompensationNs(), last.get(2).compensationNs());
-    assertEquals(400_000, last.get(2).timeNs() - last.get(0).timeNs(), 80_000);
+    assertEquals(400_000, (double) (last.get(2).timeNs() - last.get(0).timeNs()), 80_000);
   }
 
   @Test
@@ -166,7 +166,7 @@ class ReleaseFairnessTest {
     tree.assertPromisesHold();
     for (RecordingParticipant participant : tree.participants) {
       Received received = participant.getDelivery(290);
-      assertEquals(0, received.timeNs() - received.releaseTimeNs(), 75_000);
+      assertEquals(0, (double) (received.timeNs() - received.releaseTimeNs()), 75_000);
     }
   }
 
