@@ -99,7 +99,7 @@ final class EnvelopeFit {
     rateVariance = 1 / ratePriorPrecision;
   }
 
-  /** Fits the rate and the offset at {@code nowNs} to the newest {@code blockCount} blocks. */
+  /** Like {@link #refineLine}, but first searches all rates for a better start. */
   void fitLine(TransitHistory history, int blockCount, double nowNs) {
     if (blockCount > SCATTER_RANK) {
       // A change of one direction's delay tilts the widest band, so the old rate competes with it.
@@ -107,9 +107,18 @@ final class EnvelopeFit {
       if (computeMisfit(history, blockCount, bandRate, nowNs)
           < computeMisfit(history, blockCount, rate, nowNs)) {
         rate = bandRate;
-        measure(history, blockCount, rate, nowNs);
       }
-      // The band rests on three points. One step of reweighted least squares uses them all.
+    }
+    refineLine(history, blockCount, nowNs);
+  }
+
+  /**
+   * Improves the rate by one step of reweighted least squares, and fits the offset at {@code
+   * nowNs}, to the newest {@code blockCount} blocks.
+   */
+  void refineLine(TransitHistory history, int blockCount, double nowNs) {
+    if (blockCount > SCATTER_RANK) {
+      measure(history, blockCount, rate, nowNs);
       double precision = uplink.timeMoment + downlink.timeMoment + ratePriorPrecision;
       double step =
           (uplink.crossMoment + downlink.crossMoment - rate * ratePriorPrecision) / precision;

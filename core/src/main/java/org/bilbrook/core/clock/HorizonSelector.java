@@ -14,13 +14,14 @@ final class HorizonSelector {
   private static final int MAX_COARSE_BLOCK_LENGTH = 12;
 
   private static final int MIN_SCORED_BLOCK_COUNT = 16;
+  private static final int SEARCH_BLOCK_COUNT = 8;
   private static final double OSCILLATOR_RATE_DEVIATION = 60e-6;
   private static final double SLEW_RATE_DEVIATION = 500e-6;
   private static final double MIN_CONTRADICTION_NS = 10_000;
   private static final double LOSS_SCALE_NS = 2_000;
   private static final double LOSS_GAIN = 1.0 / 32;
   private static final double LOSS_RATIO = 0.7;
-  private static final double LOSS_MARGIN = 0.02;
+  private static final double LOSS_MARGIN = 0.04;
 
   // The horizons, longest first. The first three share the long-term rate.
   private static final int LONG_TERM = 0;
@@ -38,6 +39,8 @@ final class HorizonSelector {
   private final EnvelopeFit[] fits = new EnvelopeFit[HORIZON_COUNT];
   private final double[] losses = new double[HORIZON_COUNT];
   private int horizon;
+  private int horizonCount;
+  private long searchEndBlock;
   private long blockCount;
   private long coarseBlockEnd;
   private long restartBlockCount;
@@ -84,17 +87,28 @@ final class HorizonSelector {
                 - queueingNs);
     blockCount++;
     boolean isScored = blockCount > MIN_SCORED_BLOCK_COUNT;
-    if (isScored) {
-      scoreHorizons(history, delayNs);
+    if (!isScored
+        || scoreHorizons(history, delayNs) > MIN_CONTRADICTION_NS
+        || horizon >= SLOW_SLEW) {
+      searchEndBlock = blockCount + SEARCH_BLOCK_COUNT;
     }
 
     int fineCount = history.getSize();
     int coarseCount = coarseHistory.getSize();
-    fits[LONG_TERM].fitLine(coarseHistory, coarseCount, nowNs);
+    // Searching all rates costs most of the time, and a clock that stays on its line needs none.
+    boolean isSearching = blockCount < searchEndBlock;
+    horizonCount = isSearching ? HORIZON_COUNT : SLOW_SLEW;
+    if (isSearching || blockCount % SEARCH_BLOCK_COUNT == 0) {
+      fits[LONG_TERM].fitLine(coarseHistory, coarseCount, nowNs);
+    } else {
+      fits[LONG_TERM].refineLine(coarseHistory, coarseCount, nowNs);
+    }
     fits[SLOW_WANDER].fitOffset(coarseHistory, Math.min(coarseCount, 5), nowNs, fits[LONG_TERM]);
     fits[FAST_WANDER].fitOffset(history, Math.min(fineCount, 10), nowNs, fits[LONG_TERM]);
-    fits[SLOW_SLEW].fitLine(history, fineCount, nowNs);
-    fits[FAST_SLEW].fitLine(history, Math.min(fineCount, 5), nowNs);
+    if (isSearching) {
+      fits[SLOW_SLEW].fitLine(history, fineCount, nowNs);
+      fits[FAST_SLEW].fitLine(history, Math.min(fineCount, 5), nowNs);
+    }
     if (isScored) {
       selectHorizon(delayNs - MIN_CONTRADICTION_NS - queueingNs);
     }
@@ -147,18 +161,24 @@ final class HorizonSelector {
   /**
    * Charges each horizon for how far its prediction puts the new minima below the path's delay.
    * Queueing cannot do that, so a burst of load never favours a horizon that follows it.
+   *
+   * @return that distance for the selected horizon
    */
-  private void scoreHorizons(TransitHistory history, double delayNs) {
+  private double scoreHorizons(TransitHistory history, double delayNs) {
     MinimumHistory uplink = history.uplink();
     MinimumHistory downlink = history.downlink();
-    for (int index = 0; index < HORIZON_COUNT; index++) {
+    double selectedDeficitNs = 0;
+    for (int index = 0; index < horizonCount; index++) {
       double uplinkNs = uplink.getTransitNs(0, 0, 0) + fits[index].getOffsetNs(uplink.getTimeNs(0));
       double downlinkNs =
           downlink.getTransitNs(0, 0, 0) - fits[index].getOffsetNs(downlink.getTimeNs(0));
       double deficitNs = Math.max(0, delayNs - Math.min(uplinkNs, downlinkNs));
       losses[index] +=
           LOSS_GAIN * (Math.log1p(Numbers.square(deficitNs / LOSS_SCALE_NS)) - losses[index]);
+      selectedDeficitNs = index == horizon ? deficitNs : selectedDeficitNs;
     }
+    Arrays.fill(losses, horizonCount, HORIZON_COUNT, losses[FAST_WANDER]);
+    return selectedDeficitNs;
   }
 
   /**
@@ -167,7 +187,7 @@ final class HorizonSelector {
    */
   private void selectHorizon(double minHalfRoundTripNs) {
     horizon = LONG_TERM;
-    for (int index = 1; index < HORIZON_COUNT; index++) {
+    for (int index = 1; index < horizonCount; index++) {
       boolean isBetter =
           fits[index].getHalfRoundTripNs() >= minHalfRoundTripNs
               && losses[index] < LOSS_RATIO * losses[horizon] - LOSS_MARGIN;

@@ -19,6 +19,9 @@ final class OffsetEstimator {
   /** Typical movement of a healthy clock around its baseline. */
   private static final double WANDER_DEVIATION_NS = 5_000;
 
+  /** The link's deviation errs on the high side, for safety. Published probabilities must not. */
+  private static final double TYPICAL_NOISE_SHARE = 0.45;
+
   final JitterModel jitter = new JitterModel();
   final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
@@ -170,7 +173,8 @@ final class OffsetEstimator {
     double deviationNs =
         Math.sqrt(
             readings.getOffsetVariance()
-                + Numbers.square(Math.min(link.getDeviationNs(), 2 * WANDER_DEVIATION_NS))
+                + Numbers.square(
+                    Math.min(TYPICAL_NOISE_SHARE * link.getDeviationNs(), WANDER_DEVIATION_NS))
                 + Math.max(
                     0,
                     Numbers.square(asymmetry.getDeviationNs())
