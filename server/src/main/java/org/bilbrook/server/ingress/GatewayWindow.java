@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 /** What {@link SlotCloser} knows about one gateway. All times are market times. */
 final class GatewayWindow {
+  final Logon logon;
   final SlotCloser.FirmCredit firmCredit;
 
   /** The gateway has promised that no later order has a time below this. */
@@ -22,7 +23,8 @@ final class GatewayWindow {
   /** The part of the current stall that was charged to this gateway. */
   long stallChargeNs;
 
-  GatewayWindow(SlotCloser.FirmCredit firmCredit) {
+  GatewayWindow(Logon logon, SlotCloser.FirmCredit firmCredit) {
+    this.logon = logon;
     this.firmCredit = firmCredit;
   }
 

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.RefusalReason;
@@ -26,7 +27,9 @@ final class IngressMonitor {
   private static final long PERCENTILE_PERIOD_NS = SECONDS.toNanos(1);
 
   private final int sourceId;
+  private final NanoClock clock;
   private final TokenBucket logLines;
+  private final TokenBucket expiredWaitLines;
   private final Histogram windowsNs = new Histogram(1000, MAX_RECORDED_WINDOW_NS, 2);
   private final long[] refusedCounts = new long[RefusalReason.values().length];
   private long suppressedLineCount;
@@ -34,14 +37,18 @@ final class IngressMonitor {
   private long replyCount;
   private long acceptedCount;
   private long flooredRunCount;
+  private long expiredWaitCount;
   private long disconnectCount;
   private long percentileDueNs;
   private long windowP50Ns;
   private long windowP99Ns;
 
-  IngressMonitor(int sourceId, long nowNs) {
+  IngressMonitor(int sourceId, NanoClock clock) {
+    long nowNs = clock.nanoTime();
+    this.clock = clock;
     this.sourceId = sourceId;
     logLines = new TokenBucket(LOG_LINES_PER_SECOND, LOG_BURST_COUNT, nowNs);
+    expiredWaitLines = new TokenBucket(2, 2, nowNs);
     percentileDueNs = nowNs;
   }
 
@@ -76,6 +83,19 @@ final class IngressMonitor {
     }
   }
 
+  void recordExpiredWait(Logon logon, long latenessNs, long lateFirmCount) {
+    expiredWaitCount++;
+    long nowNs = clock.nanoTime();
+    // A shared stall ends many waits at once, and one line describes them all.
+    if (expiredWaitLines.tryTakeToken(nowNs) && tryLog(nowNs)) {
+      LOG.info(
+          "Closing slots without {}: its frame is {} us late; {} firms are late",
+          logon,
+          latenessNs / 1000,
+          lateFirmCount);
+    }
+  }
+
   /** Records a connection that the worker closes; {@code peer} is a session or an address. */
   void recordDisconnect(Object peer, DisconnectCode code, String reason, long nowNs) {
     disconnectCount++;
@@ -105,7 +125,6 @@ final class IngressMonitor {
       List<GatewaySession> sessions,
       long frameIntervalNs,
       long retainedBytes,
-      long expiredWaitCount,
       long nowNs) {
     if (nowNs - percentileDueNs >= 0) {
       percentileDueNs = nowNs + PERCENTILE_PERIOD_NS;

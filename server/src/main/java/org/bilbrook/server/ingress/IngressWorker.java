@@ -72,8 +72,8 @@ public final class IngressWorker implements Agent {
     marketClock = config.marketClock();
     long nowNs = clock.nanoTime();
     long maxWindowNs = config.clockSettings().maxWindowNs();
-    monitor = new IngressMonitor(config.sourceId(), nowNs);
-    closer = new SlotCloser(config.settings(), maxWindowNs);
+    monitor = new IngressMonitor(config.sourceId(), clock);
+    closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
     pacer = new FramePacer(config.settings());
@@ -92,7 +92,7 @@ public final class IngressWorker implements Agent {
     fragmentDueNs = nowNs;
     maintenanceDueNs = nowNs;
     statusDueNs = nowNs;
-    status = monitor.createStatus(false, List.of(), pacer.getFrameIntervalNs(), 0, 0, nowNs);
+    status = monitor.createStatus(false, List.of(), pacer.getFrameIntervalNs(), 0, nowNs);
   }
 
   /** Returns the address at which the worker accepts gateways. */
@@ -187,7 +187,6 @@ public final class IngressWorker implements Agent {
               openSessions,
               pacer.getFrameIntervalNs(),
               fragments.getRetainedBytes(),
-              closer.getExpiredWaitCount(),
               nowNs);
     }
   }

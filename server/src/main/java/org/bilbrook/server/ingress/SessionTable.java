@@ -70,7 +70,7 @@ final class SessionTable {
             config.random().nextLong(1, Long.MAX_VALUE),
             limits,
             new GatewayClockEstimator(logon.gatewayId(), config.clockSettings()),
-            closer.addWindow(firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
+            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
     session.tradingUntilTimeNs = nowNs;

@@ -32,6 +32,7 @@ final class SlotCloser {
 
   private final IngressSettings settings;
   private final long maxWindowNs;
+  private final IngressMonitor monitor;
   private final Int2ObjectHashMap<FirmCredit> creditsByFirmId = new Int2ObjectHashMap<>();
   private final ArrayList<GatewayWindow> windows = new ArrayList<>();
   private final List<GatewayWindow> lateWindows = new ArrayList<>();
@@ -39,9 +40,9 @@ final class SlotCloser {
   private long scanNumber;
   private long previousDrainTimeNs;
   private long graceEndNs;
-  private long expiredWaitCount;
 
-  SlotCloser(IngressSettings settings, long maxWindowNs) {
+  SlotCloser(IngressSettings settings, long maxWindowNs, IngressMonitor monitor) {
+    this.monitor = monitor;
     this.settings = settings;
     this.maxWindowNs = maxWindowNs;
   }
@@ -51,16 +52,12 @@ final class SlotCloser {
     return closedThroughNs;
   }
 
-  /** Returns how often slots were closed without a late gateway's watermark. */
-  long getExpiredWaitCount() {
-    return expiredWaitCount;
-  }
-
   /** Adds a window, which is awaited from its first watermark on. */
-  GatewayWindow addWindow(int firmId, long nowNs) {
+  GatewayWindow addWindow(Logon logon, int firmId, long nowNs) {
     long capacityNs = CREDIT_CAPACITY_IN_WINDOWS * maxWindowNs;
     var window =
         new GatewayWindow(
+            logon,
             creditsByFirmId.computeIfAbsent(
                 firmId,
                 _ -> new FirmCredit(new TokenBucket(CREDIT_NS_PER_SECOND, capacityNs, nowNs))));
@@ -128,7 +125,7 @@ final class SlotCloser {
       if (window.isAwaited) {
         horizonNs = Math.min(horizonNs, window.watermarkNs);
       } else {
-        expiredWaitCount++;
+        monitor.recordExpiredWait(window.logon, latenessNs, lateFirmCount);
       }
     }
     return horizonNs;
