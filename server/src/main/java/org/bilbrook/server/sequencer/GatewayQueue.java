@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
  * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a handed time
- * is therefore the largest bound among the runs that still have an order or a time pending.
+ * is therefore at least the largest bound among the runs that still have an order or a time pending.
  */
 final class GatewayQueue {
   /** With more runs than this in use, neighbouring refusals merge even if their reasons differ. */
@@ -37,6 +37,12 @@ final class GatewayQueue {
   private int takenCount;
   private int declaredBoundNs;
 
+  // A sliding maximum in constant time: the runs form two generations, and the older one's maximum
+  // is forgotten when its last run is removed.
+  private @Nullable Run lastOlderRun;
+  private int olderBoundNs;
+  private int newerBoundNs;
+
   GatewayQueue(int gatewayId, long nextGatewaySequence, RunPool runPool) {
     this.gatewayId = gatewayId;
     this.runPool = runPool;
@@ -46,6 +52,10 @@ final class GatewayQueue {
 
   int getGatewayId() {
     return gatewayId;
+  }
+
+  boolean hasTakenOrders() {
+    return takenCount > 0;
   }
 
   boolean isEmpty() {
@@ -67,8 +77,9 @@ final class GatewayQueue {
   }
 
   /** Queues accepted orders, and returns their run for the caller to complete. */
-  Run addAccepted(int count, DirectBuffer buffer, int recordsOffset, int recordsLength) {
+  Run addAccepted(int count, int boundNs, DirectBuffer buffer, int recordsOffset, int recordsLength) {
     records.appendBytes(buffer, recordsOffset, recordsLength);
+    newerBoundNs = Math.max(newerBoundNs, boundNs);
     Run run = appendRun(null, count);
     run.queuedCount = count;
     return run;
@@ -106,10 +117,7 @@ final class GatewayQueue {
    * Prepares for a batch in which the ordering may move this gateway's times by {@code extraNs}.
    */
   void startBatch(long extraNs) {
-    int maxBoundNs = 0;
-    for (Run run = firstRun; run != null; run = run.next) {
-      maxBoundNs = Math.max(maxBoundNs, run.boundNs);
-    }
+    long maxBoundNs = Math.max(olderBoundNs, newerBoundNs);
     declaredBoundNs = Math.clamp(maxBoundNs + extraNs, 0, Integer.MAX_VALUE);
     currentRun = firstRun;
   }
@@ -201,6 +209,7 @@ final class GatewayQueue {
     for (Run run = firstRun; run != null; run = run.next) {
       if (run.undecidedCount > 0) {
         requireNonNull(run.progress).retainFragment(run.fragmentNumber);
+        return;
       }
     }
   }
@@ -232,7 +241,6 @@ final class GatewayQueue {
     run.undecidedCount = count;
     run.queuedCount = 0;
     run.maxTimeNs = Long.MIN_VALUE;
-    run.boundNs = 0;
     if (lastRun == null) {
       firstRun = run;
     } else {
@@ -247,6 +255,11 @@ final class GatewayQueue {
     firstRun = run.next;
     if (firstRun == null) {
       lastRun = null;
+    }
+    if (lastOlderRun == null || run.equals(lastOlderRun)) {
+      olderBoundNs = firstRun == null ? 0 : newerBoundNs;
+      newerBoundNs = 0;
+      lastOlderRun = lastRun;
     }
     runPool.releaseRun(run);
   }

@@ -30,8 +30,8 @@ final class OrderMerger {
   private static final int MAX_RESULT_COUNT = 4096;
   private static final int MAX_RESULT_BYTES = 192 * 1024;
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
-  private static final int MAX_BACKLOG_ORDER_COUNT = 3 * PendingTimes.MAX_SELECTED_COUNT;
-  private static final int MAX_BACKLOG_RUN_COUNT = 32 * 1024;
+  private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
+  private static final int MAX_BACKLOG_RUN_COUNT = 4 * 1024;
 
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
   private final int[] maxPayloadLengths = new int[Limits.MAX_GATEWAY_COUNT];
@@ -205,14 +205,10 @@ final class OrderMerger {
         orderCount,
         resultCount);
     unpublishedModel = NO_MODEL;
-    for (int i = 0; i < activeQueues.size(); i++) {
-      GatewayQueue queue = activeQueues.get(i);
-      queue.startBatch(getMovementNs(queue.getGatewayId()));
-    }
     orderer.orderKeys(times.getSelectedKeys(), orderCount, model, baseTimeNs, tieSeed);
     writeOrders(baseTimeNs);
     for (int index = orderCount; index < recordCount; index++) {
-      queues[resultGatewayIds.pollInt()].takeResult(batch, index, baseTimeNs);
+      prepareQueue(resultGatewayIds.pollInt()).takeResult(batch, index, baseTimeNs);
     }
     return batch.getLength();
   }
@@ -272,10 +268,18 @@ final class OrderMerger {
       int gatewayId = BatchOrderer.getGatewayId(keys[i]);
       long correctedTimeNs =
           baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[i]) - penaltiesNs[gatewayId];
-      long stampNs = queues[gatewayId].takeOrder(batch, i, correctedTimeNs);
+      long stampNs = prepareQueue(gatewayId).takeOrder(batch, i, correctedTimeNs);
       stampOffsetsNs[i] =
           Math.clamp(stampNs - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
+  }
+
+  private GatewayQueue prepareQueue(int gatewayId) {
+    GatewayQueue queue = queues[gatewayId];
+    if (!queue.hasTakenOrders()) {
+      queue.startBatch(getMovementNs(gatewayId));
+    }
+    return queue;
   }
 
   /** Returns how far the model, a clamp and the neighbour pass can move a gateway's orders. */
@@ -293,10 +297,9 @@ final class OrderMerger {
     int limit = recordsOffset + header.recordsLength();
     int newOffset = validateRecords(header, recordsOffset, knownCount);
     int newCount = header.count() - knownCount;
-    Run run = queue.addAccepted(newCount, buffer, newOffset, limit - newOffset);
+    Run run = queue.addAccepted(newCount, header.boundNs(), buffer, newOffset, limit - newOffset);
     pendingBytes += limit - newOffset;
     run.baseStampNs = header.baseStampNs();
-    run.boundNs = header.boundNs();
     if (header.kind() == RunKind.RESULTS) {
       for (int i = 0; i < newCount; i++) {
         resultGatewayIds.addInt(gatewayId);

@@ -16,7 +16,6 @@ final class Run {
 
   long baseStampNs;
   long maxTimeNs;
-  int boundNs;
   long fragmentNumber;
   @Nullable FragmentProgress progress;
   @Nullable Run next;
