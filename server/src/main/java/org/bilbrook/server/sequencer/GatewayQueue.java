@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
  * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a handed time
- * is therefore at least the largest bound among the runs that still have an order or a time pending.
+ * is therefore at least the largest bound among the runs that still have an order or a time
+ * pending.
  */
 final class GatewayQueue {
   /** With more runs than this in use, neighbouring refusals merge even if their reasons differ. */
@@ -77,7 +78,8 @@ final class GatewayQueue {
   }
 
   /** Queues accepted orders, and returns their run for the caller to complete. */
-  Run addAccepted(int count, int boundNs, DirectBuffer buffer, int recordsOffset, int recordsLength) {
+  Run addAccepted(
+      int count, int boundNs, DirectBuffer buffer, int recordsOffset, int recordsLength) {
     records.appendBytes(buffer, recordsOffset, recordsLength);
     newerBoundNs = Math.max(newerBoundNs, boundNs);
     Run run = appendRun(null, count);
