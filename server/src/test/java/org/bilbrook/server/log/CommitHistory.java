@@ -49,9 +49,9 @@ final class CommitHistory {
     assertTrue(ledTerms.add(term), "two leaders in term " + term);
   }
 
-  /** Accepts the loss of all commits from {@code ordinal} on, after a forced recovery. */
-  void discardFrom(int ordinal) {
-    commits.subList(ordinal, commits.size()).clear();
+  /** Accepts the loss of all commits from {@code index} on, after a forced recovery. */
+  void discardFromIndex(long index) {
+    commits.removeIf(commit -> commit.index() >= index);
   }
 
   /** Checks that {@code reader} returns exactly the commits in its range, and returns how many. */

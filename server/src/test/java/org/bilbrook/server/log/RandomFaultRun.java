@@ -13,6 +13,8 @@ import java.util.Random;
 import java.util.Set;
 import org.bilbrook.server.log.consensus.GateBypass;
 import org.bilbrook.server.log.storage.LogFiles;
+import org.bilbrook.server.log.storage.LogLoader;
+import org.bilbrook.server.log.storage.LogTail;
 import org.bilbrook.server.log.storage.Metadata;
 import org.bilbrook.transport.Simulation;
 
@@ -132,13 +134,18 @@ final class RandomFaultRun {
     }
   }
 
-  /** Damages a segment that is loaded at the next start. */
+  /** Damages a file that is loaded at the next start. */
   private void flipBitInTail(MemoryDisk disk) {
-    long[] snapshotNumbers = LogFiles.selectSnapshotNumbers(disk.listNames());
-    long number = snapshotNumbers.length == 0 ? 0 : snapshotNumbers[snapshotNumbers.length - 1];
-    byte[] content = disk.readAll(LogFiles.getSegmentName(number));
-    if (content != null && content.length > 0) {
-      disk.flipBit(LogFiles.getSegmentName(number), random.nextInt(content.length));
+    var tail = new LogTail(SEGMENT_LENGTH, () -> 0);
+    LogLoader.load(disk, tail);
+    String name =
+        random.nextInt(4) == 0
+            ? LogFiles.SNAPSHOT_NAMES.get(random.nextInt(LogFiles.SNAPSHOT_NAMES.size()))
+            : LogFiles.getSegmentName(tail.getSnapshot().getSegmentNumber());
+    byte[] content = disk.readAll(name);
+    // A replica refuses to start if neither the first segment nor any snapshot is usable.
+    if (content != null && content.length > 0 && disk.exists(LogFiles.getSegmentName(0))) {
+      disk.flipBit(name, random.nextInt(content.length));
     }
   }
 

@@ -153,7 +153,7 @@ public final class Consensus implements Agent {
     diskStall.update(nowNs, writer.hasPendingWrites(), writer.getWriteCount());
     deliveryStall.update(nowNs, deliveredPosition < tail.getCommitPosition(), deliveredPosition);
     long stallNs = Math.max(diskStall.getStallNs(), deliveryStall.getStallNs());
-    workCount += recovery.doWork() + election.doWork(stallNs < stallTimeoutNs);
+    workCount += recovery.doWork() + election.doWork(stallNs < clock.getBaseTimeoutNs() / 2);
     if (nowNs >= nextStatusNs) {
       nextStatusNs = nowNs + clock.getHeartbeatIntervalNs();
       for (Peer peer : context.peers()) {
@@ -186,10 +186,10 @@ public final class Consensus implements Agent {
   }
 
   private void superviseLeadership() {
-    // A positive lag shows that the followers' disks work. A whole segment of it means that the
+    // A positive lag shows that the followers' disks work. Two segments of it mean that the
     // tail is about to fill, since no snapshot can be stored.
     long diskLag = tail.getCommitPosition() - tail.getDurablePosition();
-    if (diskLag > tail.getSegmentLength()
+    if (diskLag > 2L * tail.getSegmentLength()
         || (diskLag > 0 && diskStall.getStallNs() >= stallTimeoutNs)) {
       leader.resign("the local disk has stalled");
     } else if (deliveryStall.getStallNs() >= stallTimeoutNs) {

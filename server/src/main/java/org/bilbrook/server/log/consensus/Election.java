@@ -68,6 +68,10 @@ final class Election {
     if (follower.pollLeaderDisconnected()) {
       nextAttemptNs = clock.getNowNs();
     }
+    if (leader.isActive()) {
+      // A leader that resigns lets the others stand first.
+      nextAttemptNs = clock.getNowNs() + clock.getBaseTimeoutNs() / 2;
+    }
     if (hasLiveLeader()) {
       isPreVoting = false;
       isCandidate = false;

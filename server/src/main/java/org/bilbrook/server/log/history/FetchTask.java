@@ -132,6 +132,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
       return Progress.ADVANCED;
     }
     close();
+    history.checkPredecessor(segmentNumber);
     context.disk().rename(TEMPORARY_NAME, name);
     history.addSegment(segmentNumber);
     if (history.isComplete()) {

@@ -40,7 +40,6 @@ public final class History implements SegmentReader.Range {
     this.disk = disk;
     this.tail = tail;
     firstRetainedNumber = LogFiles.loadFirstRetainedNumber(disk);
-    refreshListing();
   }
 
   @Override
@@ -91,7 +90,7 @@ public final class History implements SegmentReader.Range {
         : "backfilling history from " + LogFiles.getSegmentName(firstNumber - 1) + " downwards";
   }
 
-  /** Lists the directory after an installed snapshot, and returns false while that is pending. */
+  /** Lists the directory after a start or an installed snapshot; false until that is durable. */
   boolean refreshListing() {
     long baseNumber = tail.getBaseSegmentNumber();
     if (baseNumber == listedBaseNumber) {
@@ -101,14 +100,16 @@ public final class History implements SegmentReader.Range {
       return false;
     }
     olderNumbers.clear();
-    Arrays.stream(LogFiles.selectSegmentNumbers(disk.listNames()))
-        .filter(number -> number < baseNumber)
-        .forEach(olderNumbers::add);
+    long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
+    long firstNumber =
+        Math.max(
+            LogFiles.findRunStart(numbers, baseNumber), Math.min(firstRetainedNumber, baseNumber));
+    Arrays.stream(numbers).filter(number -> number < firstNumber).forEach(olderNumbers::add);
     // A crash may have come between raising the first retained number and deleting the file.
     NavigableSet<Long> expiredNumbers = olderNumbers.headSet(firstRetainedNumber, false);
     expiredNumbers.forEach(number -> disk.delete(LogFiles.getSegmentName(number)));
     expiredNumbers.clear();
-    extendCompleteRange(baseNumber);
+    firstCompleteNumber = firstNumber;
     listedBaseNumber = baseNumber;
     return true;
   }
@@ -156,6 +157,25 @@ public final class History implements SegmentReader.Range {
       reportDamage(segmentNumber + 1);
     }
     return checksum;
+  }
+
+  /**
+   * Sets aside an older local segment unless it leads to the fetched one in the buffer. A replica
+   * that missed a forced recovery may hold segments that are valid but no longer part of the log.
+   */
+  void checkPredecessor(long fetchedNumber) {
+    long number = fetchedNumber - 1;
+    if (!olderNumbers.contains(number)) {
+      return;
+    }
+    int lastChecksum = getBuffer().getPreviousChecksum();
+    if (!getBuffer().read(disk, number, 0, tail.getSegmentLength())
+        || !getBuffer().verify(number, lastChecksum)) {
+      String name = LogFiles.getSegmentName(number);
+      LOGGER.error("{} in {} is not part of the log, and is renamed", name, disk);
+      disk.rename(name, name + ".rejected");
+      olderNumbers.remove(number);
+    }
   }
 
   /** Records that a verified copy of the segment is now on disk. */

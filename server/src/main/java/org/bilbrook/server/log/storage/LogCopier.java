@@ -57,12 +57,7 @@ public final class LogCopier {
     copyTail(tail);
     long firstNumber = copyHistory(snapshot, previous.getSnapshot().getSegmentNumber());
     if (snapshot.getSegmentNumber() > 0) {
-      snapshot.store(target);
-    }
-    for (long number : LogFiles.selectSnapshotNumbers(target.listNames())) {
-      if (number != snapshot.getSegmentNumber()) {
-        target.delete(LogFiles.getSnapshotName(number));
-      }
+      snapshot.withFirstStaleSegmentNumber(snapshot.getSegmentNumber()).storeAsOwn(target);
     }
     LogFiles.storeFirstRetainedNumber(target, firstNumber);
     long term = Math.max(metadata.term(), tail.getVersion().lastTerm());

@@ -2,6 +2,7 @@ package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.bilbrook.server.log.CorruptLogException;
@@ -15,9 +16,15 @@ public final class LogFiles {
   public static final String METADATA_NAME = "metadata";
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /**
+   * A replica's own snapshots alternate between the first two, and the third holds one from a
+   * leader. The names are fixed so that a start need not list a directory of many segments.
+   */
+  public static final List<String> SNAPSHOT_NAMES =
+      List.of("even.snapshot", "odd.snapshot", "installed.snapshot");
+
   private static final String RETENTION_NAME = "retention";
   private static final String SEGMENT_SUFFIX = ".segment";
-  private static final String SNAPSHOT_SUFFIX = ".snapshot";
   private static final int DIGIT_COUNT = 12;
   private static final int FORMAT_VERSION = 1;
   private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
@@ -25,22 +32,28 @@ public final class LogFiles {
   private LogFiles() {}
 
   public static String getSegmentName(long segmentNumber) {
-    return formatNumber(segmentNumber) + SEGMENT_SUFFIX;
-  }
-
-  /** Returns the name of the snapshot of everything before the segment. */
-  public static String getSnapshotName(long segmentNumber) {
-    return formatNumber(segmentNumber) + SNAPSHOT_SUFFIX;
+    String digits = Long.toString(segmentNumber);
+    return "0".repeat(DIGIT_COUNT - digits.length()) + digits + SEGMENT_SUFFIX;
   }
 
   /** Returns the numbers of the segments among {@code names}, ascending. */
   public static long[] selectSegmentNumbers(List<String> names) {
-    return selectNumbers(names, SEGMENT_SUFFIX);
+    return names.stream()
+        .filter(
+            name -> name.startsWith(SEGMENT_SUFFIX, DIGIT_COUNT) && name.endsWith(SEGMENT_SUFFIX))
+        .filter(name -> name.chars().limit(DIGIT_COUNT).allMatch(Character::isDigit))
+        .mapToLong(name -> Long.parseLong(name, 0, DIGIT_COUNT, 10))
+        .sorted()
+        .toArray();
   }
 
-  /** Returns the numbers of the snapshots among {@code names}, ascending. */
-  public static long[] selectSnapshotNumbers(List<String> names) {
-    return selectNumbers(names, SNAPSHOT_SUFFIX);
+  /** Returns the lowest number from which {@code numbers} has no gap up to {@code endNumber}. */
+  public static long findRunStart(long[] numbers, long endNumber) {
+    long number = endNumber;
+    while (Arrays.binarySearch(numbers, number - 1) >= 0) {
+      number--;
+    }
+    return number;
   }
 
   /** Returns the number below which retention has deleted every segment. */
@@ -89,19 +102,5 @@ public final class LogFiles {
     var checksum = new CRC32C();
     checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
     return (int) checksum.getValue();
-  }
-
-  private static String formatNumber(long number) {
-    String digits = Long.toString(number);
-    return "0".repeat(DIGIT_COUNT - digits.length()) + digits;
-  }
-
-  private static long[] selectNumbers(List<String> names, String suffix) {
-    return names.stream()
-        .filter(name -> name.length() == DIGIT_COUNT + suffix.length() && name.endsWith(suffix))
-        .filter(name -> name.chars().limit(DIGIT_COUNT).allMatch(Character::isDigit))
-        .mapToLong(name -> Long.parseLong(name, 0, DIGIT_COUNT, 10))
-        .sorted()
-        .toArray();
   }
 }

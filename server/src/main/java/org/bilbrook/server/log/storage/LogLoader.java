@@ -1,6 +1,8 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.server.log.CorruptLogException;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ public final class LogLoader {
   private final LogTail tail;
   private final RecordView view;
   private final int segmentLength;
+  private final List<String> damagedSnapshotNames = new ArrayList<>();
   private long commitPosition;
   private boolean hasLostRecords;
 
@@ -37,10 +40,11 @@ public final class LogLoader {
   /** Loads a replica's directory for writing, and returns its metadata. */
   public static Metadata recover(Disk disk, LogTail tail) {
     Metadata stored = Metadata.load(disk);
-    boolean isComplete = load(disk, tail);
+    var loader = new LogLoader(disk, tail);
+    boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});
     if (!isComplete) {
-      LOGGER.warn("Committed records after {} are damaged in {}", tail.getVersion(), disk);
+      LOGGER.warn("{} is damaged; the usable log ends at {}", disk, tail.getVersion());
     }
     var metadata =
         new Metadata(
@@ -48,33 +52,37 @@ public final class LogLoader {
     if (!metadata.equals(stored)) {
       metadata.store(disk);
     }
+    loader.damagedSnapshotNames.forEach(disk::delete);
     return metadata;
   }
 
   /** Loads without modifying the disk, and returns false if committed records are missing. */
   public static boolean load(Disk disk, LogTail tail) {
-    var loader = new LogLoader(disk, tail);
-    loader.loadSnapshot();
-    loader.loadRecords();
-    return !loader.hasLostRecords;
+    return new LogLoader(disk, tail).loadLog();
+  }
+
+  private boolean loadLog() {
+    loadSnapshot();
+    loadRecords();
+    return !hasLostRecords;
   }
 
   private void loadSnapshot() {
-    long[] numbers = LogFiles.selectSnapshotNumbers(disk.listNames());
-    for (int index = numbers.length - 1; index >= 0; index--) {
-      byte[] content = disk.readAll(LogFiles.getSnapshotName(numbers[index]));
-      Snapshot snapshot = content == null ? null : Snapshot.decode(content);
-      if (snapshot != null) {
+    for (String name : LogFiles.SNAPSHOT_NAMES) {
+      byte[] content = disk.readAll(name);
+      Snapshot snapshot = content == null ? Snapshot.INITIAL : Snapshot.decode(content);
+      if (snapshot == null) {
+        damagedSnapshotNames.add(name);
+      } else if (snapshot.getSegmentNumber() > tail.getSnapshot().getSegmentNumber()) {
         tail.reset(snapshot);
-        hasLostRecords = index < numbers.length - 1;
-        return;
       }
     }
-    if (numbers.length > 0 && !disk.exists(LogFiles.getSegmentName(0))) {
+    // The damaged one may have been the latest, and the log may go on beyond the tail's capacity.
+    hasLostRecords = !damagedSnapshotNames.isEmpty();
+    if (hasLostRecords && tail.getEndPosition() == 0 && !disk.exists(LogFiles.getSegmentName(0))) {
       throw new CorruptLogException(
-          "every snapshot in " + disk + " is damaged; empty the directory to restore from peers");
+          "every snapshot in " + disk + " is damaged; move the directory aside to refill it");
     }
-    hasLostRecords = numbers.length > 0;
   }
 
   private void loadRecords() {

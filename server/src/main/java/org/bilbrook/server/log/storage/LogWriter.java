@@ -132,7 +132,7 @@ public final class LogWriter implements Agent {
    */
   private void installSnapshot(Snapshot snapshot) {
     onClose();
-    snapshot.store(disk);
+    snapshot.storeAsInstalled(disk);
     countWrite();
     snapshot.deleteStaleSegments(disk, this::countWrite);
   }

@@ -31,6 +31,11 @@ public final class SegmentBuffer {
         : OptionalInt.empty();
   }
 
+  /** Returns the checksum of the last record before the verified segment in the buffer. */
+  public int getPreviousChecksum() {
+    return view.moveTo(0).getPreviousChecksum();
+  }
+
   /** Reads a range of a segment to the same offset here; false if it is missing or unreadable. */
   public boolean read(Disk disk, long segmentNumber, int offset, int length) {
     try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(segmentNumber))) {

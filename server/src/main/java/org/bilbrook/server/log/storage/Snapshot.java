@@ -98,8 +98,13 @@ public final class Snapshot {
     return new Snapshot(segmentNumber, number, lastRecord, state);
   }
 
-  void store(Disk disk) {
-    disk.replace(LogFiles.getSnapshotName(segmentNumber), encode());
+  /** Stores a snapshot of the records in {@code disk}, usually beside the previous one. */
+  void storeAsOwn(Disk disk) {
+    disk.replace(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encode());
+  }
+
+  void storeAsInstalled(Disk disk) {
+    disk.replace(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
   }
 
   /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
@@ -111,7 +116,7 @@ public final class Snapshot {
           progressListener.run();
         }
       }
-      withFirstStaleSegmentNumber(segmentNumber).store(disk);
+      withFirstStaleSegmentNumber(segmentNumber).storeAsInstalled(disk);
     }
   }
 }

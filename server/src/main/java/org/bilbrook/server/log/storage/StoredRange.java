@@ -1,6 +1,5 @@
 package org.bilbrook.server.log.storage;
 
-import java.util.Arrays;
 import org.bilbrook.server.log.CorruptLogException;
 
 /** The committed part of a log directory, determined once and without modifying it. */
@@ -22,7 +21,7 @@ public final class StoredRange implements SegmentReader.Range {
   public static StoredRange load(Disk disk, int segmentLength) {
     long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
     if (!disk.exists(LogFiles.METADATA_NAME)
-        && LogFiles.selectSnapshotNumbers(disk.listNames()).length == 0) {
+        && LogFiles.SNAPSHOT_NAMES.stream().noneMatch(disk::exists)) {
       return loadExport(disk, segmentLength, numbers);
     }
     var tail = new LogTail(segmentLength, () -> 0);
@@ -31,7 +30,7 @@ public final class StoredRange implements SegmentReader.Range {
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
             ? snapshot.getSegmentNumber()
-            : findRunStart(numbers, snapshot.getSegmentNumber());
+            : LogFiles.findRunStart(numbers, snapshot.getSegmentNumber());
     return new StoredRange(
         tail.getLogId(), firstNumber * segmentLength, tail.getLastReadablePosition());
   }
@@ -69,15 +68,8 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(), findRunStart(numbers, lastNumber) * segmentLength, last.getPosition());
-  }
-
-  /** Returns the lowest number from which {@code numbers} has no gap up to {@code endNumber}. */
-  private static long findRunStart(long[] numbers, long endNumber) {
-    long number = endNumber;
-    while (Arrays.binarySearch(numbers, number - 1) >= 0) {
-      number--;
-    }
-    return number;
+        last.getLogId(),
+        LogFiles.findRunStart(numbers, lastNumber) * segmentLength,
+        last.getPosition());
   }
 }

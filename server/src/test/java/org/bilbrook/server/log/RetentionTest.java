@@ -1,0 +1,134 @@
+package org.bilbrook.server.log;
+
+import static org.bilbrook.server.log.SimulatedLogCluster.SEGMENT_LENGTH;
+import static org.bilbrook.server.log.SimulatedLogCluster.startCluster;
+import static org.bilbrook.server.log.SimulatedLogCluster.toNanos;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.bilbrook.server.log.storage.LogCopier;
+import org.bilbrook.server.log.storage.LogFiles;
+import org.bilbrook.server.log.storage.SegmentReader;
+import org.bilbrook.server.log.storage.StoredRange;
+import org.junit.jupiter.api.Test;
+
+/** Deletion of old segments, export and backup. */
+class RetentionTest {
+  private static final int RETAINED_COUNT = 10;
+  private static final LogSettings SIZE_LIMIT =
+      new LogSettings(200, 1000, 0, 0, RETAINED_COUNT * SEGMENT_LENGTH, "", 1 << 20);
+
+  @Test
+  void deletesBySizeAndBackfillsOnlyWhatIsRetained() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    cluster.awaitCommits(1000);
+    SimulatedReplica wiped = cluster.listFollowers().getFirst();
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.runUntil(() -> cluster.getStatus(wiped).restored());
+    cluster.awaitConvergence();
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      LogStatus status = cluster.getStatus(replica);
+      assertEquals(
+          RETAINED_COUNT,
+          (status.lastIndex() - 1) / SEGMENT_LENGTH + 1 - status.firstIndex() / SEGMENT_LENGTH);
+      assertEquals(status.firstIndex() / SEGMENT_LENGTH, listSegments(replica.getDisk())[0]);
+      assertTrue(cluster.history.verifyReader(replica.getLog().openReader()) > 0);
+    }
+  }
+
+  @Test
+  void deletesByAge() {
+    SimulatedLogCluster cluster =
+        startCluster(3, new LogSettings(200, 1000, 0, toNanos(5000), 0, "", 1 << 20));
+    SimulatedReplica leader = cluster.findLeader();
+    cluster.runForMs(3000);
+    long youngPosition = cluster.getStatus(leader).lastIndex();
+    assertEquals(0, cluster.getStatus(leader).firstIndex());
+
+    cluster.runForMs(4900);
+
+    long firstIndex = cluster.getStatus(leader).firstIndex();
+    assertTrue(firstIndex > youngPosition / 2 && firstIndex <= youngPosition);
+  }
+
+  @Test
+  void recycledSegmentsSurviveRandomCrashes() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    for (int round = 0; round < 100; round++) {
+      SimulatedReplica replica = cluster.replicas.get(round % 3);
+      replica.getDisk().schedulePowerLoss(1 + cluster.simulation.getRandom().nextInt(40));
+      cluster.runUntil(() -> !replica.isRunning());
+      cluster.start(replica);
+      cluster.runUntil(() -> cluster.getStatus(replica).restored());
+      assertTrue(cluster.history.verifyReader(replica.getLog().openReader()) > 0);
+    }
+  }
+
+  @Test
+  void deletesNothingThatIsNotExported() {
+    var cluster = new SimulatedLogCluster(1, 3, SIZE_LIMIT);
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    MemoryDisk export = replica.createEmptyDisk();
+    export.setFailing(true);
+    cluster.replicas.forEach(each -> each.setExportDisk(export));
+    cluster.replicas.forEach(cluster::start);
+    cluster.awaitCommits(500);
+    assertEquals(0, cluster.getStatus(replica).firstIndex());
+    cluster.replicas.stream()
+        .skip(1)
+        .forEach(r -> r.getDisk().flipBit(LogFiles.getSegmentName(2), 70));
+
+    export.setFailing(false);
+    cluster.runUntil(() -> cluster.getStatus(replica).firstIndex() > 40 * SEGMENT_LENGTH);
+
+    LogReader reader = openOffline(export);
+    assertEquals(0, reader.getFirstIndex());
+    assertTrue(reader.getLastIndex() > 39 * SEGMENT_LENGTH);
+    assertTrue(cluster.history.verifyReader(reader) > 500);
+  }
+
+  @Test
+  void backupOfIdleLogHoldsEveryCommittedEntry() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk source = cluster.findLeader().getDisk();
+    MemoryDisk backup = cluster.findLeader().createEmptyDisk();
+    cluster.awaitCommits(500);
+    int fullCount = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0).copiedSegmentCount();
+    cluster.awaitConvergence();
+
+    LogCopier.Result increment = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0);
+
+    assertTrue(increment.copiedSegmentCount() < fullCount / 4);
+    assertEquals(
+        cluster.history.getCommitCount(), cluster.history.verifyReader(openOffline(backup)));
+  }
+
+  @Test
+  void backupRefusesDamagedSourceAndOtherLog() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk source = cluster.findLeader().getDisk();
+    var otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
+    otherCluster.start(otherCluster.replicas.getFirst());
+    otherCluster.awaitCommits(10);
+    MemoryDisk other = otherCluster.replicas.getFirst().getDisk();
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> new LogCopier(source, other, SEGMENT_LENGTH).copyLog(0));
+
+    source.flipBit(LogFiles.getSegmentName(1), 100);
+    MemoryDisk backup = cluster.findLeader().createEmptyDisk();
+    assertThrows(
+        CorruptLogException.class, () -> new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0));
+  }
+
+  private static long[] listSegments(MemoryDisk disk) {
+    return LogFiles.selectSegmentNumbers(disk.listNames());
+  }
+
+  private static LogReader openOffline(MemoryDisk disk) {
+    return new SegmentReader(disk, SEGMENT_LENGTH, StoredRange.load(disk, SEGMENT_LENGTH));
+  }
+}
