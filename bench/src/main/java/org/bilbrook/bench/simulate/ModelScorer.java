@@ -54,7 +54,8 @@ final class ModelScorer {
     int maxRankGap = (int) (2 * MAX_PAIR_GAP_NS * count / windowDurationNs) + 4;
     for (int i = 0; i < PAIRS_PER_WINDOW; i++) {
       int rank = random.nextInt(count);
-      int laterRank = rank + 1 + random.nextInt(maxRankGap);
+      // Log-uniform, because only close pairs fill the middle bins.
+      int laterRank = rank + (int) Math.pow(maxRankGap, random.nextDouble());
       if (laterRank < count
           && service.getKeyNs(laterRank) - service.getKeyNs(rank) < MAX_PAIR_GAP_NS) {
         scorePair(window, model, rank, laterRank);
