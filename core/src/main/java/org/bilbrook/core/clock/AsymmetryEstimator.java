@@ -36,6 +36,7 @@ final class AsymmetryEstimator {
   private double splitOffsetNs;
   private double splitHalfRoundTripNs;
   private double splitNoiseNs;
+  private double limitNs;
   private double asymmetryNs;
   private double deviationNs;
 
@@ -121,7 +122,7 @@ final class AsymmetryEstimator {
     splitNoiseNs = baselineNoiseNs;
     // Mirrored into the lower tail, which does not lose precision to cancellation.
     double offsetNs = -Math.abs(splitOffsetNs);
-    double limitNs = getOffsetLimitNs(baselineBoundNs, baselineExtentNs);
+    limitNs = getOffsetLimitNs(baselineBoundNs, baselineExtentNs);
     double maxAsymmetryNs = splitHalfRoundTripNs + toleranceNs + 3 * splitNoiseNs;
     double lowNs = Math.max(-maxAsymmetryNs, offsetNs - limitNs);
     double highNs = Math.min(maxAsymmetryNs, offsetNs + limitNs);
@@ -129,6 +130,7 @@ final class AsymmetryEstimator {
       // The report is refuted, so only the prior is left.
       lowNs = -maxAsymmetryNs;
       highNs = maxAsymmetryNs;
+      limitNs = Double.POSITIVE_INFINITY;
     }
     double medianNs = findQuantileNs(prior, lowNs, highNs, 0.5);
     asymmetryNs = splitOffsetNs > 0 ? -medianNs : medianNs;
@@ -191,6 +193,7 @@ final class AsymmetryEstimator {
   }
 
   private double computeCumulative(AsymmetryPrior prior, double valueNs) {
-    return prior.computeCumulative(valueNs, splitHalfRoundTripNs, splitNoiseNs);
+    return prior.computeMass(
+        valueNs, -Math.abs(splitOffsetNs), limitNs, splitHalfRoundTripNs, splitNoiseNs);
   }
 }

@@ -21,21 +21,25 @@ public final class AsymmetryPrior {
 
   private static final byte VERSION = 1;
 
+  /** A bound covers the worst case, so most clocks stay within this share of their limit. */
+  static final double USUAL_LIMIT_SHARE = 0.6;
+
   static final int COMPONENT_COUNT = RELATIVE_SCALES.length;
 
   /** The largest offset between market time and the gateways' reference that can be learned. */
   static final long MAX_MARKET_OFFSET_NS = 1_000_000_000;
 
-  public static final int ENCODED_LENGTH = 26 + Double.BYTES * COMPONENT_COUNT;
+  public static final int ENCODED_LENGTH = 34 + Double.BYTES * COMPONENT_COUNT;
 
   /** The prior before any fit. */
   public static final AsymmetryPrior INITIAL =
-      new AsymmetryPrior(false, 0, 100_000, 0, new double[] {0.55, 0.1, 0.15, 0.2});
+      new AsymmetryPrior(false, 0, 100_000, 0, 0.3, new double[] {0.55, 0.1, 0.15, 0.2});
 
   private final boolean isFitted;
   private final long marketOffsetNs;
   private final long marketUncertaintyNs;
   private final long centreNs;
+  private final double tightProbability;
   private final double[] weights;
 
   AsymmetryPrior(
@@ -43,11 +47,13 @@ public final class AsymmetryPrior {
       long marketOffsetNs,
       long marketUncertaintyNs,
       long centreNs,
+      double tightProbability,
       double[] weights) {
     this.isFitted = isFitted;
     this.marketOffsetNs = marketOffsetNs;
     this.marketUncertaintyNs = marketUncertaintyNs;
     this.centreNs = centreNs;
+    this.tightProbability = tightProbability;
     this.weights = weights;
   }
 
@@ -65,7 +71,11 @@ public final class AsymmetryPrior {
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
     output.put(VERSION).put((byte) (isFitted ? 1 : 0));
-    output.putLong(marketOffsetNs).putLong(marketUncertaintyNs).putLong(centreNs);
+    output
+        .putLong(marketOffsetNs)
+        .putLong(marketUncertaintyNs)
+        .putLong(centreNs)
+        .putDouble(tightProbability);
     for (double weight : weights) {
       output.putDouble(weight);
     }
@@ -80,9 +90,11 @@ public final class AsymmetryPrior {
     long marketOffsetNs = input.getLong();
     long marketUncertaintyNs = input.getLong();
     long centreNs = input.getLong();
+    double tightProbability = input.getDouble();
     double[] weights = new double[COMPONENT_COUNT];
     input.asDoubleBuffer().get(weights);
-    return new AsymmetryPrior(isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, weights);
+    return new AsymmetryPrior(
+        isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, tightProbability, weights);
   }
 
   /**
@@ -112,24 +124,48 @@ public final class AsymmetryPrior {
     return weights[component];
   }
 
-  /**
-   * Returns the probability that a path's asymmetry, net of the centre and plus measurement noise
-   * with the standard deviation {@code noiseNs}, is below {@code valueNs}.
-   */
-  double computeCumulative(double valueNs, double halfRoundTripNs, double noiseNs) {
-    double probability = 0;
-    for (int component = 0; component < COMPONENT_COUNT; component++) {
-      probability +=
-          weights[component]
-              * computeComponentCumulative(component, valueNs, halfRoundTripNs, noiseNs);
-    }
-    return probability;
+  /** Returns the probability that a clock uses its whole limit, not only the usual share. */
+  double getTightProbability() {
+    return tightProbability;
   }
 
-  static double computeComponentCumulative(
-      int component, double valueNs, double halfRoundTripNs, double noiseNs) {
-    double scaleNs =
-        MIN_SCALE_NS + SCALE_PER_DEVIATION * noiseNs + RELATIVE_SCALES[component] * halfRoundTripNs;
-    return 1 / (1 + Math.exp(-valueNs / scaleNs));
+  /**
+   * Returns the posterior mass, not normalized, of the asymmetries below {@code valueNs}.
+   *
+   * @param offsetNs the apparent offset net of the centre; must not be positive, since only the
+   *     lower tail keeps its precision
+   * @param limitNs the largest true offset that the report admits
+   * @param noiseNs standard deviation of the error of {@code offsetNs}
+   */
+  double computeMass(
+      double valueNs, double offsetNs, double limitNs, double halfRoundTripNs, double noiseNs) {
+    double mass = 0;
+    for (int component = 0; component < COMPONENT_COUNT; component++) {
+      double scaleNs = getScaleNs(component, halfRoundTripNs, noiseNs);
+      mass +=
+          weights[component]
+              * (tightProbability * computeComponentMass(valueNs, offsetNs, limitNs, 1, scaleNs)
+                  + (1 - tightProbability)
+                      * computeComponentMass(
+                          valueNs, offsetNs, limitNs, USUAL_LIMIT_SHARE, scaleNs));
+    }
+    return mass;
+  }
+
+  static double getScaleNs(int component, double halfRoundTripNs, double noiseNs) {
+    return MIN_SCALE_NS
+        + SCALE_PER_DEVIATION * noiseNs
+        + RELATIVE_SCALES[component] * halfRoundTripNs;
+  }
+
+  /** Like {@link #computeMass}, for one scale and a true offset uniform in a share of its limit. */
+  static double computeComponentMass(
+      double valueNs, double offsetNs, double limitNs, double limitShare, double scaleNs) {
+    double lowNs = offsetNs - limitShare * limitNs;
+    double highNs = Math.min(valueNs, offsetNs + limitShare * limitNs);
+    return highNs <= lowNs
+        ? 0
+        : (1 / (1 + Math.exp(-highNs / scaleNs)) - 1 / (1 + Math.exp(-lowNs / scaleNs)))
+            / limitShare;
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.core.clock;
 
+import static org.bilbrook.core.clock.AsymmetryPrior.COMPONENT_COUNT;
+
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -40,12 +42,22 @@ final class AsymmetryPriorFitter {
         Math.max(
             Math.abs(computePercentile(paths, lowEnd, 75) - offsetNs),
             Math.abs(computePercentile(paths, highEnd, 25) - offsetNs));
+
+    List<double[]> likelihoods =
+        paths.stream().map(path -> computeLikelihoods(path, centreNs)).toList();
+    double[] weights = new double[COMPONENT_COUNT];
+    Arrays.setAll(weights, AsymmetryPrior.INITIAL::getWeight);
+    double tightProbability = AsymmetryPrior.INITIAL.getTightProbability();
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      tightProbability = updateWeights(weights, tightProbability, likelihoods);
+    }
     return new AsymmetryPrior(
         true,
         Math.round(offsetNs),
         Math.round(uncertaintyNs),
         Math.round(centreNs),
-        fitWeights(paths, centreNs));
+        tightProbability,
+        weights);
   }
 
   private static boolean isUsable(PathEvidence path) {
@@ -92,48 +104,54 @@ final class AsymmetryPriorFitter {
     return centreNs;
   }
 
-  /** Expectation-maximization, with each true offset uniform within its limit. */
-  private static double[] fitWeights(List<PathEvidence> paths, double centreNs) {
-    int componentCount = AsymmetryPrior.COMPONENT_COUNT;
-    double[][] likelihoods = new double[paths.size()][componentCount];
-    for (int index = 0; index < likelihoods.length; index++) {
-      PathEvidence path = paths.get(index);
-      // The lower tail of the symmetric distribution does not lose precision to cancellation.
-      double offsetNs = -Math.abs(path.apparentOffsetNs() - centreNs);
-      double halfRoundTripNs = (double) path.halfRoundTripNs();
-      double noiseNs = (double) path.noiseNs();
-      if (-offsetNs <= getRadiusNs(path)) {
-        Arrays.setAll(
-            likelihoods[index],
-            component ->
-                AsymmetryPrior.computeComponentCumulative(
-                        component, offsetNs + getLimitNs(path), halfRoundTripNs, noiseNs)
-                    - AsymmetryPrior.computeComponentCumulative(
-                        component, offsetNs - getLimitNs(path), halfRoundTripNs, noiseNs));
-      }
+  /**
+   * Returns a gateway's likelihood under each component, first as a tight clock and then as usual.
+   */
+  private static double[] computeLikelihoods(PathEvidence path, double centreNs) {
+    double[] likelihoods = new double[2 * COMPONENT_COUNT];
+    double offsetNs = -Math.abs(path.apparentOffsetNs() - centreNs);
+    if (-offsetNs <= getRadiusNs(path)) {
+      Arrays.setAll(
+          likelihoods,
+          index ->
+              AsymmetryPrior.computeComponentMass(
+                  Double.POSITIVE_INFINITY,
+                  offsetNs,
+                  getLimitNs(path),
+                  index < COMPONENT_COUNT ? 1 : AsymmetryPrior.USUAL_LIMIT_SHARE,
+                  AsymmetryPrior.getScaleNs(
+                      index % COMPONENT_COUNT,
+                      (double) path.halfRoundTripNs(),
+                      (double) path.noiseNs())));
     }
-    double[] weights = new double[componentCount];
-    Arrays.setAll(weights, AsymmetryPrior.INITIAL::getWeight);
-    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      weights = updateWeights(weights, likelihoods);
-    }
-    return weights;
+    return likelihoods;
   }
 
-  private static double[] updateWeights(double[] weights, double[][] likelihoods) {
-    double[] counts = new double[weights.length];
+  /**
+   * One step of expectation-maximization. Updates {@code weights}, and returns the new tight
+   * probability.
+   */
+  private static double updateWeights(
+      double[] weights, double tightProbability, List<double[]> likelihoods) {
+    double[] counts = new double[COMPONENT_COUNT];
     Arrays.setAll(
         counts, component -> PRIOR_GATEWAY_COUNT * AsymmetryPrior.INITIAL.getWeight(component));
+    double tightCount = PRIOR_GATEWAY_COUNT * AsymmetryPrior.INITIAL.getTightProbability();
+    double[] masses = new double[2 * COMPONENT_COUNT];
     for (double[] likelihood : likelihoods) {
-      double total = 0;
-      for (int component = 0; component < weights.length; component++) {
-        total += weights[component] * likelihood[component];
+      double totalMass = 0;
+      for (int index = 0; index < masses.length; index++) {
+        double probability = index < COMPONENT_COUNT ? tightProbability : 1 - tightProbability;
+        masses[index] = probability * weights[index % COMPONENT_COUNT] * likelihood[index];
+        totalMass += masses[index];
       }
-      for (int component = 0; total > 0 && component < weights.length; component++) {
-        counts[component] += weights[component] * likelihood[component] / total;
+      for (int component = 0; totalMass > 0 && component < COMPONENT_COUNT; component++) {
+        counts[component] += (masses[component] + masses[COMPONENT_COUNT + component]) / totalMass;
+        tightCount += masses[component] / totalMass;
       }
     }
     double totalCount = StatUtils.sum(counts);
-    return Arrays.stream(counts).map(count -> count / totalCount).toArray();
+    Arrays.setAll(weights, component -> counts[component] / totalCount);
+    return tightCount / totalCount;
   }
 }

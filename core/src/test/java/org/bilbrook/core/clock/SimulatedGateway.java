@@ -72,7 +72,7 @@ final class SimulatedGateway {
 
   /** Returns a prior as fitted to a large market with symmetric paths. */
   static AsymmetryPrior createSymmetricPrior() {
-    return new AsymmetryPrior(true, 0, 50_000, 0, new double[] {0.99, 0.007, 0.002, 0.001});
+    return new AsymmetryPrior(true, 0, 50_000, 0, 0.3, new double[] {0.99, 0.007, 0.002, 0.001});
   }
 
   void runUntil(double endS) {
