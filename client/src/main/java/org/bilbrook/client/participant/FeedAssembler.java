@@ -47,6 +47,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private long nextSequence;
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long spreadTargetNs;
+  private boolean hasDelivered;
   private long maxLagNs;
   private long heldCiphertextId;
   private long awaitedCiphertextId;
@@ -229,8 +230,16 @@ final class FeedAssembler implements ReplayClient.Receiver {
     return lagNs;
   }
 
-  /** Returns false, without delivering, if the batch's model must be replayed first. */
+  /** Returns false, without delivering, after an error or if the model must be replayed. */
   private boolean deliverBatch(BatchView batch, @Nullable ReceivedKey key) {
+    if (hasDelivered && batch.getFirstSequence() != nextSequence) {
+      sink.onError(
+          new FeedException(
+              FeedException.Reason.HISTORY_CHANGED,
+              "batch %d starts at sequence number %d, but %d was expected"
+                  .formatted(batch.getBatchNumber(), batch.getFirstSequence(), nextSequence)));
+      return false;
+    }
     if (batch.hasModel()) {
       setModel(batch.getBatchNumber(), decryptor.internModel(batch));
     } else if (batch.getModelVersion() != modelVersion) {
@@ -238,6 +247,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
       return false;
     }
     delivery.setBatch(batch, startSequence, model);
+    hasDelivered = true;
     nextBatchNumber++;
     nextSequence = batch.getNextSequence();
     long nowNs = clock.nanoTime();

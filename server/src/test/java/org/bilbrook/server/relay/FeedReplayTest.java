@@ -132,6 +132,17 @@ class FeedReplayTest {
   }
 
   @Test
+  void endsFeedWhenBatchDoesNotContinueItsPredecessor() {
+    RecordingParticipant participant = startFrom(1);
+
+    tree.firstSequence = 2;
+    tree.runBatches(100);
+
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, participant.error.getReason());
+    assertEquals(BATCH_COUNT, participant.getLastBatchNumber());
+  }
+
+  @Test
   void endsFeedOfRevokedFirm() {
     RecordingParticipant participant = startFrom(1);
 

@@ -61,6 +61,7 @@ final class SimulatedTree {
   final Map<String, List<DeliveryRecorder>> recordersByRelay = new HashMap<>();
   final Map<String, RelayWorker> firstWorkerByRelay = new HashMap<>();
   int payloadLength = 32;
+  long firstSequence = 1;
   QueuedBatchDistributor leader;
 
   private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
@@ -181,7 +182,7 @@ final class SimulatedTree {
                 buffer,
                 0,
                 batchNumber,
-                1 + (batchNumber - 1) * ORDERS_PER_BATCH,
+                firstSequence + (batchNumber - 1) * ORDERS_PER_BATCH,
                 modelVersion,
                 modelVersion == batchNumber ? createModel(modelVersion).encode() : new byte[0],
                 getMarketTimeNs(),
