@@ -30,9 +30,6 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REPLAY_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Further behind than this, live batches would overflow the buffer before they are reached. */
-  private static final long MAX_LIVE_BACKLOG_BATCH_COUNT = 1024;
-
   private final LiveBuffer liveBuffer = new LiveBuffer();
   private final Delivery delivery = new Delivery();
   private final ExpandableArrayBuffer heldPlaintext = new ExpandableArrayBuffer(0);
@@ -48,6 +45,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long spreadTargetNs;
   private boolean hasDelivered;
+  private int meanBatchLength;
   private long maxLagNs;
   private long heldCiphertextId;
   private long awaitedCiphertextId;
@@ -210,9 +208,14 @@ final class FeedAssembler implements ReplayClient.Receiver {
     return releasedBatchNumber != FeedCodec.UNKNOWN_BATCH_NUMBER;
   }
 
+  /**
+   * Returns false during a replay so long that live batches would overflow the buffer before they
+   * are reached. Reading them anyway would take the time that is needed to catch up.
+   */
   boolean isLiveRequested() {
     return nextBatchNumber == NOT_STARTED
-        || releasedBatchNumber - nextBatchNumber < MAX_LIVE_BACKLOG_BATCH_COUNT;
+        || LiveBuffer.hasRoomFor(releasedBatchNumber - nextBatchNumber, meanBatchLength)
+        || !isReplayNeeded();
   }
 
   long getNextBatchNumber() {
@@ -248,6 +251,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
     }
     delivery.setBatch(batch, startSequence, model);
     hasDelivered = true;
+    meanBatchLength += (batch.getLength() - meanBatchLength) / 16;
     nextBatchNumber++;
     nextSequence = batch.getNextSequence();
     long nowNs = clock.nanoTime();

@@ -20,6 +20,11 @@ final class LiveBuffer {
   private long lastBatchNumber;
   private long lastCiphertextId;
 
+  /** Returns whether that many batches fit with ample room for those that arrive meanwhile. */
+  static boolean hasRoomFor(long batchCount, int batchLength) {
+    return batchCount < MAX_ENTRY_COUNT / 4 && batchCount * batchLength < MAX_CIPHERTEXT_BYTES / 2;
+  }
+
   /** Ignores a duplicate, as arrives while the client moves between two relays. */
   void addKey(KeyDecoder message) {
     if (message.batchNumber() <= lastBatchNumber) {

@@ -76,6 +76,8 @@ final class RelaySession implements ConnectionHandler {
   private long nextProgressTimeNs;
   private long progressCount;
   private long spreadTargetNs;
+  private long echoTransitNs;
+  private boolean hasFreshEcho;
   private boolean isStandby;
   private boolean wasLiveRequested;
   private boolean isTimeoutSuspected;
@@ -226,7 +228,13 @@ final class RelaySession implements ConnectionHandler {
 
   private void recordRelayState(RelayTimeDecoder time, FeedFlagsDecoder flags, long receiveTimeNs) {
     if (time.sendTimeNs() != 0) {
-      probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
+      // Echo the message with the shortest transit since the last probe, which queued least.
+      long transitNs = receiveTimeNs - time.sendTimeNs();
+      if (!hasFreshEcho || transitNs - echoTransitNs < 0) {
+        hasFreshEcho = true;
+        echoTransitNs = transitNs;
+        probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
+      }
       marketTime.addRelayTime(time.sendTimeNs(), receiveTimeNs);
       if (time.probeReceiveTimeNs() != 0) {
         marketTime.addProbeArrival(time.probeMonotonicNs(), time.probeReceiveTimeNs());
@@ -268,6 +276,7 @@ final class RelaySession implements ConnectionHandler {
             codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
     codec.send(connection, progressEncoder);
     connection.flush();
+    hasFreshEcho = false;
     boolean isInitial = progressCount++ < INITIAL_PROGRESS_COUNT;
     nextProgressTimeNs = nowNs + (isInitial ? INITIAL_PROGRESS_INTERVAL_NS : PROGRESS_INTERVAL_NS);
   }
