@@ -122,6 +122,7 @@ public final class LoadProcess {
         var load = new LoadGenerator(workload, clock, clients, threadCount, threadCount)) {
       var session = new LoadSession(workload, clock, load, control, output);
       LoadStatus status = session.awaitLogons();
+      load.startRecording(recordings);
       RunPlan plan =
           link.awaitPlan(
               new Logons(
@@ -130,7 +131,7 @@ public final class LoadProcess {
                   mapNodeNames(status.participants()),
                   assignment.hostedNodeNames()));
       try (load) {
-        session.runLoad(plan, recordings, link::isRunDrained);
+        session.runLoad(plan, link::isRunDrained);
       }
       output.println("Sending the recordings");
       link.upload(recordings.finish(), session.getSummaryLines());

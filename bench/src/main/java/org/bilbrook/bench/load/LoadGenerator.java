@@ -75,19 +75,29 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  /** Starts recording, and schedules warm-up so that it ends at {@code measurementStartNs}. */
-  public void startLoad(long measurementStartNs, RunRecorder recorder) {
+  /** Returns once every participant records its deliveries; no order may be sent before. */
+  public void startRecording(RunRecorder recorder) throws InterruptedException {
     var feedTap = new FeedTap(recorder.getFeedRecorder());
     for (LoadThread<SimulatedParticipant> thread : participantThreads) {
       DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
-      thread.startLoad(measurementStartNs, deliveries::flush);
+      thread.setRecorderFlusher(deliveries::flush);
       thread.execute(
           () -> thread.getClients().forEach(client -> client.startRecording(deliveries, feedTap)));
     }
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       GatewayRecorder orders = recorder.createGatewayRecorder();
-      thread.startLoad(measurementStartNs, orders::flush);
-      thread.execute(() -> thread.getClients().forEach(client -> client.startLoad(orders)));
+      thread.setRecorderFlusher(orders::flush);
+      thread.execute(() -> thread.getClients().forEach(client -> client.startRecording(orders)));
+    }
+    getStatus();
+  }
+
+  /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
+  public void startLoad(long measurementStartNs) {
+    participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
+    for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
+      thread.setMeasurementStartNs(measurementStartNs);
+      thread.execute(() -> thread.getClients().forEach(SimulatedGateway::startLoad));
     }
   }
 

@@ -36,13 +36,13 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     return clients;
   }
 
-  /** Sets the time base of the scenario, and the action that publishes recorded events. */
-  void startLoad(long measurementStartNs, Runnable newRecorderFlusher) {
-    execute(
-        () -> {
-          context.setMeasurementStartNs(measurementStartNs);
-          recorderFlusher = newRecorderFlusher;
-        });
+  /** Sets the action that publishes recorded events. */
+  void setRecorderFlusher(Runnable flusher) {
+    execute(() -> recorderFlusher = flusher);
+  }
+
+  void setMeasurementStartNs(long timeNs) {
+    execute(() -> context.setMeasurementStartNs(timeNs));
   }
 
   void execute(Runnable task) {

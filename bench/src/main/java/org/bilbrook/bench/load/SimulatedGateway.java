@@ -31,6 +31,8 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   private long nextArrivalNs = GatewaySchedule.END;
   private long firstGatewaySequence = -1;
   private boolean isAvailable = true;
+  private boolean hasLoggedOn;
+  private boolean hasHadFault;
   private boolean isFlagged;
   private long orderIndex;
   private long submittedCount;
@@ -60,12 +62,15 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
             .withClockSource(new SimulatedClockSource(clock, timeline, context));
   }
 
-  /** Starts the schedule, once the context has the measurement's start time. */
-  void startLoad(GatewayRecorder newRecorder) {
+  void startRecording(GatewayRecorder newRecorder) {
     recorder = newRecorder;
     if (isFlagged) {
       getRecorder().onFlagChanged(gatewayId, true, timeline.getTimeNs());
     }
+  }
+
+  /** Starts the schedule, once the context has the measurement's start time. */
+  void startLoad() {
     updateNextArrival();
   }
 
@@ -75,7 +80,10 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
       return 0;
     }
     long nowNs = timeline.advanceTo(trueClockNs);
-    submitArrivals(nowNs);
+    // After a restart, orders wait for the logon that supplies their sequence numbers.
+    if (hasLoggedOn) {
+      submitArrivals(nowNs);
+    }
     return client.doWork(timeline.toMonotonicNs(nowNs));
   }
 
@@ -104,6 +112,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   @Override
   void dropLibrary() {
     client = null;
+    hasLoggedOn = false;
   }
 
   /** A gateway that a fault has stopped schedules no orders. */
@@ -122,6 +131,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
 
   @Override
   void afterFaultChange() {
+    hasHadFault = true;
     if (isAvailable == hasActiveFault()) {
       isAvailable = !hasActiveFault();
       getRecorder().onAvailabilityChanged(gatewayId, isAvailable, timeline.getTimeNs());
@@ -130,6 +140,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
 
   @Override
   public void onLoggedOn(long nextGatewaySequence) {
+    hasLoggedOn = true;
     if (firstGatewaySequence < 0) {
       firstGatewaySequence = nextGatewaySequence;
     } else {
@@ -179,7 +190,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     if (nextArrivalNs > nowNs) {
       return;
     }
-    if (nextArrivalNs >= context.getMeasurementStartNs()) {
+    if (nextArrivalNs >= context.getMeasurementStartNs() && !hasHadFault) {
       maxScheduleLagNs = Math.max(maxScheduleLagNs, nowNs - nextArrivalNs);
     }
     EmbeddedGatewayClient library = Objects.requireNonNull(client);

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.bilbrook.bench.check.RunRecorder;
 import org.bilbrook.bench.fault.FaultInjector;
 import org.bilbrook.bench.fault.NodeControl;
 import org.bilbrook.bench.fault.NodeFaults;
@@ -83,11 +82,11 @@ public final class LoadSession {
   }
 
   /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
-  public void runLoad(RunPlan plan, RunRecorder recorder, DrainTarget drainTarget)
+  public void runLoad(RunPlan plan, DrainTarget drainTarget)
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();
     NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
-    load.startLoad(measurementStartNs, recorder);
+    load.startLoad(measurementStartNs);
     try (var injector =
         new FaultInjector(
             plan.drawFaultPlan(workload),

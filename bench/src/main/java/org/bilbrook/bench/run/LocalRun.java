@@ -116,7 +116,8 @@ public final class LocalRun {
       RunFacts facts = new RunFactsBuilder(workload, plan).build(spreadTargetNs, 0, 0);
       try (var checker = new PromiseChecker(facts, options.sampleFile())) {
         try (load) {
-          session.runLoad(plan, checker, LocalRun::isDrained);
+          load.startRecording(checker);
+          session.runLoad(plan, LocalRun::isDrained);
         }
         return new RunResult(checker.finish(), createSummaryLines(session));
       }

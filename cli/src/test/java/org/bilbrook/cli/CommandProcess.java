@@ -1,0 +1,60 @@
+package org.bilbrook.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A command of the command line in its own JVM, with its output in a file. */
+final class CommandProcess implements AutoCloseable {
+  private static final long EXIT_TIMEOUT_MINUTES = 10;
+
+  private final Process process;
+  private final Path outputFile;
+
+  /** The command's temporary files go to {@code directory}/tmp. */
+  CommandProcess(Path directory, Object... arguments) throws IOException {
+    outputFile = Files.createTempFile(directory, "output", ".txt");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@../server/src/main/resources/jvm/common.options");
+    command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(BilbrookCommand.class.getName());
+    Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
+    process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+  }
+
+  ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
+  String readOutput() {
+    try {
+      return Files.readString(outputFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void assertExitStatus(int expectedStatus) throws InterruptedException {
+    assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), this::readOutput);
+    assertEquals(expectedStatus, process.exitValue(), this::readOutput);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}
