@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "certificate",
-    description = "Issues or renews the certificate of a node or of the operator. Needs ca.key.")
+    description = "Issue or renew the certificate of a node or of the operator. Needs ca.key.")
 final class CertificateCommand implements Callable<Integer> {
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 

@@ -25,7 +25,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "firm", description = "Manages the firms of a running cluster.")
+@Command(name = "firm", description = "Manage the firms of a running cluster.")
 final class FirmCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -57,7 +57,7 @@ final class FirmCommand {
     void apply(FirmManager manager) throws IOException;
   }
 
-  @Command(name = "add", description = "Adds a firm, and writes its credentials file.")
+  @Command(name = "add", description = "Add a firm, and write its credentials file.")
   void addFirm(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
@@ -83,7 +83,7 @@ final class FirmCommand {
       @Option(
               names = "--count",
               paramLabel = "N",
-              description = "Adds N firms, named NAME-0, NAME-1 and so on, in one change.")
+              description = "Add N firms, named NAME-0, NAME-1 and so on, in one change.")
           @Nullable Integer firmCount)
       throws IOException {
     if (firmCount != null && firmCount < 1) {
@@ -102,7 +102,7 @@ final class FirmCommand {
 
   @Command(
       name = "rotate",
-      description = "Replaces a firm's credentials, ends its sessions and undoes a revocation.")
+      description = "Replace a firm's credentials, end its sessions and undo a revocation.")
   void rotateCredentials(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
@@ -112,14 +112,14 @@ final class FirmCommand {
     applyChange(cluster, manager -> output.writeCredentials(List.of(manager.rotateToken(name))));
   }
 
-  @Command(name = "revoke", description = "Ends a firm's sessions and refuses its logons.")
+  @Command(name = "revoke", description = "End a firm's sessions and refuse its logons.")
   void revokeFirm(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     applyChange(cluster, manager -> manager.revokeFirm(name));
     System.out.println("Revoked " + name);
   }
 
-  @Command(name = "limit", description = "Sets a firm's rate limit or pins its path delay.")
+  @Command(name = "limit", description = "Set a firm's rate limit or pin its path delay.")
   void limitFirm(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "NAME") String name,
@@ -142,10 +142,10 @@ final class FirmCommand {
     System.out.println("Changed the limits of " + name);
   }
 
-  @Command(name = "list", description = "Lists the firms.")
+  @Command(name = "list", description = "List the firms.")
   void listFirms(
       @Mixin ClusterOptions cluster,
-      @Option(names = "--json", description = "Prints JSON.") boolean isJson)
+      @Option(names = "--json", description = "Print JSON.") boolean isJson)
       throws IOException {
     List<Firm> firms;
     try (AdminClient client = cluster.openAdminClient()) {

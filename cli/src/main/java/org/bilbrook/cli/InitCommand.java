@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "init",
-    description = "Writes the cluster file and the certificates of a new cluster.",
+    description = "Write the cluster file and the certificates of a new cluster.",
     sortOptions = false,
     showDefaultValues = true)
 final class InitCommand implements Callable<Integer> {

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "local",
     description = {
-      "Runs a whole cluster on loopback until Ctrl-C.",
-      "Creates it, with a firm named demo, unless the directory already holds one."
+      "Run a whole cluster on loopback until Ctrl-C.",
+      "Create it, with a firm named demo, unless the directory already holds one."
     },
     sortOptions = false,
     showDefaultValues = true)
@@ -33,7 +33,7 @@ final class LocalCommand implements Callable<Integer> {
   private static final FirmSpec DEMO_FIRM =
       new FirmSpec("demo", Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT), 2, Firm.NO_RATE_LIMIT);
 
-  @Option(names = "--directory", paramLabel = "DIRECTORY", description = "Holds all files.")
+  @Option(names = "--directory", paramLabel = "DIRECTORY", description = "Where to keep all files.")
   private Path directory = Path.of("local-cluster");
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas: 3 or 5.")

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Runs one node of a cluster in the foreground.")
+@Command(name = "node", description = "Run one node of a cluster in the foreground.")
 final class NodeCommand implements Callable<Integer> {
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 

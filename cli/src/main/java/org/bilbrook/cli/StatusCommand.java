@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = {
-      "Shows the leader, replica lag, degraded gateways and late participants.",
-      "Exits with 0 if a replica leads and every node is ready, and otherwise with 1."
+      "Show the leader, replica lag, degraded gateways and late participants.",
+      "Exit with 0 if a replica leads and every node is ready, and otherwise with 1."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
@@ -25,13 +25,13 @@ final class StatusCommand implements Callable<Integer> {
 
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
-  @Option(names = "--json", description = "Prints JSON, with each node's full status.")
+  @Option(names = "--json", description = "Print JSON, with each node's full status.")
   private boolean isJson;
 
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
-      description = "Waits up to this long, such as 60s, for the cluster to be ready.")
+      description = "Wait up to this long, such as 60s, for the cluster to be ready.")
   private String timeout = "0s";
 
   @Override
