@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       FirmCommand.class,
       LogCommand.class,
       CertificateCommand.class,
+      TrainCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class BilbrookCommand {
