@@ -40,7 +40,6 @@ import picocli.CommandLine.ScopeType;
       FirmCommand.class,
       LogCommand.class,
       CertificateCommand.class,
-      TrainCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class BilbrookCommand {

@@ -20,9 +20,7 @@ import org.bilbrook.bench.scenario.Scenario;
 import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.launch.LocalCluster;
-import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.LocalTopology;
-import org.bilbrook.server.launch.RunningCluster;
 import org.bilbrook.server.release.ReleaseSettings;
 
 /** Runs a scenario against a new cluster on this machine, and leaves no process or data behind. */
@@ -57,7 +55,7 @@ public final class LocalRun {
     try (var directory = new WorkDirectory(options.keptDirectory());
         LocalCluster cluster = startCluster(directory.getPath())) {
       List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(scenario));
-      return runLoad(cluster, cluster.getNodes(), credentials);
+      return runLoad(cluster, createClients(credentials));
     }
   }
 
@@ -87,10 +85,8 @@ public final class LocalRun {
         gateways, participants, FaultPlan.drawNamedParticipants(workload), FIRST_SEQUENCE);
   }
 
-  /** Runs the load against {@code cluster}; faults can hit only {@code nodes}. */
-  RunResult runLoad(RunningCluster cluster, List<LocalNode> nodes, List<Credentials> credentials)
+  private RunResult runLoad(LocalCluster cluster, LoadGenerator.Clients clients)
       throws IOException, InterruptedException {
-    LoadGenerator.Clients clients = createClients(credentials);
     printLine(
         "Logging on %d gateways (%d threads) and %d participants (%d threads)"
             .formatted(
@@ -106,7 +102,8 @@ public final class LocalRun {
             clients,
             layout.gatewayThreadCount(),
             layout.participantThreadCount())) {
-      var control = new NodeControl(cluster.getConfig(), cluster.getAdminClient(), nodes);
+      var control =
+          new NodeControl(cluster.getConfig(), cluster.getAdminClient(), cluster.getNodes());
       var session = new LoadSession(workload, clock, load, control, output);
       LoadStatus status = session.awaitLogons();
       var plan =

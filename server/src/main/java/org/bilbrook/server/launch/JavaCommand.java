@@ -11,9 +11,6 @@ import java.util.Objects;
 
 /** Builds the command line of a node's JVM from this JVM and the option files of the launcher. */
 final class JavaCommand {
-  /** Set by the launcher if it has a cache that matches this JVM and class path. */
-  static final String AOT_CACHE_PROPERTY = "bilbrook.aotCache";
-
   private JavaCommand() {}
 
   /** Returns the command up to the main class; the option files are copied to {@code directory}. */
@@ -26,11 +23,6 @@ final class JavaCommand {
         Files.copy(Objects.requireNonNull(options), file, StandardCopyOption.REPLACE_EXISTING);
       }
       command.add("@" + file);
-    }
-    String aotCache = System.getProperty(AOT_CACHE_PROPERTY);
-    if (aotCache != null) {
-      command.add("-XX:AOTCache=" + aotCache);
-      command.add("-D" + AOT_CACHE_PROPERTY + "=" + aotCache);
     }
     String extraOptions = System.getenv().getOrDefault("BILBROOK_NODE_JAVA_OPTIONS", "").strip();
     if (!extraOptions.isEmpty()) {

@@ -6,8 +6,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.admin.FirmManager;
+import org.bilbrook.server.admin.FirmSpec;
+import org.bilbrook.server.admin.NodeHealth;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
@@ -16,10 +23,16 @@ import org.bilbrook.server.config.NodeRole;
  * A cluster on loopback, with every node in its own JVM. No node outlives this process, however
  * that ends. The caller owns the directory. Thread-safe.
  */
-public final class LocalCluster extends RunningCluster {
+public final class LocalCluster implements AutoCloseable {
+  /** Enough for a whole cluster to start on two busy cores. */
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
 
+  private final ClusterConfig config;
+  private final PortAllocator ports;
   private final ProcessWatchdog watchdog;
+  private final AdminClient adminClient;
   private final List<LocalNode> nodes = new ArrayList<>();
 
   private LocalCluster(ClusterConfig config, PortAllocator ports, Class<?> mainClass)
@@ -30,9 +43,11 @@ public final class LocalCluster extends RunningCluster {
   private LocalCluster(
       ClusterConfig config, List<NodeConfig> ownNodes, PortAllocator ports, Class<?> mainClass)
       throws IOException {
-    super(config, ports);
+    this.config = config;
+    this.ports = ports;
     List<String> javaCommand = JavaCommand.createNodeCommand(config.getDirectory(), mainClass);
     Path logDirectory = Files.createDirectories(config.getDirectory().resolve("logs"));
+    this.adminClient = AdminClient.open(config);
     this.watchdog = new ProcessWatchdog();
     for (NodeConfig node : ownNodes) {
       List<String> command = new ArrayList<>(javaCommand);
@@ -69,6 +84,14 @@ public final class LocalCluster extends RunningCluster {
         .startNodes(isCreatingCluster);
   }
 
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
   public List<LocalNode> getNodes() {
     return List.copyOf(nodes);
   }
@@ -78,7 +101,7 @@ public final class LocalCluster extends RunningCluster {
   }
 
   public LocalNode getNode(String name) {
-    NodeConfig expected = getConfig().getNode(name);
+    NodeConfig expected = config.getNode(name);
     return nodes.stream()
         .filter(node -> node.getConfig().equals(expected))
         .findFirst()
@@ -87,10 +110,42 @@ public final class LocalCluster extends RunningCluster {
 
   /** Returns the leading replica, and waits for an election if there is none. */
   public LocalNode findLeader() throws IOException {
-    return getNode(getAdminClient().findLeader(LEADER_TIMEOUT).name());
+    return getNode(adminClient.findLeader(LEADER_TIMEOUT).name());
   }
 
-  @Override
+  /**
+   * Waits until a replica leads and every running node is ready.
+   *
+   * @throws IOException after {@code timeout}, or as soon as a node has exited by itself
+   */
+  public void awaitReady(Duration timeout) throws IOException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      checkNodesRunning();
+      Map<NodeConfig, NodeHealth> health =
+          adminClient.getHealth(
+              nodes.stream().filter(LocalNode::isAlive).map(LocalNode::getConfig).toList());
+      boolean hasLeader = health.values().stream().anyMatch(NodeHealth::isLeader);
+      health.values().removeIf(node -> node.unmetConditions().isEmpty());
+      checkNodesRunning();
+      if (hasLeader && health.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNs >= 0) {
+        throw new IOException(
+            "the cluster is not ready after %d s; waiting until: %s%s"
+                .formatted(
+                    timeout.toSeconds(),
+                    hasLeader ? "" : "a replica leads; ",
+                    health.entrySet().stream()
+                        .map(node -> node.getKey().name() + " " + node.getValue().unmetConditions())
+                        .collect(Collectors.joining("; "))));
+      }
+      AdminClient.awaitRetry();
+    }
+  }
+
+  /** Throws if a node has exited by itself, with the line of its log that says why. */
   public void checkNodesRunning() throws IOException {
     for (LocalNode node : nodes) {
       OptionalInt status = node.getUnexpectedExitStatus();
@@ -102,18 +157,21 @@ public final class LocalCluster extends RunningCluster {
     }
   }
 
+  /** Waits until the cluster is ready, adds the firms, and waits until every node knows them. */
+  public List<Credentials> addFirms(List<FirmSpec> specs) throws IOException {
+    awaitReady(START_TIMEOUT);
+    FirmManager manager = new FirmManager(adminClient, START_TIMEOUT);
+    List<Credentials> credentials = manager.addFirms(specs);
+    manager.awaitPropagation();
+    return credentials;
+  }
+
   /** Kills every node, and waits for the processes to end. */
   @Override
   public void close() {
     nodes.forEach(LocalNode::sendKill);
     nodes.forEach(LocalNode::kill);
-    CloseHelper.quietClose(watchdog);
-    super.close();
-  }
-
-  @Override
-  List<NodeConfig> getRunningNodes() {
-    return nodes.stream().filter(LocalNode::isAlive).map(LocalNode::getConfig).toList();
+    CloseHelper.quietCloseAll(watchdog, adminClient, ports);
   }
 
   private LocalCluster startNodes(boolean isCreatingCluster) throws IOException {

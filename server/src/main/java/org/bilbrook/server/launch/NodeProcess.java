@@ -58,10 +58,6 @@ public final class NodeProcess {
         node.bindHost(),
         node.ports().basePort(),
         node.ports().basePort() + node.getPortCount() - 1);
-    if (System.getProperty(JavaCommand.AOT_CACHE_PROPERTY) != null
-        && !Boolean.getBoolean("noinit")) {
-      ClassPreloader.initializeClasses(node.role());
-    }
     logReadiness(runtime);
   }
 
