@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.bilbrook.server.config.ConfigException;
 import org.bilbrook.server.log.CorruptLogException;
 import picocli.CommandLine;
@@ -18,44 +19,58 @@ import picocli.CommandLine.ScopeType;
     description = "Fair sequencing and simultaneous release for an exchange.",
     version = "bilbrook 0.1.0",
     mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      BenchCommand.class,
-      BenchCoordinatorCommand.class,
-      BenchLoadCommand.class,
-      CompareCommand.class,
-      ExplainCommand.class,
-      SimulateCommand.class,
-      SubmitCommand.class,
-      VerifyCommand.class,
-      TailCommand.class,
-      BenchReleaseCommand.class,
-      DeliveriesCommand.class,
-      ExampleEngineCommand.class,
-      LocalCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      FirmCommand.class,
-      LogCommand.class,
-      CertificateCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class BilbrookCommand {
   /** Exit status for bad input or an unusable environment; 1 is reserved for a failed check. */
   static final int ERROR_EXIT_STATUS = 2;
 
+  private static final Class<?>[] SUBCOMMANDS = {
+    DemoCommand.class,
+    BenchCommand.class,
+    BenchCoordinatorCommand.class,
+    BenchLoadCommand.class,
+    CompareCommand.class,
+    ExplainCommand.class,
+    SimulateCommand.class,
+    SubmitCommand.class,
+    VerifyCommand.class,
+    TailCommand.class,
+    BenchReleaseCommand.class,
+    DeliveriesCommand.class,
+    ExampleEngineCommand.class,
+    LocalCommand.class,
+    InitCommand.class,
+    NodeCommand.class,
+    StatusCommand.class,
+    FirmCommand.class,
+    LogCommand.class,
+    CertificateCommand.class,
+    CommandLine.HelpCommand.class,
+  };
+
   private BilbrookCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(executeCommand(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new BilbrookCommand())
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler(BilbrookCommand::reportException);
+  static int executeCommand(String... arguments) {
+    CommandLine root = new CommandLine(new BilbrookCommand());
+    selectSubcommands(arguments).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(BilbrookCommand::reportException)
+        .execute(arguments);
+  }
+
+  /** Returns only the named subcommand if there is one, because building each delays the start. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      Command command = subcommand.getAnnotation(Command.class);
+      if (arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand()) {
+        return List.of(subcommand);
+      }
+    }
+    return List.of(SUBCOMMANDS);
   }
 
   /** Prints one line for an operating error, and a stack trace for a defect. */

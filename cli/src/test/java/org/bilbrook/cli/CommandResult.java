@@ -17,8 +17,8 @@ record CommandResult(int exitStatus, String output) {
       System.setOut(stream);
       System.setErr(stream);
       int exitStatus =
-          BilbrookCommand.createCommandLine()
-              .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+          BilbrookCommand.executeCommand(
+              Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
       return new CommandResult(exitStatus, output.toString(StandardCharsets.UTF_8));
     } finally {
       System.setOut(originalOut);

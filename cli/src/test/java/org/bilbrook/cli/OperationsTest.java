@@ -17,10 +17,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayException;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.admin.AdminJson;
+import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.launch.LocalCluster;
 import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.LocalTopology;
@@ -128,6 +130,9 @@ class OperationsTest {
         var second = new OrderSender(credentials, 1);
         var feed = new FeedRecorder(credentials)) {
       for (LocalNode node : cluster.getNodes()) {
+        if (node.equals(cluster.findLeader())) {
+          runSuccessfully("log", "transfer", configOption);
+        }
         node.stop();
         first.awaitAcknowledgements(ORDER_COUNT);
         second.awaitAcknowledgements(ORDER_COUNT);
@@ -140,6 +145,43 @@ class OperationsTest {
       List<String> expected = OrderSender.mergeAcknowledgements(1, first, second);
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
+  }
+
+  @Test
+  void restoresBackupTakenUnderLoad() throws Exception {
+    Credentials credentials = runFirmCommand("add", "acme", "--gateways=2");
+    Path backup = directory.resolve("backup");
+    List<String> originalOrders;
+    try (var sender = new OrderSender(credentials, 0)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      runSuccessfully("log", "backup", configOption, "replica-1", backup);
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      sender.finishSending();
+      originalOrders = OrderSender.mergeAcknowledgements(1, sender);
+    }
+    // A second backup extends the first. The registry change is logged after every order above.
+    runFirmCommand("add", "later");
+    runSuccessfully("log", "backup", configOption, cluster.findLeader().getName(), backup);
+
+    cluster.getNodes().forEach(LocalNode::kill);
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      IoUtil.delete(replica.getDataDirectory().toFile(), false);
+      runSuccessfully("log", "restore", configOption, replica.getName(), backup);
+    }
+    for (LocalNode node : cluster.getNodes()) {
+      node.start();
+    }
+    runSuccessfully("status", configOption, "--wait=90s");
+
+    try (var sender = new OrderSender(credentials, 1);
+        var feed = new FeedRecorder(credentials)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      sender.finishSending();
+      List<String> expected = new ArrayList<>(originalOrders);
+      expected.addAll(OrderSender.mergeAcknowledgements(originalOrders.size() + 1, sender));
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+    runSuccessfully("verify", backup);
   }
 
   private Credentials runFirmCommand(String verb, String name, String... options)
