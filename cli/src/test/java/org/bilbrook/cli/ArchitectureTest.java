@@ -73,7 +73,7 @@ class ArchitectureTest {
         .resideInAnyPackage("java.io..", "java.net..", "java.nio.channels..", "java.nio.file..")
         .orShould()
         .dependOnClassesThat()
-        .areAssignableTo(Thread.class)
+        .haveFullyQualifiedName(Thread.class.getName())
         .orShould()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -45,7 +45,7 @@ public class ClusterConfigTest {
       name = "r2"
       role = "replica"
       host = "a"
-      base_port = 7108
+      base_port = 7109
       [[nodes]]
       name = "r3"
       role = "replica"
@@ -133,10 +133,10 @@ public class ClusterConfigTest {
           "4MiB"             | "4 megs"           | :7: sample.queue_bytes: expected a size
           name = "r1"        | name = "admin"     | :9: nodes.name: admin is reserved
           name = "r2"        | name = "r1"        | :14: nodes.name: another node is also named r1
-          base_port = 7108   | base_port = 7107   | :17: nodes.base_port: ports 7107-7114 overlap
-          base_port = 7108   | base_port = "7108" | :17: nodes.base_port: expected an integer
-          base_port = 7108   | base_port = 65530  | :17: nodes.base_port: expected an integer in
-          base_port = 7108   | # no port          | :13: nodes.base_port: required key is missing
+          base_port = 7109   | base_port = 7108   | :17: nodes.base_port: ports 7108-7116 overlap
+          base_port = 7109   | base_port = "7109" | :17: nodes.base_port: expected an integer
+          base_port = 7109   | base_port = 65530  | :17: nodes.base_port: expected an integer in
+          base_port = 7109   | # no port          | :13: nodes.base_port: required key is missing
           host = "b"         | hots = "b"         | :21: nodes.hots: unknown key
           role = "ingress"   | role = "gateway"   | :25: nodes.role: expected one of replica, ingress
           role = "ingress"   | role = "replica"   | :28: nodes.threads: applies only to an ingress
