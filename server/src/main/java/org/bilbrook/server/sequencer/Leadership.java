@@ -223,7 +223,7 @@ final class Leadership {
       return HALTED_ENTRY_INTERVAL_NS;
     }
     // Waiting saves the relays messages only while it makes batches larger.
-    return wasBatchFull ? 0 : distributor.getMinBatchIntervalNs();
+    return wasBatchFull || sources.isAnyPaused() ? 0 : distributor.getMinBatchIntervalNs();
   }
 
   private void sendPrior() {

@@ -193,6 +193,16 @@ final class SourceManager {
     return closedThroughNs;
   }
 
+  boolean isAnyPaused() {
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      if (sources.get(i).isPaused) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Resumes reading from the sources that the backlog no longer excludes. */
   void updateFlowControl() {
     List<Source> sources = sessions.getSources();
