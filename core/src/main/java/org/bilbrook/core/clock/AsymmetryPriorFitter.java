@@ -18,6 +18,9 @@ final class AsymmetryPriorFitter {
   /** Weight of the initial prior, in gateways. It keeps every component possible. */
   private static final double PRIOR_GATEWAY_COUNT = 3;
 
+  /** Below this, a clock just beyond the usual share of its limit would lose its correction. */
+  private static final double MIN_TIGHT_PROBABILITY = 0.3;
+
   private static final double MIN_LIMIT_NS = 3_000;
 
   private AsymmetryPriorFitter() {}
@@ -152,6 +155,6 @@ final class AsymmetryPriorFitter {
     }
     double totalCount = StatUtils.sum(counts);
     Arrays.setAll(weights, component -> counts[component] / totalCount);
-    return tightCount / totalCount;
+    return Math.max(MIN_TIGHT_PROBABILITY, tightCount / totalCount);
   }
 }

@@ -34,10 +34,16 @@ class AsymmetryPriorTest {
     gateways.forEach(SimulatedGateway::clearStatistics);
     runMarketUntil(8);
 
-    gateways.forEach(
-        gateway ->
-            assertTrue(
-                gateway.getCorrectionErrorUs() < 6, "error " + gateway.getCorrectionErrorUs()));
+    for (SimulatedGateway gateway : gateways.subList(0, 20)) {
+      assertTrue(gateway.getCorrectionErrorUs() < 4, "error " + gateway.getCorrectionErrorUs());
+    }
+    // Raw errors average 14 us. Large ones are only partly corrected, since they may be asymmetry.
+    double meanErrorUs =
+        gateways.subList(20, 60).stream()
+            .mapToDouble(SimulatedGateway::getCorrectionErrorUs)
+            .average()
+            .orElseThrow();
+    assertTrue(meanErrorUs < 3, "mean error " + meanErrorUs);
     assertEquals(0, prior.getMarketOffsetNs());
   }
 
