@@ -127,6 +127,13 @@ class FeedClusterTest {
 
     assertEquals(new CommandResult(0, ""), result);
     assertTrue(runSuccessfully("verify", recording).contains("No difference"));
+    Path replicaDirectory = cluster.getConfig().getNode("replica-1").dataDirectory();
+    Polling.waitUntil(
+        "the log of a running replica explains the first two orders",
+        () ->
+            runCommand("explain", "--source", replicaDirectory, 1, 2)
+                .output()
+                .contains("Rule GATEWAY_SEQUENCE"));
     Path relayDirectory = cluster.getConfig().getNode("relay-1").dataDirectory();
     Polling.waitUntil(
         "the replay is recorded",
