@@ -10,12 +10,14 @@ public enum DisconnectCode {
   NOT_AUTHORIZED(3, false),
   /** Another client instance logged on as this gateway. */
   FENCED(4, false),
-  /** This ingress cannot reach the log or was evicted; another may be available. */
+  /** This ingress cannot reach the log; another may be available. */
   UNAVAILABLE(5, true),
   /** The client did not log on, send frames or read its messages in time. */
   TIMEOUT(6, true),
   /** The gateway logs on, or sends frames, too often. */
-  THROTTLED(7, true);
+  THROTTLED(7, true),
+  /** The log closed the session while this ingress was stalled; the ingress is available again. */
+  EVICTED(8, true);
 
   private final int code;
   private final boolean isRetryable;

@@ -69,6 +69,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
   private int ingressIndex;
+  private boolean isKeepingIngress;
   private long logonAttempt;
   private long nextOutcomeSequence;
   private long linkDueNs;
@@ -244,6 +245,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private void selectNextIngress(String reason) {
     lastFailure = describeIngress() + ": " + reason;
+    if (isKeepingIngress) {
+      isKeepingIngress = false;
+      return;
+    }
     // After losing a session on a backup, the preferred worker is likely to have recovered.
     boolean isLeavingBackup = state == GatewayState.LOGGED_ON && ingressIndex > 0;
     ingressIndex = isLeavingBackup ? 0 : (ingressIndex + 1) % settings.ingresses().size();
@@ -362,6 +367,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     DisconnectCode code = DisconnectCode.fromCode(message.code());
     String reason = code + ": " + GatewayMessages.readText(buffer, message.limit(), limit);
     if (code.isRetryable()) {
+      // Moving would leave this worker empty and crowd the others.
+      isKeepingIngress = code == DisconnectCode.EVICTED;
       link.reconnect(reason);
     } else {
       stopClient(

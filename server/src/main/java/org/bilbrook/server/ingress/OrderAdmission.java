@@ -157,7 +157,7 @@ final class OrderAdmission {
     long boundNs = session.estimator.getBoundNs();
     long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
     FragmentWriter writer = startRun(session, count);
-    if (minOffsetNs >= floorOffsetNs) {
+    if (minOffsetNs >= floorOffsetNs || !session.hasWatermark) {
       writer.addOrders(
           count,
           frame.baseStampNs,

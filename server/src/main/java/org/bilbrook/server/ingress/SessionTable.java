@@ -202,13 +202,15 @@ final class SessionTable {
     return true;
   }
 
-  /** Keeps slots open for the orders that a gateway stamps as soon as it learns of its logon. */
+  /**
+   * Keeps slots open for the orders that a gateway stamps as soon as it learns of its logon. Older
+   * slots are not held, or a stream of logons would stop the market.
+   */
   private void awaitFirstFrame(GatewaySession session, long nowNs) {
     if (!session.isPublisher()) {
-      session.window.watermarkNs = closer.getClosedThroughNs();
-      session.window.dueNs =
-          config.marketClock().toMarketTimeNs(nowNs) + config.settings().slackNs();
-      session.window.isAwaited = true;
+      long slackNs = config.settings().slackNs();
+      long watermarkNs = config.marketClock().toMarketTimeNs(nowNs) - slackNs / 2;
+      session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0);
     }
   }
 
@@ -238,7 +240,7 @@ final class SessionTable {
       case STALE ->
           disconnect(session, DisconnectCode.UNAVAILABLE, "the client logged on again", nowNs);
       default ->
-          disconnect(session, DisconnectCode.UNAVAILABLE, "the log closed the session", nowNs);
+          disconnect(session, DisconnectCode.EVICTED, "the leader evicted this worker", nowNs);
     }
   }
 }

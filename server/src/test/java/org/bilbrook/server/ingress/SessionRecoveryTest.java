@@ -66,6 +66,20 @@ class SessionRecoveryTest {
   }
 
   @Test
+  void staysAtIngressThatReturnsFromEviction() {
+    fixture.startTrading(2, 2000);
+    fixture.simulation.partitionOneWay("ingress0", "replica0");
+    fixture.runMilliseconds(250);
+    fixture.simulation.heal();
+    fixture.runMilliseconds(100);
+    fixture.drainAndVerify();
+
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    assertTrue(gateway.stateChanges.get(1).contains("EVICTED"), gateway.stateChanges.toString());
+    assertEquals("ingress0", gateway.client.getIngressName());
+  }
+
+  @Test
   void restartedProcessLearnsSequenceAndMissedOutcomes() {
     SimulatedGateway first = fixture.logOn(0);
     fixture.runMilliseconds(50);

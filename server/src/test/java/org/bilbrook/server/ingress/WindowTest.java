@@ -131,6 +131,18 @@ class WindowTest {
   }
 
   @Test
+  void closesSlotsDuringStreamOfLogonsWithoutFrames() {
+    fixture.startTrading(1, 2000);
+    for (int gatewayId = 1; gatewayId < 60; gatewayId++) {
+      new RawGateway(fixture).logOn(gatewayId);
+      fixture.runMilliseconds(5);
+    }
+
+    assertTrue(fixture.gateways.getFirst().maxLatencyNs < 60 * MILLISECOND_NS);
+    assertEquals(1, fixture.gateways.getFirst().stateChanges.size());
+  }
+
+  @Test
   void refusesNothingAfterItsOwnStall() {
     fixture.startTrading(2, 5000);
     fixture.workerNetworks[0].setPaused(true);
