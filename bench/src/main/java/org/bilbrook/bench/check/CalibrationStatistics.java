@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class CalibrationStatistics {
   private static final long MAX_PAIR_DISTANCE_NS = 500_000;
   private static final long STRIDE_PERIOD_NS = 10_000_000;
-  private static final long SAMPLED_PAIRS_PER_PERIOD = 5_000;
+  private static final long SAMPLED_PAIRS_PER_PERIOD = 2_500;
   private static final int BIN_COUNT = 10;
   private static final long MIN_BIN_PAIR_COUNT = 1_000;
   private static final int WINDOW_LENGTH = 1 << 14;

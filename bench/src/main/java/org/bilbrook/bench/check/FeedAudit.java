@@ -36,6 +36,9 @@ final class FeedAudit {
   private double maxThreshold = -1;
   private long modelCount;
 
+ /** Keeps the compiler from removing the reads of {@link #prefetchOrders}. */
+ int prefetchSink;
+
   // The batch in progress, which can be suspended at an order whose submission is not recorded yet.
   private boolean isBatchStarted;
   private int recordIndex;
@@ -189,6 +192,17 @@ final class FeedAudit {
     payloadOffset = batch.getFirstPayloadOffset();
     oldestOrderNs = Long.MAX_VALUE;
     newestOrderNs = Long.MIN_VALUE;
+    prefetchOrders(batch);
+  }
+
+  /** The cache misses of this short loop overlap, which those of the join cannot. */
+  private void prefetchOrders(BatchView batch) {
+    for (int i = 0; i < batch.getOrderCount(); i++) {
+      int gatewayId = batch.getGatewayId(i);
+      if (gatewayId < isHealthy.length) {
+        prefetchSink ^= gateways.getLedger(gatewayId).prefetchNextOrder();
+      }
+    }
   }
 
   private void loadModel(Model model, long publicationTimeNs) {
@@ -205,7 +219,7 @@ final class FeedAudit {
   }
 
   private boolean joinOrder(BatchView batch, boolean isFinal) {
-    if (order.gatewayId < facts.gateways().size()) {
+    if (order.gatewayId < isHealthy.length) {
       OrderLedger ledger = gateways.getLedger(order.gatewayId);
       long gatewaySequence = ledger.findOrder(order, batch.getBuffer(), isFinal);
       if (gatewaySequence != OrderLedger.NOT_FOUND) {

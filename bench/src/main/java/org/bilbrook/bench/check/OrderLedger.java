@@ -18,6 +18,7 @@ final class OrderLedger {
 
   private static final int MIN_UNIQUE_PAYLOAD_LENGTH = 6;
   private static final int MAX_RETIRED_PER_APPEND = 16;
+  private static final int MIN_SHRUNK_CAPACITY = 1024;
 
   /** After this long, a refused order is dropped although no later order has been sequenced. */
   private static final long REFUSAL_RETENTION_NS = 10 * RunPeriods.NANOS_PER_SECOND;
@@ -52,6 +53,8 @@ final class OrderLedger {
   private final RecordRing orders = new RecordRing();
   private long feedCursor;
   private long outcomeCursor;
+ private long prefetchCursor;
+ private long peakBacklog;
   private long repeatableOutcomeLimit = Long.MIN_VALUE;
   private int searchFailureCount;
 
@@ -98,7 +101,10 @@ final class OrderLedger {
       startAt(gatewaySequence);
     }
     if (orders.isFull()) {
-      retireOrders(trueTimeNs);
+      retireOrders(MAX_RETIRED_PER_APPEND, trueTimeNs);
+    }
+    if (orders.getOffset(gatewaySequence) == 0) {
+      shrinkIfOversized(trueTimeNs);
     }
     int offset = orders.append();
     UnsafeBuffer buffer = orders.getBuffer();
@@ -155,6 +161,7 @@ final class OrderLedger {
     if (nextGatewaySequence < getEnd()) {
       orders.setRange(Math.min(getStart(), nextGatewaySequence), nextGatewaySequence);
       feedCursor = Math.min(feedCursor, nextGatewaySequence);
+ prefetchCursor = feedCursor;
       outcomeCursor = Math.min(outcomeCursor, nextGatewaySequence);
     }
   }
@@ -192,6 +199,12 @@ final class OrderLedger {
       searchFailureCount++;
     }
     return NOT_FOUND;
+  }
+
+  /** Reads the order that the next feed record probably holds, to bring it into the cache. */
+  int prefetchNextOrder() {
+    prefetchCursor = Math.max(prefetchCursor, feedCursor);
+    return getFlags(prefetchCursor++);
   }
 
   /** Joins a feed record with its order, and fills in the rest. Returns false for a duplicate. */
@@ -255,9 +268,21 @@ final class OrderLedger {
     outcomeCursor = gatewaySequence;
   }
 
-  private void retireOrders(long nowNs) {
+  /** A ring that grew during an outage would otherwise miss the cache for the rest of the run. */
+  private void shrinkIfOversized(long nowNs) {
+    int halfCapacity = orders.getCapacity() / 2;
+    peakBacklog = Math.max(peakBacklog / 2, getEnd() - Math.min(feedCursor, outcomeCursor));
+    if (halfCapacity >= MIN_SHRUNK_CAPACITY && peakBacklog < halfCapacity / 8) {
+      retireOrders(getEnd() - getStart() - halfCapacity + 1, nowNs);
+      if (getEnd() - getStart() < halfCapacity) {
+        orders.resize(halfCapacity);
+      }
+    }
+  }
+
+  private void retireOrders(long maxCount, long nowNs) {
     long start = getStart();
-    long limit = Math.min(outcomeCursor, start + MAX_RETIRED_PER_APPEND);
+    long limit = Math.min(outcomeCursor, start + maxCount);
     while (start < limit
         && isResolved(start)
         && (start < feedCursor

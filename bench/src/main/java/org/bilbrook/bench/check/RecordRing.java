@@ -6,7 +6,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Off-heap 64-byte records with consecutive indexes in {@code [start, end)}. It doubles on demand,
- * and a record's offset is valid until the next {@link #append()}.
+ * and a record's offset is valid until the ring is next appended to or resized.
  */
 final class RecordRing {
   static final int RECORD_LENGTH = 64;
@@ -46,7 +46,10 @@ final class RecordRing {
     return index >= start && index < end;
   }
 
-  boolean isFull() {
+  int getCapacity() {
+ return capacity; }
+
+ boolean isFull() {
     return end - start == capacity;
   }
 
@@ -58,25 +61,30 @@ final class RecordRing {
   /** Adds a record with undefined content, and returns its offset. */
   int append() {
     if (isFull()) {
-      grow();
+      resize(2 * capacity);
     }
     return getOffset(end++);
   }
 
-  private void grow() {
-    if (capacity == MAX_CAPACITY) {
+  /** Moves the records to a ring of {@code newCapacity}, a power of two that holds them all. */
+  void resize(int newCapacity) {
+    if (newCapacity > MAX_CAPACITY) {
       throw new IllegalStateException("more than " + MAX_CAPACITY + " records are unfinished");
     }
     UnsafeBuffer source = buffer;
-    buffer = allocateBuffer(2 * capacity);
-    // Each old slot maps to the same slot in one of the two halves.
-    buffer.putBytes(0, source, 0, source.capacity());
-    buffer.putBytes(source.capacity(), source, 0, source.capacity());
-    capacity *= 2;
+    int sourceMask = capacity - 1;
+    buffer = allocateBuffer(newCapacity);
+    capacity = newCapacity;
+    for (long i = start; i < end; i++) {
+      buffer.putBytes(getOffset(i), source, ((int) i & sourceMask) * RECORD_LENGTH, RECORD_LENGTH);
+    }
     BufferUtil.free(source);
   }
 
+  /** Aligns the records, so that each is one cache line. */
   private static UnsafeBuffer allocateBuffer(int capacity) {
-    return new UnsafeBuffer(ByteBuffer.allocateDirect(capacity * RECORD_LENGTH));
+    ByteBuffer memory = ByteBuffer.allocateDirect((capacity + 1) * RECORD_LENGTH);
+    int padding = -memory.alignmentOffset(0, RECORD_LENGTH) & (RECORD_LENGTH - 1);
+    return new UnsafeBuffer(memory, padding, capacity * RECORD_LENGTH);
   }
 }

@@ -8,7 +8,9 @@ import org.bilbrook.protocol.Model;
 final class ResidualDistribution {
   private static final int SEGMENT_COUNT = GatewayModel.KNOT_COUNT - 1;
 
-  private final double[] knotsNs = new double[SEGMENT_COUNT + 1];
+  private final double minNs;
+ private final double maxNs;
+ private final double[] knotsNs = new double[SEGMENT_COUNT + 1];
 
   /** The reciprocal of each segment's width. */
   private final double[] densities = new double[SEGMENT_COUNT];
@@ -18,6 +20,8 @@ final class ResidualDistribution {
 
   ResidualDistribution(GatewayModel entry) {
     Arrays.setAll(knotsNs, entry::getKnotNs);
+ minNs = knotsNs[0];
+ maxNs = knotsNs[SEGMENT_COUNT];
     for (int i = 0; i < SEGMENT_COUNT; i++) {
       double widthNs = knotsNs[i + 1] - knotsNs[i];
       densities[i] = 1 / widthNs;
@@ -42,9 +46,9 @@ final class ResidualDistribution {
    * segment that mean is a difference of the function's integral, so the result is exact.
    */
   double computeProbabilityFirst(ResidualDistribution other, double gapNs) {
-    if (knotsNs[SEGMENT_COUNT] - gapNs <= other.knotsNs[0]) {
+    if (maxNs - gapNs <= other.minNs) {
       return 0;
-    } else if (knotsNs[0] - gapNs >= other.knotsNs[SEGMENT_COUNT]) {
+    } else if (minNs - gapNs >= other.maxNs) {
       return 1;
     }
     double sum = 0;
