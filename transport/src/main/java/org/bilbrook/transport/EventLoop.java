@@ -113,7 +113,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);
       if (idlePolicy == IdlePolicy.BLOCKING || isOnStandby()) {
-        timeoutNs = workCount > 0 ? 0 : IdleController.LONG_TIMEOUT_NS;
+        timeoutNs = controller.selectBlockingTimeoutNs(workCount, clock.nanoTime());
       } else {
         timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());
       }

@@ -3,8 +3,8 @@ package org.bilbrook.transport;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Applies {@link IdlePolicy#LOW_LATENCY}: decides after each duty cycle whether to poll again or to
- * block. The alternatives that were measured are in journal/transport.md.
+ * Applies an {@link IdlePolicy}: decides after each duty cycle whether to poll again or to block.
+ * The alternatives that were measured are in journal/transport.md.
  *
  * <p>A long gap between two empty cycles means that the thread was preempted. A thread that loses
  * much time that way shares its core, so it sleeps briefly between polls for a while: that leaves
@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 final class IdleController {
   static final long LONG_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1);
   static final long SHORT_TIMEOUT_NS = TimeUnit.MICROSECONDS.toNanos(50);
+  static final long MAX_BLOCKING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int IDLE_TIME_PER_TIMEOUT = 8;
 
   /** Polling continues for this long after the last work. */
   static final long POLLING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -27,7 +29,7 @@ final class IdleController {
   private static final long PREEMPTION_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** With fewer cores, even the short sleeps of a local cluster's threads would use them up. */
-  private static final int MIN_POLLING_CORE_COUNT = 4;
+  private static final int MIN_POLLING_CORE_COUNT = 6;
 
   private final boolean hasSpareCores;
   private long lastWorkTimeNs;
@@ -45,7 +47,22 @@ final class IdleController {
     backoffEndNs = nowNs;
   }
 
-  /** Returns how long the next poll may block; 0 means not at all. */
+  /**
+   * Returns the next timeout under {@link IdlePolicy#BLOCKING}. Each expiry costs tens of
+   * microseconds in a virtual machine, so the timeout grows while the thread has no work.
+   */
+  long selectBlockingTimeoutNs(int workCount, long nowNs) {
+    wasPolling = false;
+    if (workCount > 0) {
+      lastWorkTimeNs = nowNs;
+      return 0;
+    }
+    long minTimeoutNs = hasSpareCores ? LONG_TIMEOUT_NS : MAX_BLOCKING_TIMEOUT_NS / 2;
+    long timeoutNs = (nowNs - lastWorkTimeNs) / IDLE_TIME_PER_TIMEOUT;
+    return Math.max(minTimeoutNs, Math.min(MAX_BLOCKING_TIMEOUT_NS, timeoutNs));
+  }
+
+  /** Returns the next timeout under {@link IdlePolicy#LOW_LATENCY}; 0 means polling. */
   long selectTimeoutNs(int workCount, long nowNs) {
     if (workCount > 0) {
       lastWorkTimeNs = nowNs;

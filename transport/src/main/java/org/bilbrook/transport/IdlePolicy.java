@@ -9,8 +9,8 @@ public enum IdlePolicy {
   LOW_LATENCY,
 
   /**
-   * For all other threads. Blocks until a socket is ready or {@link Network#wakeup()} is called,
-   * for at most one millisecond, which is therefore the resolution of the agents' timers.
+   * For all other threads. Blocks until a socket is ready or {@link Network#wakeup()} is called, or
+   * for a timeout that grows from 1 ms to 10 ms without work, and by which timers can be late.
    */
   BLOCKING
 }

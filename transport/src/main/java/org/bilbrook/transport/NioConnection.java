@@ -182,6 +182,9 @@ final class NioConnection extends FramedConnection {
   void closeStream() {
     hasDeadline = false;
     unsentRecords.clear();
+    if (handshake != null) {
+      handshake.cancel();
+    }
     CloseHelper.quietClose(channel);
   }
 

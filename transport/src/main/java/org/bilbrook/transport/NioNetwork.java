@@ -11,12 +11,12 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
@@ -110,11 +110,11 @@ public final class NioNetwork implements Network {
       var connection = new NioConnection(this, channel, address, security, null);
       connection.setHandler(handler);
       if (address.isUnresolved()) {
-        var resolved = new AtomicReference<>(address);
+        var resolved = new CompletableFuture<InetSocketAddress>();
         submitToExecutor(
             connection,
-            () -> resolved.set(resolveAddress(address)),
-            () -> connection.startConnect(resolved.get()));
+            () -> resolved.complete(resolveAddress(address)),
+            () -> connection.startConnect(resolved.join()));
       } else {
         connection.startConnect(address);
       }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The TLS handshake of one connection, as steps from input bytes to output bytes.
  *
  * <p>Whole steps run on an executor, not only the engine's delegated tasks, because creating the
- * engine and its key shares also takes up to milliseconds. The network's thread does not touch this
+ * engine and its key shares also takes up to milliseconds. The network's thread only cancels this
  * object while a step runs.
  */
 final class TlsHandshake {
@@ -27,6 +27,7 @@ final class TlsHandshake {
   private @Nullable String peerName;
   private @Nullable String failure;
   private boolean isFinished;
+  private volatile boolean isCancelled;
 
   TlsHandshake(Security security) {
     this.security = security;
@@ -45,8 +46,16 @@ final class TlsHandshake {
     return failure;
   }
 
+  /** Skips a step that has not started, so that abandoned attempts do not delay live ones. */
+  void cancel() {
+    isCancelled = true;
+  }
+
   /** Advances until the handshake finishes, fails or requires more input. */
   void runStep() {
+    if (isCancelled) {
+      return;
+    }
     ByteBuffer scratch = ByteBuffer.allocate(IoBuffers.MAX_TLS_RECORD_LENGTH);
     try {
       if (engine == null) {

@@ -23,6 +23,14 @@ class IdleControllerTest {
   }
 
   @Test
+  void lengthensBlockingTimeoutWhileIdle() {
+    assertEquals(0, controller.selectBlockingTimeoutNs(1, 0));
+    assertEquals(LONG_TIMEOUT_NS, controller.selectBlockingTimeoutNs(0, 1));
+    assertEquals(3_000_000, controller.selectBlockingTimeoutNs(0, 24_000_000));
+    assertEquals(10_000_000, controller.selectBlockingTimeoutNs(0, 1_000_000_000));
+  }
+
+  @Test
   void neverPollsEmptyOnTwoCores() {
     var twoCores = new IdleController(2, 0);
 

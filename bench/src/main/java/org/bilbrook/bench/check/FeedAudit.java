@@ -36,8 +36,8 @@ final class FeedAudit {
   private double maxThreshold = -1;
   private long modelCount;
 
- /** Keeps the compiler from removing the reads of {@link #prefetchOrders}. */
- int prefetchSink;
+  /** Keeps the compiler from removing the reads of {@link #prefetchOrders}. */
+  int prefetchSink;
 
   // The batch in progress, which can be suspended at an order whose submission is not recorded yet.
   private boolean isBatchStarted;

@@ -53,8 +53,8 @@ final class OrderLedger {
   private final RecordRing orders = new RecordRing();
   private long feedCursor;
   private long outcomeCursor;
- private long prefetchCursor;
- private long peakBacklog;
+  private long prefetchCursor;
+  private long peakBacklog;
   private long repeatableOutcomeLimit = Long.MIN_VALUE;
   private int searchFailureCount;
 
@@ -161,7 +161,7 @@ final class OrderLedger {
     if (nextGatewaySequence < getEnd()) {
       orders.setRange(Math.min(getStart(), nextGatewaySequence), nextGatewaySequence);
       feedCursor = Math.min(feedCursor, nextGatewaySequence);
- prefetchCursor = feedCursor;
+      prefetchCursor = feedCursor;
       outcomeCursor = Math.min(outcomeCursor, nextGatewaySequence);
     }
   }

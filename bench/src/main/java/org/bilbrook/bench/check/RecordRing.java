@@ -47,9 +47,10 @@ final class RecordRing {
   }
 
   int getCapacity() {
- return capacity; }
+    return capacity;
+  }
 
- boolean isFull() {
+  boolean isFull() {
     return end - start == capacity;
   }
 

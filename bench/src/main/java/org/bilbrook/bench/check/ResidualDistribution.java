@@ -9,8 +9,8 @@ final class ResidualDistribution {
   private static final int SEGMENT_COUNT = GatewayModel.KNOT_COUNT - 1;
 
   private final double minNs;
- private final double maxNs;
- private final double[] knotsNs = new double[SEGMENT_COUNT + 1];
+  private final double maxNs;
+  private final double[] knotsNs = new double[SEGMENT_COUNT + 1];
 
   /** The reciprocal of each segment's width. */
   private final double[] densities = new double[SEGMENT_COUNT];
@@ -20,8 +20,8 @@ final class ResidualDistribution {
 
   ResidualDistribution(GatewayModel entry) {
     Arrays.setAll(knotsNs, entry::getKnotNs);
- minNs = knotsNs[0];
- maxNs = knotsNs[SEGMENT_COUNT];
+    minNs = knotsNs[0];
+    maxNs = knotsNs[SEGMENT_COUNT];
     for (int i = 0; i < SEGMENT_COUNT; i++) {
       double widthNs = knotsNs[i + 1] - knotsNs[i];
       densities[i] = 1 / widthNs;

@@ -21,8 +21,8 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 
 /**
- * Feeds the checker a correct synthetic run as fast as it can be generated, and prints the processor
- * time of each checker thread per order; see journal/checker.md.
+ * Feeds the checker a correct synthetic run as fast as it can be generated, and prints the
+ * processor time of each checker thread per order; see journal/checker.md.
  *
  * <p>Arguments: orders a second, gateway count, participant count, seconds.
  */
@@ -104,12 +104,14 @@ public final class CheckerBenchmark {
     for (int order : sortedOrders) {
       long index = gatewaySequences[order & 0xffff];
       long timeNs = baseNs + (order & 0xffff) * MS / count;
-      gateways.onSubmitted(order >> 16, index, index, PAYLOAD_LENGTH, timeNs, timeNs, 0, BOUND_NS, -1);
+      gateways.onSubmitted(
+          order >> 16, index, index, PAYLOAD_LENGTH, timeNs, timeNs, 0, BOUND_NS, -1);
     }
     long releaseNs = baseNs + 3 * MS;
     for (int order : sortedOrders) {
       int i = order & 0xffff;
-      gateways.onAcknowledged(order >> 16, gatewaySequences[i], firstSequence + i, BOUND_NS, releaseNs + MS);
+      gateways.onAcknowledged(
+          order >> 16, gatewaySequences[i], firstSequence + i, BOUND_NS, releaseNs + MS);
     }
     for (int i = 0; i < participantCount; i++) {
       long timeNs = releaseNs + random.nextLong(MS);

@@ -11,13 +11,20 @@ import java.util.Objects;
 
 /** Builds the command line of a node's JVM from this JVM and the option files of the launcher. */
 final class JavaCommand {
+  /** bin/bilbrook applies the same limit to the load generator. */
+  private static final int MIN_UNSHARED_CORE_COUNT = 6;
+
   private JavaCommand() {}
 
   /** Returns the command up to the main class; the option files are copied to {@code directory}. */
   static List<String> createNodeCommand(Path directory, Class<?> mainClass) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    for (String name : List.of("common.options", "node.options")) {
+    List<String> names = new ArrayList<>(List.of("common.options", "node.options"));
+    if (Runtime.getRuntime().availableProcessors() < MIN_UNSHARED_CORE_COUNT) {
+      names.add("shared-host.options");
+    }
+    for (String name : names) {
       Path file = Files.createDirectories(directory.resolve("jvm")).resolve(name);
       try (InputStream options = JavaCommand.class.getResourceAsStream("/jvm/" + name)) {
         Files.copy(Objects.requireNonNull(options), file, StandardCopyOption.REPLACE_EXISTING);
