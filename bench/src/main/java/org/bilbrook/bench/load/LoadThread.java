@@ -3,6 +3,7 @@ package org.bilbrook.bench.load;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.EventLoop;
@@ -63,6 +64,10 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   private final class DutyCycle implements Agent {
     private final String name;
     private final SimulatedClient[] clientArray = clients.toArray(new SimulatedClient[0]);
+
+    /** Compact, because visiting each idle client would take microseconds of cache misses. */
+    private final long[] dueTimesNs = new long[clientArray.length];
+
     private int nextIndex;
 
     DutyCycle(String name) {
@@ -71,7 +76,8 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
 
     @Override
     public void onStart() {
-      clients.forEach(SimulatedClient::start);
+      IntStream.range(0, clientArray.length)
+          .forEach(index -> clientArray[index].start(() -> dueTimesNs[index] = 0));
     }
 
     @Override
@@ -80,12 +86,16 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
       long nowNs = context.getTrueClock().nanoTime();
       int sendCount = 0;
       int index = nextIndex;
-      for (int count = clientArray.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
-        if (clientArray[index].doWork(nowNs) > 0) {
-          sendCount++;
-          nowNs = context.getTrueClock().nanoTime();
+      for (int count = dueTimesNs.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
+        if (dueTimesNs[index] <= nowNs) {
+          SimulatedClient client = clientArray[index];
+          if (client.doWork(nowNs) > 0) {
+            sendCount++;
+            nowNs = context.getTrueClock().nanoTime();
+          }
+          dueTimesNs[index] = client.getDueTimeNs(nowNs);
         }
-        index = index + 1 == clientArray.length ? 0 : index + 1;
+        index = index + 1 == dueTimesNs.length ? 0 : index + 1;
       }
       nextIndex = index;
       if (context.takeUnflushedEvents()) {

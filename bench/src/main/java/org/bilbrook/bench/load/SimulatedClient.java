@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Faults may overlap. A client has no disk, so a disk fault is a kill.
  */
 abstract class SimulatedClient {
+  private static final long MAX_DELAY_NS = 10_000_000;
+
   final ThreadContext context;
   final ClientTimeline timeline;
   private final List<Fault.Kind> activeFaults = new ArrayList<>();
   private @Nullable ImpairedNetwork network;
+  private Runnable wakeAction = () -> {};
   private boolean isRunning;
 
   SimulatedClient(ThreadContext context, ClientTimeline timeline) {
@@ -27,6 +30,15 @@ abstract class SimulatedClient {
 
   /** Does the work that is due at {@code trueClockNs}; returns 0 if no system call was made. */
   abstract int doWork(long trueClockNs);
+
+  /** Returns when {@link #doWork} is next due on the true clock, unless an event occurs first. */
+  final long getDueTimeNs(long trueClockNs) {
+    long delayNs = isRunning ? computeDelayNs(timeline.advanceTo(trueClockNs)) : MAX_DELAY_NS;
+    return trueClockNs + Math.min(MAX_DELAY_NS, delayNs);
+  }
+
+  /** Returns how long after the client's time {@code nowNs} a running client has work. */
+  abstract long computeDelayNs(long nowNs);
 
   /** Returns the client's state at this moment. */
   abstract ClientStatus getStatus();
@@ -43,7 +55,9 @@ abstract class SimulatedClient {
   /** Called after the set of active faults has changed. */
   void afterFaultChange() {}
 
-  final void start() {
+  /** Starts the client; {@code newWakeAction} makes the thread call {@link #doWork} at once. */
+  final void start(Runnable newWakeAction) {
+    wakeAction = newWakeAction;
     applyActiveFaults();
   }
 
@@ -56,6 +70,7 @@ abstract class SimulatedClient {
     }
     applyActiveFaults();
     afterFaultChange();
+    wakeAction.run();
   }
 
   /** Returns false while the process is killed or paused. */
@@ -80,6 +95,7 @@ abstract class SimulatedClient {
     isRunning = !activeFaults.contains(Fault.Kind.PAUSE);
     if (network == null) {
       network = context.createNetwork(timeline);
+      network.setEventListener(wakeAction);
       startLibrary(network);
     }
     network.setImpairment(

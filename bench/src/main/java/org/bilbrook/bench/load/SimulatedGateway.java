@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits one gateway's schedule through the client library and records every outcome. */
 final class SimulatedGateway extends SimulatedClient implements GatewayListener {
+  private static final int ORDERS_PER_GROUP = 64;
+  private static final long MAX_DEFERRAL_NS = 2_000_000;
+
   private final int gatewayId;
+  private final long deferralNs;
   private final GatewaySettings settings;
   private final GatewaySchedule schedule;
   private final SimulatedClock clock;
@@ -29,6 +33,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   private @Nullable EmbeddedGatewayClient client;
   private @Nullable GatewayRecorder recorder;
   private long nextArrivalNs = GatewaySchedule.END;
+  private long deferredUntilNs;
   private long firstGatewaySequence = -1;
   private boolean isAvailable = true;
   private boolean hasLoggedOn;
@@ -52,6 +57,8 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
             context.getWorkload().createGatewayOscillator(gatewayId)));
     this.gatewayId = gatewayId;
     this.payloadBuffer = payloadBuffer;
+    double groupNs = ORDERS_PER_GROUP * 1e9 / context.getWorkload().getOrdersPerSecond(gatewayId);
+    deferralNs = Math.min(MAX_DEFERRAL_NS, (long) groupNs);
     schedule = context.getWorkload().createSchedule(gatewayId);
     clock = context.getWorkload().createGatewayClock(gatewayId);
     if (context.getWorkload().getClockGroup(gatewayId).slewsMonotonicClock()) {
@@ -81,10 +88,18 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     }
     long nowNs = timeline.advanceTo(trueClockNs);
     // After a restart, orders wait for the logon that supplies their sequence numbers.
-    if (hasLoggedOn) {
+    if (hasLoggedOn && nowNs >= getNextSubmissionNs()) {
       submitArrivals(nowNs);
+      deferredUntilNs = nowNs + deferralNs;
     }
     return client.doWork(timeline.toMonotonicNs(nowNs));
+  }
+
+  @Override
+  long computeDelayNs(long nowNs) {
+    long libraryDelayNs =
+        Objects.requireNonNull(client).getNextDeadlineNs() - timeline.toMonotonicNs(nowNs);
+    return hasLoggedOn ? Math.min(libraryDelayNs, getNextSubmissionNs() - nowNs) : libraryDelayNs;
   }
 
   @Override
@@ -106,7 +121,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   void startLibrary(ImpairedNetwork network) {
     // Not seeded: the instance identifier must differ from that of any earlier run.
     client = new EmbeddedGatewayClient(settings, network, this, new SplittableRandom());
-    client.setOrderSupplier(() -> submitArrivals(timeline.getTimeNs()));
+    client.setOrderSupplier(this::submitBeforeFrame);
   }
 
   @Override
@@ -184,6 +199,20 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     if (state.isFinal()) {
       context.reportClientError("gateway " + gatewayId + " is " + state + ": " + reason);
     }
+  }
+
+  /**
+   * A frame's first order is submitted on time, since it can start the library's linger timer. The
+   * others only have to be there when the frame leaves, and cost far less in groups than one by one
+   * between other gateways' system calls; see journal/load-threads.md.
+   */
+  private long getNextSubmissionNs() {
+    return Math.max(nextArrivalNs, deferredUntilNs);
+  }
+
+  private void submitBeforeFrame() {
+    submitArrivals(timeline.getTimeNs());
+    deferredUntilNs = 0;
   }
 
   private void submitArrivals(long nowNs) {

@@ -75,6 +75,11 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
   }
 
   @Override
+  long computeDelayNs(long nowNs) {
+    return Objects.requireNonNull(client).getNextDeadlineNs() - timeline.toMonotonicNs(nowNs);
+  }
+
+  @Override
   ClientStatus getStatus() {
     return new ClientStatus(
         index,

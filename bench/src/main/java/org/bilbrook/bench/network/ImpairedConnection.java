@@ -203,6 +203,7 @@ final class ImpairedConnection implements Connection {
       isClosed = true;
       isCloseDelivered = true;
       if (handler != null) {
+        network.notifyEventListener();
         handler.onClosed(this, Objects.requireNonNull(closeReason));
       }
     }
@@ -214,6 +215,7 @@ final class ImpairedConnection implements Connection {
   private void deliverConnect() {
     isConnectPending = false;
     isEstablished = true;
+    network.notifyEventListener();
     if (acceptor != null) {
       handler = acceptor.accept(this);
     }
@@ -247,6 +249,7 @@ final class ImpairedConnection implements Connection {
   }
 
   private void deliverMessage(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    network.notifyEventListener();
     Objects.requireNonNull(handler)
         .onMessage(this, buffer, offset, length, timeline.toMonotonicNs(receiveTimeNs));
   }

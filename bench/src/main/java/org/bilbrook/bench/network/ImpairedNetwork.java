@@ -26,6 +26,7 @@ public class ImpairedNetwork implements Network {
   private final Set<ImpairedConnection> connections = new LinkedHashSet<>();
   private final List<Listener> listeners = new ArrayList<>();
   private Impairment impairment = Impairment.NONE;
+  private Runnable eventListener = () -> {};
 
   /** The clock of {@code realNetwork} must be the true clock of the other two arguments. */
   public ImpairedNetwork(Network realNetwork, TimerQueue timerQueue, ClientTimeline timeline) {
@@ -33,6 +34,11 @@ public class ImpairedNetwork implements Network {
     this.timerQueue = timerQueue;
     this.timeline = timeline;
     readThrottle = new ReadThrottle(getTrueClockNs());
+  }
+
+  /** Sets an action that runs whenever a handler of this network is about to be called. */
+  public final void setEventListener(Runnable listener) {
+    eventListener = listener;
   }
 
   public final Impairment getImpairment() {
@@ -102,6 +108,10 @@ public class ImpairedNetwork implements Network {
   public void close() {
     listeners.forEach(Listener::close);
     List.copyOf(connections).forEach(ImpairedConnection::abort);
+  }
+
+  final void notifyEventListener() {
+    eventListener.run();
   }
 
   final TimerQueue getTimerQueue() {
