@@ -23,7 +23,9 @@ entries, and with jitter up to 40 µs it moves 40%.
 - The candidate list was no faster, which we had not expected. Its scan alone took 11 ns an order.
   Each store's address depends on the preceding table lookup, and our guess is that this keeps the
   cache misses from overlapping. The mask keeps that dependency in a register.
-- `Arrays.sort` alone took 44 to 46 ns an order at this size.
+- `Arrays.sort` alone took 44 to 46 ns an order at this size in one JMH run, and 10 to 11 ns in
+  another, on JDK 25 on a second machine. In that second run, which was noisy, the whole of
+  `orderKeys` took 33 to 35 ns.
 
 What remains is one mispredicted branch and one dependent lookup for each entry that moves.
 

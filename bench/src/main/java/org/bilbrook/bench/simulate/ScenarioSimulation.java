@@ -26,8 +26,8 @@ public final class ScenarioSimulation {
 
   private static final int BLOCK_ORDER_COUNT = 600;
 
-  /** The rules that leave groups unordered are slow, and their scores need less data. */
-  private static final int PARTIAL_ORDER_STRIDE = 10;
+  /** The 0.75 cut computes a probability for every order, so it is scored on fewer windows. */
+  private static final int CUT_RULE_STRIDE = 10;
 
   private final Scenario scenario;
   private final Workload workload;
@@ -81,9 +81,9 @@ public final class ScenarioSimulation {
         "sampled times",
         Baselines.createSampledRule(service, workload.createRandom("samples", 0)),
         1);
-    addRule("cycles as ties", Baselines.createCycleRule(service), PARTIAL_ORDER_STRIDE);
-    addRule("0.75 cut (Tommy)", Baselines.createCutRule(service), PARTIAL_ORDER_STRIDE);
-    addRule("intervals (TrueTime)", Baselines.createIntervalRule(), PARTIAL_ORDER_STRIDE);
+    addRule("cycles as ties", Baselines.createCycleRule(service), 1);
+    addRule("0.75 cut (Tommy)", Baselines.createCutRule(service), CUT_RULE_STRIDE);
+    addRule("intervals (TrueTime)", Baselines.createIntervalRule(), 1);
   }
 
   private void addKeyRule(String name, Baselines.KeyFunction key) {
