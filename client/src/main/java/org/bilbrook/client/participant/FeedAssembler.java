@@ -274,12 +274,9 @@ final class FeedAssembler implements ReplayClient.Receiver {
     return key.isLate || lagNs > spreadTargetNs || lagBoundNs > spreadTargetNs * 5 / 4;
   }
 
-  /** The lower bound is used without a bracket, so that a held batch is never delivered early. */
+  /** The lower bound trails market time by the path delay, which the relay has measured. */
   private long getRemainingHoldNs(ReceivedKey key, long nowNs) {
-    return key.releaseTimeNs
-        - (marketTime.isKnown()
-            ? marketTime.getEstimateNs(nowNs)
-            : marketTime.getLowerBoundNs(nowNs));
+    return key.releaseTimeNs - key.pathCompensationNs - marketTime.getLowerBoundNs(nowNs);
   }
 
   /**

@@ -135,7 +135,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 0;
     }
     int workCount = assembler.deliverLiveBatches();
-    if (state == FeedState.CLOSED) {
+    // The timers wait for the next call, since other clients on this thread may hold the same
+    // batch.
+    if (workCount > 0 || state == FeedState.CLOSED) {
       return workCount;
     }
     long connectTimeoutNs = settings.connectTimeout().toNanos();

@@ -35,6 +35,7 @@ final class KeyReleaser {
   private boolean isPlanned;
   private long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long windowStartNs;
   private long sentBatchNumber;
   private long sentWindowEndNs;
 
@@ -56,9 +57,7 @@ final class KeyReleaser {
 
   void addKey(TreeKeyDecoder message) {
     if (keys.getSize() < MAX_PENDING_KEY_COUNT) {
-      PendingKey key = keys.addLast();
-      key.copyFrom(message);
-      measurements.recordKeyArrival(key, marketClock.getTimeNs());
+      keys.addLast().copyFrom(message, marketClock.getTimeNs());
     }
   }
 
@@ -138,13 +137,14 @@ final class KeyReleaser {
       }
       if (!plan.hasStarted()) {
         recorder.startBatch(key);
+        windowStartNs = nowNs;
       }
       nowNs = sendKey(key, plan.takeNext(), nowNs);
     }
     if (plan.hasStarted()) {
       recorder.finishBatch();
     }
-    measurements.recordCompletion(key, nowNs);
+    measurements.recordCompletion(key, plan.hasStarted() ? windowStartNs : nowNs, nowNs);
     sentBatchNumber = key.batchNumber;
     sentWindowEndNs = key.releaseTimeNs + key.sendWindowNs;
     keys.removeFirst();

@@ -13,8 +13,10 @@ final class PendingKey {
   long releaseTimeNs;
   long sendWindowNs;
   long shuffleSeed;
+  long arrivalTimeNs;
 
-  void copyFrom(TreeKeyDecoder message) {
+  void copyFrom(TreeKeyDecoder message, long nowNs) {
+    arrivalTimeNs = nowNs;
     message.getKey(bytes, 0, bytes.length);
     ciphertextId = message.ciphertextId();
     batchNumber = message.batchNumber();

@@ -3,9 +3,16 @@ package org.bilbrook.server.relay;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.server.release.ReleaseSettings;
 
-/** The delays of one worker, from which the leader sets release times, and its counters. */
+/**
+ * The delays of one worker, from which the leader sets release times, and its counters.
+ *
+ * <p>Delays exclude the worker's own send windows, which the leader schedules and so knows. If they
+ * were included, a late release would overlap the next batch, lengthen its measured delays, and
+ * keep every following release late.
+ */
 final class WorkerMeasurements {
   private static final int SENT_TIME_COUNT = 256;
+  private static final int WINDOW_COUNT = 8;
   private static final long DEGRADED_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ReleaseSettings settings;
@@ -13,6 +20,9 @@ final class WorkerMeasurements {
   private final DelayTail dataDelay = new DelayTail();
   private final long[] sentIds = new long[SENT_TIME_COUNT];
   private final long[] sentTimesNs = new long[SENT_TIME_COUNT];
+  private final long[] windowStartsNs = new long[WINDOW_COUNT];
+  private final long[] windowEndsNs = new long[WINDOW_COUNT];
+  private int windowIndex;
   private long degradedUntilNs;
   private long deliveryCount;
   private long lateDeliveryCount;
@@ -20,12 +30,6 @@ final class WorkerMeasurements {
 
   WorkerMeasurements(ReleaseSettings settings) {
     this.settings = settings;
-  }
-
-  void recordKeyArrival(PendingKey key, long nowNs) {
-    if (!settings.trustedHold()) {
-      addDelay(keyDelay, nowNs - key.commitTimeNs);
-    }
   }
 
   /** Records that the ciphertexts in {@code (previousId, lastId]} have gone to every subscriber. */
@@ -38,18 +42,24 @@ final class WorkerMeasurements {
 
   /** Records that both the key and the ciphertext of a batch are in place, or overdue. */
   void recordReadiness(PendingKey key, long nowNs) {
+    if (!settings.trustedHold()) {
+      addDelay(keyDelay, key.commitTimeNs, key.arrivalTimeNs);
+    }
     int index = (int) (key.ciphertextId % SENT_TIME_COUNT);
     if (sentIds[index] == key.ciphertextId) {
-      addDelay(dataDelay, sentTimesNs[index] - key.proposeTimeNs);
+      addDelay(dataDelay, key.proposeTimeNs, sentTimesNs[index]);
     }
     missedReleaseCount += nowNs > key.releaseTimeNs ? 1 : 0;
   }
 
-  /** Records that the key has gone to every participant. */
-  void recordCompletion(PendingKey key, long nowNs) {
+  /** Records that the key has gone to every participant, in the time since {@code startNs}. */
+  void recordCompletion(PendingKey key, long startNs, long nowNs) {
     if (settings.trustedHold()) {
-      addDelay(keyDelay, nowNs - key.commitTimeNs);
+      addDelay(keyDelay, key.commitTimeNs, nowNs);
     }
+    windowIndex = (windowIndex + 1) % WINDOW_COUNT;
+    windowStartsNs[windowIndex] = startNs;
+    windowEndsNs[windowIndex] = nowNs;
     // Lateness that the leader's slow commit caused is the same on every relay.
     long lagNs = nowNs - Math.max(key.releaseTimeNs, key.commitTimeNs);
     degradedUntilNs = lagNs > settings.spreadTargetNs() ? nowNs + DEGRADED_PERIOD_NS : 0;
@@ -88,7 +98,12 @@ final class WorkerMeasurements {
   /**
    * A delay for which the leader would never wait, such as a pause, says nothing about the next.
    */
-  private void addDelay(DelayTail tail, long delayNs) {
+  private void addDelay(DelayTail tail, long startNs, long endNs) {
+    long delayNs = endNs - startNs;
+    for (int i = 0; i < WINDOW_COUNT; i++) {
+      delayNs -=
+          Math.max(0, Math.min(endNs, windowEndsNs[i]) - Math.max(startNs, windowStartsNs[i]));
+    }
     if (delayNs <= settings.getMaxTreeDelayNs()) {
       tail.addSample(delayNs);
     }

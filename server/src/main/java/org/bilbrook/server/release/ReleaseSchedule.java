@@ -11,6 +11,7 @@ final class ReleaseSchedule {
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
   private long earliestReleaseTimeNs;
+  private long lastReleaseTimeNs;
 
   ReleaseSchedule(ReleaseSettings settings) {
     this.settings = settings;
@@ -32,14 +33,20 @@ final class ReleaseSchedule {
    */
   long selectReleaseTimeNs(long proposeTimeNs, long commitTimeNs) {
     long maxTreeDelayNs = settings.getMaxTreeDelayNs();
+    long dataSentTimeNs = proposeTimeNs + Math.min(timing.dataDelayNs(), maxTreeDelayNs);
+    // Keys go before ciphertext, so the previous window interrupts a round that it overlaps.
+    long windowStartNs = lastReleaseTimeNs - timing.pathCompensationNs();
+    if (dataSentTimeNs > windowStartNs) {
+      long windowEndNs = lastReleaseTimeNs + getSendWindowNs();
+      dataSentTimeNs += Math.max(0, windowEndNs - Math.max(windowStartNs, proposeTimeNs));
+    }
     long readyTimeNs =
-        Math.max(
-            commitTimeNs + Math.min(timing.keyDelayNs(), maxTreeDelayNs),
-            proposeTimeNs + Math.min(timing.dataDelayNs(), maxTreeDelayNs));
+        Math.max(commitTimeNs + Math.min(timing.keyDelayNs(), maxTreeDelayNs), dataSentTimeNs);
     long releaseTimeNs =
         Math.min(
             Math.max(readyTimeNs + timing.pathCompensationNs(), earliestReleaseTimeNs),
             proposeTimeNs + settings.maxReleaseDelayNs());
+    lastReleaseTimeNs = releaseTimeNs;
     postponeUntil(releaseTimeNs + getSendWindowNs());
     return releaseTimeNs;
   }
