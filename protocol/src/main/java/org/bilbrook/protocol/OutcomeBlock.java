@@ -97,6 +97,14 @@ public final class OutcomeBlock {
     return this;
   }
 
+  public DirectBuffer getBuffer() {
+    return buffer;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
   /** Returns the encoded length of this block, which is the distance to the next. */
   public int getLength() {
     return isRefusal() ? HEADER_LENGTH : HEADER_LENGTH + getCount() * Short.BYTES;

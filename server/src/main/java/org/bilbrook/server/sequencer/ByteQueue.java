@@ -3,68 +3,75 @@ package org.bilbrook.server.sequencer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A first-in, first-out queue of bytes whose content is contiguous. Its owner bounds its size. */
+/**
+ * A first-in, first-out queue of bytes whose content is contiguous. A position counts the bytes
+ * ever appended, so it stays valid when the content moves. The owner bounds the size.
+ */
 final class ByteQueue {
-  private static final int MIN_CAPACITY = 1024;
-  private static final int MAX_IDLE_CAPACITY = 1024 * 1024;
+  private static final int MIN_CAPACITY = 256;
+
+  /** Compacting at this multiple of the content keeps both copying and the pages in use low. */
+  private static final int COMPACTION_FACTOR = 4;
 
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MIN_CAPACITY]);
-  private int headOffset;
-  private int tailOffset;
+  private long basePosition;
+  private long headPosition;
+  private long tailPosition;
 
-  /** Returns the storage, in which the content starts at {@link #getHeadOffset}. */
   DirectBuffer getBuffer() {
     return buffer;
   }
 
-  int getHeadOffset() {
-    return headOffset;
+  /** Returns the offset in {@link #getBuffer} of {@code position}, until the next append. */
+  int getOffset(long position) {
+    return (int) (position - basePosition);
+  }
+
+  long getHeadPosition() {
+    return headPosition;
+  }
+
+  long getTailPosition() {
+    return tailPosition;
   }
 
   int getLength() {
-    return tailOffset - headOffset;
+    return (int) (tailPosition - headPosition);
   }
 
   void appendLong(long value) {
     ensureSpace(Long.BYTES);
-    buffer.putLong(tailOffset, value);
-    tailOffset += Long.BYTES;
+    buffer.putLong(getOffset(tailPosition), value);
+    tailPosition += Long.BYTES;
   }
 
   void appendBytes(DirectBuffer source, int offset, int length) {
     ensureSpace(length);
-    buffer.putBytes(tailOffset, source, offset, length);
-    tailOffset += length;
+    buffer.putBytes(getOffset(tailPosition), source, offset, length);
+    tailPosition += length;
   }
 
-  /** Removes bytes from the head. They stay readable until the next append or {@link #trim}. */
-  void removeBytes(int length) {
-    headOffset += length;
-  }
-
-  /** Reuses or releases the storage of an empty queue. */
-  void trim() {
-    if (headOffset == tailOffset) {
-      headOffset = 0;
-      tailOffset = 0;
-      if (buffer.capacity() > MAX_IDLE_CAPACITY) {
-        buffer.wrap(new byte[MAX_IDLE_CAPACITY]);
-      }
+  /** Removes the bytes before {@code position}. */
+  void removeBefore(long position) {
+    headPosition = position;
+    if (getOffset(headPosition) > (long) COMPACTION_FACTOR * getLength()) {
+      moveContent(buffer.byteArray());
     }
   }
 
   private void ensureSpace(int length) {
-    if (tailOffset + length <= buffer.capacity()) {
-      return;
+    if (getOffset(tailPosition) + length > buffer.capacity()) {
+      int requiredCapacity = 2 * (getLength() + length);
+      moveContent(
+          requiredCapacity <= buffer.capacity()
+              ? buffer.byteArray()
+              : new byte[2 * requiredCapacity]);
     }
-    int contentLength = getLength();
-    byte[] source = buffer.byteArray();
-    // Compacting only a half-empty array keeps the copying cost per byte constant.
-    int requiredCapacity = 2 * (contentLength + length);
-    byte[] target = requiredCapacity <= source.length ? source : new byte[2 * requiredCapacity];
-    System.arraycopy(source, headOffset, target, 0, contentLength);
+  }
+
+  private void moveContent(byte[] target) {
+    System.arraycopy(buffer.byteArray(), getOffset(headPosition), target, 0, getLength());
     buffer.wrap(target);
-    headOffset = 0;
-    tailOffset = contentLength;
+    basePosition = headPosition;
   }
 }

@@ -2,7 +2,6 @@ package org.bilbrook.server.sequencer;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.BatchWriter;
@@ -12,41 +11,34 @@ import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's queue of one gateway's orders without an outcome, in gateway sequence. The orders'
- * times are sorted apart from them, in {@link PendingTimes}, and each sorted time takes the head of
- * this queue. That keeps the gateway's sequence without making it late.
+ * The leader's list of one gateway's runs that lack outcomes, in gateway sequence. The orders'
+ * times are sorted apart from them, in {@link PendingTimes}, and each sorted time takes the head
+ * order. That keeps the gateway's sequence without making it late.
  *
  * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
  * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a handed time
- * is therefore at least the largest bound among the runs that still have an order or a time
- * pending.
+ * is therefore the largest bound among the runs that still have an order or a time pending.
  */
 final class GatewayQueue {
-  /** With more runs than this in use, neighbouring refusals merge even if their reasons differ. */
-  private static final int MAX_DISTINCT_RUN_COUNT = 8192;
-
   private final int gatewayId;
-  private final RunPool runPool;
-  private final ByteQueue records = new ByteQueue();
   private @Nullable Run firstRun;
   private @Nullable Run lastRun;
   private @Nullable Run currentRun;
   private long nextInputSequence;
   private long nextOutcomeSequence;
   private long confirmedSequence;
-  private short[] batchIndexes = new short[16];
-  private int takenCount;
+  private long maximaScanNumber;
+  private int maxBoundNs;
+  private int maxPayloadLength;
   private int declaredBoundNs;
+  private int firstIndexOffset;
+  private int takenCount;
 
-  // A sliding maximum in constant time: the runs form two generations, and the older one's maximum
-  // is forgotten when its last run is removed.
-  private @Nullable Run lastOlderRun;
-  private int olderBoundNs;
-  private int newerBoundNs;
+  /** Whether the merger lists this queue as having outcomes for the next entry. */
+  boolean isListed;
 
-  GatewayQueue(int gatewayId, long nextGatewaySequence, RunPool runPool) {
+  GatewayQueue(int gatewayId, long nextGatewaySequence) {
     this.gatewayId = gatewayId;
-    this.runPool = runPool;
     nextInputSequence = nextGatewaySequence;
     nextOutcomeSequence = nextGatewaySequence;
   }
@@ -55,89 +47,109 @@ final class GatewayQueue {
     return gatewayId;
   }
 
-  boolean hasTakenOrders() {
-    return takenCount > 0;
+  /** Returns the gateway sequence number of the first order that has not been queued. */
+  long getNextInputSequence() {
+    return nextInputSequence;
+  }
+
+  int getMaxPayloadLength() {
+    return maxPayloadLength;
   }
 
   boolean isEmpty() {
     return firstRun == null;
   }
 
-  /** Returns the gateway sequence number of the first order that has not been queued. */
-  long getNextInputSequence() {
-    return nextInputSequence;
-  }
-
-  /** Returns the length of the queued order records. */
-  int getQueuedBytes() {
-    return records.getLength();
+  /** Returns whether refusals are at the head, and so need not wait for any order. */
+  boolean hasDueRefusals() {
+    return firstRun != null && firstRun.refusalReason != null;
   }
 
   void confirmOutcomes(long gatewaySequence) {
     confirmedSequence = Math.max(confirmedSequence, gatewaySequence);
   }
 
-  /** Queues accepted orders, and returns their run for the caller to complete. */
-  Run addAccepted(
-      int count, int boundNs, DirectBuffer buffer, int recordsOffset, int recordsLength) {
-    records.appendBytes(buffer, recordsOffset, recordsLength);
-    newerBoundNs = Math.max(newerBoundNs, boundNs);
-    Run run = appendRun(null, count);
-    run.queuedCount = count;
-    return run;
+  void addRun(Run run) {
+    if (lastRun == null) {
+      firstRun = run;
+    } else {
+      lastRun.next = run;
+    }
+    lastRun = run;
+    nextInputSequence += run.undecidedCount;
+    includeInMaxima(run);
   }
 
-  /** Queues refusals; returns their run for the caller to complete, or null if they extend one. */
-  @Nullable Run addRefused(int count, RefusalReason reason) {
+  /**
+   * Adds refusals to the last run if that holds refusals too, and returns whether it did.
+   *
+   * @param isOverloaded merges refusals even if their reasons differ, as {@code OVERLOADED}
+   */
+  boolean tryExtendRefusals(int count, RefusalReason reason, boolean isOverloaded) {
     Run last = lastRun;
-    boolean canMerge =
-        last != null
-            && last.refusalReason != null
-            && last.undecidedCount > 0
-            && last.undecidedCount <= Integer.MAX_VALUE - count
-            && (last.refusalReason == reason || runPool.getUsedCount() > MAX_DISTINCT_RUN_COUNT);
-    if (last == null || !canMerge) {
-      return appendRun(reason, count);
+    if (last == null
+        || last.refusalReason == null
+        || last.undecidedCount > Integer.MAX_VALUE - count
+        || (last.refusalReason != reason && !isOverloaded)) {
+      return false;
     }
     last.refusalReason = last.refusalReason == reason ? reason : RefusalReason.OVERLOADED;
     last.undecidedCount += count;
     nextInputSequence += count;
-    return null;
+    return true;
   }
 
   /** Discards every order without an outcome. */
   void clear() {
-    while (firstRun != null) {
-      removeFirstRun(firstRun);
+    for (; firstRun != null; firstRun = firstRun.next) {
+      firstRun.isFinished = true;
     }
-    records.removeBytes(records.getLength());
-    records.trim();
+    lastRun = null;
     nextInputSequence = nextOutcomeSequence;
   }
 
+  /** Forgets the maxima once in each scan, which then includes every unfinished run again. */
+  void resetMaxima(long scanNumber) {
+    if (maximaScanNumber != scanNumber) {
+      maximaScanNumber = scanNumber;
+      maxBoundNs = 0;
+      maxPayloadLength = 0;
+    }
+  }
+
+  void includeInMaxima(Run run) {
+    maxBoundNs = Math.max(maxBoundNs, run.boundNs);
+    maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
+  }
+
   /**
-   * Prepares for a batch in which the ordering may move this gateway's times by {@code extraNs}.
+   * Prepares for a batch.
+   *
+   * @param movementNs how far the ordering may move this gateway's times
+   * @param indexOffset where this gateway's part of the batch indexes starts
    */
-  void startBatch(long extraNs) {
-    long maxBoundNs = Math.max(olderBoundNs, newerBoundNs);
-    declaredBoundNs = Math.clamp(maxBoundNs + extraNs, 0, Integer.MAX_VALUE);
+  void startBatch(long movementNs, int indexOffset) {
+    declaredBoundNs = Math.clamp(maxBoundNs + movementNs, 0, Integer.MAX_VALUE);
+    firstIndexOffset = indexOffset;
     currentRun = firstRun;
   }
 
   /** Moves the head order into the batch at {@code batchIndex}, and returns its stamp. */
-  long takeOrder(BatchWriter batch, int batchIndex, long correctedTimeNs) {
+  long takeOrder(
+      RunBuffer runs,
+      BatchWriter batch,
+      short[] batchIndexes,
+      int batchIndex,
+      long correctedTimeNs) {
     Run run = requireNonNull(currentRun);
     while (run.queuedCount == 0) {
       run = requireNonNull(run.next);
       currentRun = run;
     }
     run.queuedCount--;
-    if (takenCount == batchIndexes.length) {
-      batchIndexes = Arrays.copyOf(batchIndexes, 2 * takenCount);
-    }
-    batchIndexes[takenCount++] = (short) batchIndex;
-    DirectBuffer buffer = records.getBuffer();
-    int offset = records.getHeadOffset();
+    batchIndexes[firstIndexOffset + takenCount++] = (short) batchIndex;
+    DirectBuffer buffer = runs.getRecords();
+    int offset = runs.getRecordOffset(run);
     int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
     batch.addRecord(
         gatewayId,
@@ -146,14 +158,15 @@ final class GatewayQueue {
         buffer,
         offset + OrderRecord.HEADER_LENGTH,
         payloadLength);
-    records.removeBytes(OrderRecord.HEADER_LENGTH + payloadLength);
+    run.recordPosition += OrderRecord.HEADER_LENGTH + payloadLength;
     return run.baseStampNs + OrderRecord.getTimeOffsetNs(buffer, offset);
   }
 
   /** Moves the head result into the batch at {@code batchIndex}. */
-  void takeResult(BatchWriter batch, int batchIndex, long baseTimeNs) {
+  void takeResult(
+      RunBuffer runs, BatchWriter batch, short[] batchIndexes, int batchIndex, long baseTimeNs) {
     declaredBoundNs = 0;
-    takeOrder(batch, batchIndex, baseTimeNs);
+    takeOrder(runs, batch, batchIndexes, batchIndex, baseTimeNs);
   }
 
   /**
@@ -162,20 +175,24 @@ final class GatewayQueue {
    * @param refusalLimit the offset beyond which refusals that no taken order follows are deferred
    * @return the offset after the last block
    */
-  int writeOutcomes(MutableDirectBuffer buffer, int offset, long baseSequence, int refusalLimit) {
+  int writeOutcomes(
+      MutableDirectBuffer buffer,
+      int offset,
+      long baseSequence,
+      short[] batchIndexes,
+      int refusalLimit) {
     int limit = offset;
-    int writtenCount = 0;
     int acknowledgedCount = 0;
-    for (Run run = firstRun; run != null; run = run.next) {
+    for (; firstRun != null; firstRun = firstRun.next) {
+      Run run = firstRun;
       RefusalReason reason = run.refusalReason;
       if (reason == null) {
         acknowledgedCount += run.undecidedCount - run.queuedCount;
         run.undecidedCount = run.queuedCount;
-      } else if (run.undecidedCount > 0
-          && (acknowledgedCount < takenCount || limit < refusalLimit)) {
+      } else if (acknowledgedCount < takenCount || limit < refusalLimit) {
         limit +=
-            writeAcknowledgements(buffer, limit, baseSequence, writtenCount, acknowledgedCount);
-        writtenCount = acknowledgedCount;
+            writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+        acknowledgedCount = 0;
         limit +=
             OutcomeBlock.writeRefusals(
                 buffer,
@@ -192,77 +209,33 @@ final class GatewayQueue {
         break;
       }
     }
-    limit += writeAcknowledgements(buffer, limit, baseSequence, writtenCount, acknowledgedCount);
-    takenCount = 0;
-    return limit;
-  }
-
-  /**
-   * Removes the runs that have all of their outcomes and no time from {@code minPendingTimeNs} on,
-   * and marks the oldest fragment that must still be retained.
-   */
-  void removeFinishedRuns(long minPendingTimeNs) {
-    while (firstRun != null
-        && firstRun.undecidedCount == 0
-        && firstRun.maxTimeNs < minPendingTimeNs) {
-      removeFirstRun(firstRun);
-    }
-    records.trim();
-    for (Run run = firstRun; run != null; run = run.next) {
-      if (run.undecidedCount > 0) {
-        requireNonNull(run.progress).retainFragment(run.fragmentNumber);
-        return;
-      }
-    }
-  }
-
-  private int writeAcknowledgements(
-      MutableDirectBuffer buffer, int offset, long baseSequence, int fromIndex, int toIndex) {
-    int count = toIndex - fromIndex;
-    if (count == 0) {
-      return 0;
-    }
-    long firstSequence = nextOutcomeSequence;
-    nextOutcomeSequence += count;
-    return OutcomeBlock.writeAcknowledgements(
-        buffer,
-        offset,
-        gatewayId,
-        firstSequence,
-        count,
-        confirmedSequence,
-        baseSequence,
-        declaredBoundNs,
-        batchIndexes,
-        fromIndex);
-  }
-
-  private Run appendRun(@Nullable RefusalReason reason, int count) {
-    Run run = runPool.acquireRun();
-    run.refusalReason = reason;
-    run.undecidedCount = count;
-    run.queuedCount = 0;
-    run.maxTimeNs = Long.MIN_VALUE;
-    if (lastRun == null) {
-      firstRun = run;
-    } else {
-      lastRun.next = run;
-    }
-    lastRun = run;
-    nextInputSequence += count;
-    return run;
-  }
-
-  private void removeFirstRun(Run run) {
-    firstRun = run.next;
     if (firstRun == null) {
       lastRun = null;
     }
-    if (lastOlderRun == null || run.equals(lastOlderRun)) {
-      olderBoundNs = firstRun == null ? 0 : newerBoundNs;
-      newerBoundNs = 0;
-      lastOlderRun = lastRun;
+    return limit
+        + writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+  }
+
+  private int writeAcknowledgements(
+      MutableDirectBuffer buffer, int offset, long baseSequence, short[] batchIndexes, int count) {
+    if (count == 0) {
+      return 0;
     }
-    runPool.releaseRun(run);
+    int length =
+        OutcomeBlock.writeAcknowledgements(
+            buffer,
+            offset,
+            gatewayId,
+            nextOutcomeSequence,
+            count,
+            confirmedSequence,
+            baseSequence,
+            declaredBoundNs,
+            batchIndexes,
+            firstIndexOffset);
+    nextOutcomeSequence += count;
+    firstIndexOffset += count;
+    takenCount -= count;
+    return length;
   }
 }

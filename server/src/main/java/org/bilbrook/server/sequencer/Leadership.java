@@ -86,13 +86,12 @@ final class Leadership {
     merger =
         new OrderMerger(
             state.getHorizonNs(),
-            gatewayId -> state.getHistory(gatewayId).getNextGatewaySequence(),
+            state.getOutcomes()::getNextGatewaySequence,
             model,
             services.random());
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
-        new SourceManager(
-            state, sessions, merger, dispatcher, models, this::addReleaseAction, counters);
+        new SourceManager(sessions, merger, dispatcher, models, this::addReleaseAction, counters);
     nextBatchNumber = state.getNextBatchNumber();
     nextSequence = state.getNextSequence();
     isHalted = state.isHalted();

@@ -1,10 +1,9 @@
 package org.bilbrook.server.sequencer;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
@@ -33,23 +32,28 @@ final class OrderMerger {
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
   private static final int MAX_BACKLOG_RUN_COUNT = 4 * 1024;
 
+  /** With more runs than this, neighbouring refusals merge even if their reasons differ. */
+  private static final int MAX_DISTINCT_RUN_COUNT = 8192;
+
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
-  private final int[] maxPayloadLengths = new int[Limits.MAX_GATEWAY_COUNT];
-  private final IntUnaryOperator maxPayloadLengthLookup = id -> maxPayloadLengths[id];
+  private final IntUnaryOperator maxPayloadLengths = id -> queues[id].getMaxPayloadLength();
+  private final int[] batchRecordCounts = new int[Limits.MAX_GATEWAY_COUNT];
+  private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
+  private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] stampOffsetsNs = new int[PendingTimes.MAX_SELECTED_COUNT];
-  private final List<GatewayQueue> activeQueues = new ArrayList<>();
+  private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
-  private final RunPool runPool = new RunPool();
+  private final RunBuffer runs = new RunBuffer();
   private final BatchOrderer orderer = new BatchOrderer();
   private final BatchWriter batch = new BatchWriter();
   private final PendingTimes times;
-  private final IntToLongFunction committedGatewaySequences;
   private final RandomGenerator seedSource;
   private PreparedModel model;
   private byte[] unpublishedModel = NO_MODEL;
   private long modelVersion;
-  private long pendingBytes;
+  private long scanNumber;
+  private int listedCount;
   private int orderCount;
   private int recordCount;
 
@@ -65,7 +69,8 @@ final class OrderMerger {
       PublishableModel model,
       RandomGenerator seedSource) {
     this.times = new PendingTimes(horizonNs);
-    this.committedGatewaySequences = committedGatewaySequences;
+    // Created together, so that they are neighbours in memory.
+    Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
     this.seedSource = seedSource;
     this.model = model.prepared();
     setModel(model);
@@ -77,6 +82,10 @@ final class OrderMerger {
     unpublishedModel = newModel.encoded();
     times.setModel(model);
     Arrays.setAll(penaltiesNs, model::getPenaltyNs);
+    Arrays.setAll(
+        movementsNs,
+        id ->
+            Math.abs(model.getShapeOffsetNs(id)) + penaltiesNs[id] + model.getMovementBoundNs(id));
   }
 
   /** Returns the time from which an order can still be sequenced without clamping. */
@@ -101,28 +110,26 @@ final class OrderMerger {
    */
   boolean isBacklogged() {
     return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
-        || runPool.getUsedCount() > MAX_BACKLOG_RUN_COUNT;
+        || runs.getCount() > MAX_BACKLOG_RUN_COUNT;
   }
 
-  /** Discards a gateway's orders without an outcome, and returns the first one's number. */
-  long resetGateway(int gatewayId) {
-    GatewayQueue queue = getQueue(gatewayId);
-    if (!queue.isEmpty()) {
-      times.removeGateway(gatewayId);
-      for (int i = resultGatewayIds.size(); i > 0; i--) {
-        int resultGatewayId = resultGatewayIds.pollInt();
-        if (resultGatewayId != gatewayId) {
-          resultGatewayIds.addInt(resultGatewayId);
-        }
-      }
-      queue.clear();
-      activeQueues.remove(queue);
+  /** Discards a gateway's orders without an outcome. */
+  void resetGateway(int gatewayId) {
+    if (queues[gatewayId].isEmpty()) {
+      return;
     }
-    return queue.getNextInputSequence();
+    times.removeGateway(gatewayId);
+    for (int i = resultGatewayIds.size(); i > 0; i--) {
+      int resultGatewayId = resultGatewayIds.pollInt();
+      if (resultGatewayId != gatewayId) {
+        resultGatewayIds.addInt(resultGatewayId);
+      }
+    }
+    queues[gatewayId].clear();
   }
 
   long getNextInputSequence(int gatewayId) {
-    return getQueue(gatewayId).getNextInputSequence();
+    return queues[gatewayId].getNextInputSequence();
   }
 
   /**
@@ -137,7 +144,7 @@ final class OrderMerger {
       FragmentProgress progress,
       long fragmentNumber,
       boolean isHalted) {
-    GatewayQueue queue = getQueue(header.gatewayId());
+    GatewayQueue queue = queues[header.gatewayId()];
     long knownCount = queue.getNextInputSequence() - header.firstGatewaySequence();
     if (knownCount < 0) {
       return false;
@@ -146,24 +153,25 @@ final class OrderMerger {
     if (knownCount >= header.count()) {
       return true;
     }
-    boolean wasEmpty = queue.isEmpty();
     int newCount = header.count() - (int) knownCount;
     RunKind kind = header.kind();
     Run run;
-    if (kind == RunKind.REFUSALS) {
-      run = queue.addRefused(newCount, RefusalReason.fromCode(header.refusalReason()));
-    } else if (kind == RunKind.ORDERS && isHalted) {
-      run = queue.addRefused(newCount, RefusalReason.HALTED);
+    if (kind == RunKind.RESULTS || (kind == RunKind.ORDERS && !isHalted)) {
+      run = addAccepted(header, recordsOffset, (int) knownCount);
     } else {
-      run = addAccepted(queue, header, recordsOffset, (int) knownCount);
+      RefusalReason reason =
+          kind == RunKind.ORDERS
+              ? RefusalReason.HALTED
+              : RefusalReason.fromCode(header.refusalReason());
+      if (queue.tryExtendRefusals(newCount, reason, runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
+        return true;
+      }
+      run = runs.addRun(queue.getGatewayId(), reason, newCount);
+      listQueue(queue);
     }
-    if (run != null) {
-      run.progress = progress;
-      run.fragmentNumber = fragmentNumber;
-    }
-    if (wasEmpty) {
-      activeQueues.add(queue);
-    }
+    run.progress = progress;
+    run.fragmentNumber = fragmentNumber;
+    queue.addRun(run);
     return true;
   }
 
@@ -181,7 +189,7 @@ final class OrderMerger {
       long batchNumber,
       long firstSequence) {
     times.selectKeys(
-        closedThroughNs - model.getMaxEarlyShiftNs(), pendingBytes, maxPayloadLengthLookup);
+        closedThroughNs - model.getMaxEarlyShiftNs(), runs.getRecordBytes(), maxPayloadLengths);
     orderCount = times.getSelectedCount();
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;
@@ -206,9 +214,10 @@ final class OrderMerger {
         resultCount);
     unpublishedModel = NO_MODEL;
     orderer.orderKeys(times.getSelectedKeys(), orderCount, model, baseTimeNs, tieSeed);
+    startQueues();
     writeOrders(baseTimeNs);
     for (int index = orderCount; index < recordCount; index++) {
-      prepareQueue(resultGatewayIds.pollInt()).takeResult(batch, index, baseTimeNs);
+      queues[resultGatewayIds.pollInt()].takeResult(runs, batch, batchIndexes, index, baseTimeNs);
     }
     return batch.getLength();
   }
@@ -233,28 +242,74 @@ final class OrderMerger {
     }
     int limit = offset + orderCount * Integer.BYTES;
     int refusalLimit = limit + MAX_TRAILING_REFUSAL_BYTES + recordCount * Short.BYTES;
-    int activeCount = 0;
-    pendingBytes = 0;
-    for (int i = 0; i < activeQueues.size(); i++) {
-      GatewayQueue queue = activeQueues.get(i);
-      limit = queue.writeOutcomes(buffer, limit, firstSequence, refusalLimit);
-      queue.removeFinishedRuns(times.getMinPendingTimeNs(queue.getGatewayId()));
-      pendingBytes += queue.getQueuedBytes();
-      if (queue.isEmpty()) {
-        maxPayloadLengths[queue.getGatewayId()] = 0;
-      } else {
-        activeQueues.set(activeCount++, queue);
+    int queueCount = listedCount;
+    listedCount = 0;
+    for (int i = 0; i < queueCount; i++) {
+      GatewayQueue queue = queues[listedGatewayIds[i]];
+      limit = queue.writeOutcomes(buffer, limit, firstSequence, batchIndexes, refusalLimit);
+      queue.isListed = false;
+      if (queue.hasDueRefusals()) {
+        listQueue(queue);
       }
     }
-    activeQueues.subList(activeCount, activeQueues.size()).clear();
+    scanRuns();
     return limit;
+  }
+
+  /** Frees the finished runs, and derives bounds and retained fragments from the others. */
+  private void scanRuns() {
+    scanNumber++;
+    for (int i = 0; i < runs.getCount(); i++) {
+      Run run = runs.getRun(i);
+      if (run.isFinished) {
+        continue;
+      }
+      GatewayQueue queue = queues[run.gatewayId];
+      queue.resetMaxima(scanNumber);
+      if (run.undecidedCount > 0) {
+        requireNonNull(run.progress).retainFragment(run.fragmentNumber);
+      } else if (run.refusalReason != null
+          || run.maxTimeNs < times.getMinPendingTimeNs(run.gatewayId)) {
+        run.isFinished = true;
+        continue;
+      }
+      queue.includeInMaxima(run);
+    }
+    runs.removeFinishedRuns();
+  }
+
+  private void listQueue(GatewayQueue queue) {
+    if (!queue.isListed) {
+      queue.isListed = true;
+      listedGatewayIds[listedCount++] = queue.getGatewayId();
+    }
+  }
+
+  /** Lists the gateways of the batch, and gives each a consecutive part of the batch indexes. */
+  private void startQueues() {
+    long[] keys = times.getSelectedKeys();
+    var results = resultGatewayIds.iterator();
+    for (int i = 0; i < recordCount; i++) {
+      int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
+      if (batchRecordCounts[gatewayId]++ == 0) {
+        listQueue(queues[gatewayId]);
+      }
+    }
+    int indexOffset = 0;
+    for (int i = 0; i < listedCount; i++) {
+      int gatewayId = listedGatewayIds[i];
+      queues[gatewayId].startBatch(
+          movementsNs[gatewayId] + times.getClampNs(gatewayId), indexOffset);
+      indexOffset += batchRecordCounts[gatewayId];
+      batchRecordCounts[gatewayId] = 0;
+    }
   }
 
   private int countFittingResults() {
     int resultCount = 0;
     int byteCount = 0;
     for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
-      byteCount += maxPayloadLengths[iterator.nextValue()];
+      byteCount += queues[iterator.nextValue()].getMaxPayloadLength();
       if (resultCount == MAX_RESULT_COUNT || byteCount > MAX_RESULT_BYTES) {
         break;
       }
@@ -268,50 +323,36 @@ final class OrderMerger {
       int gatewayId = BatchOrderer.getGatewayId(keys[i]);
       long correctedTimeNs =
           baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[i]) - penaltiesNs[gatewayId];
-      long stampNs = prepareQueue(gatewayId).takeOrder(batch, i, correctedTimeNs);
+      long stampNs = queues[gatewayId].takeOrder(runs, batch, batchIndexes, i, correctedTimeNs);
       stampOffsetsNs[i] =
           Math.clamp(stampNs - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
   }
 
-  private GatewayQueue prepareQueue(int gatewayId) {
-    GatewayQueue queue = queues[gatewayId];
-    if (!queue.hasTakenOrders()) {
-      queue.startBatch(getMovementNs(gatewayId));
-    }
-    return queue;
-  }
-
-  /** Returns how far the model, a clamp and the neighbour pass can move a gateway's orders. */
-  private long getMovementNs(int gatewayId) {
-    return Math.abs(model.getShapeOffsetNs(gatewayId))
-        + (long) penaltiesNs[gatewayId]
-        + model.getMovementBoundNs(gatewayId)
-        + times.getClampNs(gatewayId);
-  }
-
-  private Run addAccepted(
-      GatewayQueue queue, RunHeaderDecoder header, int recordsOffset, int knownCount) {
+  private Run addAccepted(RunHeaderDecoder header, int recordsOffset, int knownCount) {
     DirectBuffer buffer = header.buffer();
-    int gatewayId = queue.getGatewayId();
+    int gatewayId = header.gatewayId();
     int limit = recordsOffset + header.recordsLength();
-    int newOffset = validateRecords(header, recordsOffset, knownCount);
-    int newCount = header.count() - knownCount;
-    Run run = queue.addAccepted(newCount, header.boundNs(), buffer, newOffset, limit - newOffset);
-    pendingBytes += limit - newOffset;
+    int maxPayloadLength = validateRecords(header, recordsOffset);
+    int offset = recordsOffset;
+    for (int i = 0; i < knownCount; i++) {
+      offset += OrderRecord.getRecordLength(buffer, offset);
+    }
+    Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
+    runs.addRecords(buffer, offset, limit - offset);
+    run.maxPayloadLength = maxPayloadLength;
     run.baseStampNs = header.baseStampNs();
+    run.boundNs = header.boundNs();
     if (header.kind() == RunKind.RESULTS) {
-      for (int i = 0; i < newCount; i++) {
+      for (int i = 0; i < run.queuedCount; i++) {
         resultGatewayIds.addInt(gatewayId);
       }
       return run;
     }
     long baseTimeNs = header.baseStampNs() - header.correctionNs();
     long maxTimeNs = Long.MIN_VALUE;
-    times.ensureCapacity(newCount);
-    for (int offset = newOffset;
-        offset < limit;
-        offset += OrderRecord.getRecordLength(buffer, offset)) {
+    times.ensureCapacity(run.queuedCount);
+    for (; offset < limit; offset += OrderRecord.getRecordLength(buffer, offset)) {
       long timeNs = baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset);
       maxTimeNs = Math.max(maxTimeNs, timeNs);
       times.addTime(gatewayId, timeNs);
@@ -320,36 +361,25 @@ final class OrderMerger {
     return run;
   }
 
-  /** Checks a run's records, and returns the offset of the one at index {@code knownCount}. */
-  private int validateRecords(RunHeaderDecoder header, int recordsOffset, int knownCount) {
+  /** Checks a run's records, and returns the length of the longest payload. */
+  private static int validateRecords(RunHeaderDecoder header, int recordsOffset) {
     DirectBuffer buffer = header.buffer();
     int limit = recordsOffset + header.recordsLength();
     int offset = recordsOffset;
-    int newOffset = recordsOffset;
-    int maxPayloadLength = maxPayloadLengths[header.gatewayId()];
-    int index = 0;
-    for (; offset <= limit - OrderRecord.HEADER_LENGTH; index++) {
-      newOffset = index == knownCount ? offset : newOffset;
+    int maxPayloadLength = 0;
+    int count = 0;
+    for (; offset <= limit - OrderRecord.HEADER_LENGTH; count++) {
       int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
       maxPayloadLength = Math.max(maxPayloadLength, payloadLength);
       offset += OrderRecord.HEADER_LENGTH + payloadLength;
     }
     if (offset != limit
-        || index != header.count()
+        || count != header.count()
         || maxPayloadLength > Limits.MAX_PAYLOAD_LENGTH) {
       throw new FormatException(
           "run of gateway %d does not hold %d valid records in %d bytes"
               .formatted(header.gatewayId(), header.count(), header.recordsLength()));
     }
-    maxPayloadLengths[header.gatewayId()] = maxPayloadLength;
-    return newOffset;
-  }
-
-  private GatewayQueue getQueue(int gatewayId) {
-    if (queues[gatewayId] == null) {
-      queues[gatewayId] =
-          new GatewayQueue(gatewayId, committedGatewaySequences.applyAsLong(gatewayId), runPool);
-    }
-    return queues[gatewayId];
+    return maxPayloadLength;
   }
 }

@@ -1,73 +1,100 @@
 package org.bilbrook.server.sequencer;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.sequencer.OutcomeQueue.BlockConsumer;
 
 /**
  * Sends committed outcomes to the source of each gateway's session, but only once their batch is
  * released, because an acknowledgement reveals a position.
  */
 final class OutcomeDispatcher {
-  private final ReplicatedState state;
+  private final OutcomeStore store;
   private final SessionTable sessions;
-  private final long[] sentPositions = new long[Limits.MAX_GATEWAY_COUNT];
-  private final BitSet unsentGatewayIds = new BitSet(Limits.MAX_GATEWAY_COUNT);
-  private final OutcomeBlock block = new OutcomeBlock();
+  private final long inheritedBatchNumber;
+  private final OutcomeQueue unsent = new OutcomeQueue();
+  private final BitSet rewoundGatewayIds = new BitSet();
+  private final Map<Integer, LongConsumer> preambles = new HashMap<>();
+  private final BlockConsumer liveSender = this::sendLiveBlock;
 
   OutcomeDispatcher(ReplicatedState state, SessionTable sessions) {
-    this.state = state;
+    this.store = state.getOutcomes();
     this.sessions = sessions;
+    inheritedBatchNumber = state.getNextBatchNumber() - 1;
   }
 
-  /** Notes the gateways that have outcomes in an entry that the state has applied. */
   void onEntryApplied(EntryView entry) {
-    int limit = entry.getControlOffset();
-    for (int offset = entry.getOutcomesOffset(); offset < limit; offset += block.getLength()) {
-      unsentGatewayIds.set(block.wrap(entry.getBuffer(), offset).getGatewayId());
-    }
+    unsent.appendSection(
+        entry.getNextBatchNumber() - 1,
+        entry.getBuffer(),
+        entry.getOutcomesOffset(),
+        entry.getOutcomesLength());
   }
 
   /** Schedules all unconfirmed outcomes of a gateway to be sent again. */
   void rewindGateway(int gatewayId) {
-    sentPositions[gatewayId] = 0;
-    unsentGatewayIds.set(gatewayId);
+    rewoundGatewayIds.set(gatewayId);
+  }
+
+  /**
+   * Rewinds a gateway, and runs {@code preamble} before anything is resent, with the first gateway
+   * sequence number that is resent or {@link Long#MAX_VALUE}.
+   */
+  void rewindGateway(int gatewayId, LongConsumer preamble) {
+    rewindGateway(gatewayId);
+    preambles.put(gatewayId, preamble);
   }
 
   void dispatchOutcomes(long releasedBatchNumber) {
-    for (int gatewayId = unsentGatewayIds.nextSetBit(0);
-        gatewayId >= 0;
-        gatewayId = unsentGatewayIds.nextSetBit(gatewayId + 1)) {
-      Source source = sessions.getSourceOf(gatewayId);
-      SourceLink link = source == null ? null : source.getOpenLink();
-      // Without a link there is nothing to do, since a logon or a resumption rewinds the gateway.
-      if (link == null || sendHistory(gatewayId, link, releasedBatchNumber)) {
-        unsentGatewayIds.clear(gatewayId);
-      }
+    while (unsent.getFirstGateBatchNumber() <= releasedBatchNumber) {
+      unsent.removeFirstSection(liveSender);
+    }
+    // The outcomes of earlier terms are not in the live queue, so a rewind must cover them all.
+    if (!rewoundGatewayIds.isEmpty() && inheritedBatchNumber <= releasedBatchNumber) {
+      resendOutcomes(releasedBatchNumber);
     }
     List<Source> sources = sessions.getSources();
     for (int i = 0; i < sources.size(); i++) {
-      SourceLink link = sources.get(i).getOpenLink();
+      SourceLink link = sources.get(i).link;
       if (link != null) {
         link.flushOutcomes();
       }
     }
   }
 
-  /** Returns whether the whole history has been sent. */
-  private boolean sendHistory(int gatewayId, SourceLink link, long releasedBatchNumber) {
-    OutcomeHistory history = state.getHistory(gatewayId);
-    long position = Math.max(sentPositions[gatewayId], history.getStartPosition());
-    while (position < history.getEndPosition()
-        && history.getGateBatchNumber(position) <= releasedBatchNumber
-        && link.canAddOutcomes()) {
-      link.addOutcomeBlock(
-          history.getBuffer(), history.getBlockOffset(position), history.getBlockLength(position));
-      position = history.getNextPosition(position);
+  private void resendOutcomes(long releasedBatchNumber) {
+    store.forEachUnconfirmed(
+        (block, gateBatchNumber) -> {
+          if (rewoundGatewayIds.get(block.getGatewayId())
+              && gateBatchNumber <= releasedBatchNumber) {
+            LongConsumer preamble = preambles.remove(block.getGatewayId());
+            if (preamble != null) {
+              preamble.accept(block.getFirstGatewaySequence());
+            }
+            sendBlock(block);
+          }
+        });
+    preambles.values().forEach(preamble -> preamble.accept(Long.MAX_VALUE));
+    preambles.clear();
+    rewoundGatewayIds.clear();
+  }
+
+  private void sendLiveBlock(OutcomeBlock block, long gateBatchNumber) {
+    if (!rewoundGatewayIds.get(block.getGatewayId())) {
+      sendBlock(block);
     }
-    sentPositions[gatewayId] = position;
-    return position == history.getEndPosition();
+  }
+
+  /** Without a link nothing is lost, since a logon or a resumption rewinds the gateway. */
+  private void sendBlock(OutcomeBlock block) {
+    Source source = sessions.getSourceOf(block.getGatewayId());
+    if (source != null && source.link != null) {
+      source.link.addOutcomeBlock(block);
+    }
   }
 }

@@ -5,11 +5,11 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.MutableInteger;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HaltRecordDecoder;
@@ -28,8 +28,7 @@ final class ReplicatedState {
   private static final int SNAPSHOT_HEADER_LENGTH = 8;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
-  private final OutcomeHistory[] histories = new OutcomeHistory[Limits.MAX_GATEWAY_COUNT];
-  private final OutcomeBlock block = new OutcomeBlock();
+  private final OutcomeStore outcomes = new OutcomeStore();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private long nextBatchNumber = 1;
   private long nextSequence = 1;
@@ -54,18 +53,15 @@ final class ReplicatedState {
 
   byte[] encodeSnapshot() {
     var entry = new ExpandableArrayBuffer(256 * 1024);
-    int limit = EntryView.HEADER_LENGTH;
-    for (OutcomeHistory history : histories) {
-      if (history == null) {
-        continue;
-      }
-      long position = history.getStartPosition();
-      for (; position < history.getEndPosition(); position = history.getNextPosition(position)) {
-        int length = history.getBlockLength(position);
-        entry.putBytes(limit, history.getBuffer(), history.getBlockOffset(position), length);
-        limit += length;
-      }
-    }
+    var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
+    outcomes.forEachUnconfirmed(
+        (block, _) ->
+            entry.putBytes(
+                outcomesLimit.getAndAdd(block.getLength()),
+                block.getBuffer(),
+                block.getOffset(),
+                block.getLength()));
+    int limit = outcomesLimit.get();
     var control = new ControlWriter(entry);
     control.startAt(limit);
     for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
@@ -137,11 +133,8 @@ final class ReplicatedState {
     return sessions.clone();
   }
 
-  OutcomeHistory getHistory(int gatewayId) {
-    if (histories[gatewayId] == null) {
-      histories[gatewayId] = new OutcomeHistory();
-    }
-    return histories[gatewayId];
+  OutcomeStore getOutcomes() {
+    return outcomes;
   }
 
   private void applySections(EntryView entry) {
@@ -149,12 +142,10 @@ final class ReplicatedState {
     nextSequence = entry.getNextSequence();
     horizonNs = entry.getHorizonNs();
     DirectBuffer buffer = entry.getBuffer();
-    int offset = entry.getOutcomesOffset();
+    outcomes.addOutcomes(
+        nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
     int controlOffset = entry.getControlOffset();
-    for (; offset < controlOffset; offset += block.getLength()) {
-      int gatewayId = block.wrap(buffer, offset).getGatewayId();
-      getHistory(gatewayId).appendBlock(buffer, offset, nextBatchNumber - 1);
-    }
+    int offset = controlOffset;
     while (offset < controlOffset + entry.getControlLength()) {
       applyControlRecord(buffer, offset + Integer.BYTES);
       offset += Integer.BYTES + buffer.getInt(offset, LITTLE_ENDIAN);

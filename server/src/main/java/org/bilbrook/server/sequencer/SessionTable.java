@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.bilbrook.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionTable {
   private final Session[] sessions;
   private final @Nullable Source[] sourcesByGateway;
+  private final long[] sessionIds = new long[Limits.MAX_GATEWAY_COUNT];
   private final List<Source> sources = new ArrayList<>();
   private final BitSet changedGatewayIds = new BitSet();
 
@@ -30,6 +32,11 @@ final class SessionTable {
   /** Returns the source of the gateway's open session, or null. */
   @Nullable Source getSourceOf(int gatewayId) {
     return sourcesByGateway[gatewayId];
+  }
+
+  /** Returns whether the gateway's open session is {@code sessionId} on {@code source}. */
+  boolean isCurrent(int gatewayId, Source source, long sessionId) {
+    return sessionIds[gatewayId] == sessionId && source.equals(sourcesByGateway[gatewayId]);
   }
 
   List<Source> getSources() {
@@ -77,6 +84,7 @@ final class SessionTable {
     Session session = sessions[gatewayId];
     Source source = session.isOpen() ? getSource(session.sourceId()) : null;
     sourcesByGateway[gatewayId] = source;
+    sessionIds[gatewayId] = session.sessionId();
     if (source != null) {
       source.sessionCount++;
     }

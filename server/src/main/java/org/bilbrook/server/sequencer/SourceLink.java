@@ -3,6 +3,7 @@ package org.bilbrook.server.sequencer;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
@@ -20,7 +21,7 @@ final class SourceLink {
   private static final int OUTCOMES_HEADER_LENGTH =
       MessageHeaderEncoder.ENCODED_LENGTH + OutcomesEncoder.BLOCK_LENGTH;
   private static final int OUTCOMES_FLUSH_LENGTH = 512 * 1024;
-  private static final int MAX_QUEUED_OUTCOME_BYTES = 4 * 1024 * 1024;
+  private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
 
   private final Connection connection;
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
@@ -35,6 +36,7 @@ final class SourceLink {
 
   SourceLink(Connection connection) {
     this.connection = connection;
+    connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
   }
 
   Connection getConnection() {
@@ -101,12 +103,9 @@ final class SourceLink {
     this.commitIndex = commitIndex;
   }
 
-  boolean canAddOutcomes() {
-    return connection.getQueuedBytes() < MAX_QUEUED_OUTCOME_BYTES;
-  }
-
-  void addOutcomeBlock(DirectBuffer buffer, int offset, int length) {
-    outcomes.putBytes(outcomesLength, buffer, offset, length);
+  void addOutcomeBlock(OutcomeBlock block) {
+    int length = block.getLength();
+    outcomes.putBytes(outcomesLength, block.getBuffer(), block.getOffset(), length);
     outcomesLength += length;
     if (outcomesLength >= OUTCOMES_FLUSH_LENGTH) {
       flushOutcomes();

@@ -3,6 +3,7 @@ package org.bilbrook.server.sequencer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
@@ -35,7 +36,6 @@ final class SourceManager {
    */
   private static final long MIN_LOOKAHEAD_NS = 4_000_000;
 
-  private final ReplicatedState state;
   private final SessionTable sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
@@ -50,14 +50,12 @@ final class SourceManager {
    * @param releaseActions runs an action once the next log entry is committed and released
    */
   SourceManager(
-      ReplicatedState state,
       SessionTable sessions,
       OrderMerger merger,
       OutcomeDispatcher dispatcher,
       ModelUpdater models,
       Consumer<Runnable> releaseActions,
       SequencerCounters counters) {
-    this.state = state;
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
@@ -126,18 +124,16 @@ final class SourceManager {
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = merger.getMinOpenTimeNs();
-    releaseActions.accept(
-        () -> {
-          long firstSequence = state.getHistory(gatewayId).getFirstGatewaySequence();
-          link.sendLogonAccepted(
-              gatewayId,
-              sessionId,
-              nextSequence,
-              Math.min(firstSequence, nextSequence),
-              floorNs,
-              models.getEncodedSummary(gatewayId));
-          dispatcher.rewindGateway(gatewayId);
-        });
+    LongConsumer reply =
+        firstResentSequence ->
+            link.sendLogonAccepted(
+                gatewayId,
+                sessionId,
+                nextSequence,
+                Math.min(firstResentSequence, nextSequence),
+                floorNs,
+                models.getEncodedSummary(gatewayId));
+    releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
   }
 
   /** Queues the runs of a fragment, which end at {@code limit}. */
@@ -156,9 +152,7 @@ final class SourceManager {
           || run.recordsLength() > limit - recordsOffset) {
         throw new FormatException("a run exceeds fragment " + fragmentNumber);
       }
-      Session session = sessions.getSession(run.gatewayId());
-      if (session.isOpenOn(source.sourceId)
-          && session.sessionId() == run.sessionId()
+      if (sessions.isCurrent(run.gatewayId(), source, run.sessionId())
           && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
         LOG.warn(
             "Closing the session of gateway {}: source {} sent gateway sequence {}, expected {}",
