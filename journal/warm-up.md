@@ -1,0 +1,58 @@
+# Taking load in a cold JVM
+
+## Problem
+
+In an early run at 2 million orders a second, about 400 of 600 gateways lost their connection in the first second. A
+node that restarts under load meets the same conditions, and a full restart has five seconds.
+
+Unless stated otherwise, figures are from the 32-core development machine while other jobs kept its load average between
+10 and 65. Compare only figures within one table.
+
+## Where a start spends its time
+
+A replica restarted into an idle cluster was ready after 2.05 s and had used 8.2 to 8.5 s of CPU: C2 2.9 to 3.5 s, C1
+1.7 s, the main thread 1.6 s and TLS handshakes 0.7 s. So the JIT is most of the cost, and no single library dominates
+the main thread (an ingress: JVM 0.25 s, TOML parser 0.18 s, certificates and TLS 0.14 s).
+
+## Option 1: the JDK 25 AOT cache (rejected)
+
+The guess was that method profiles from a training run would let every node compile its hot path at start, and that a
+follower would compile the leader's code before it ever led. Commit `e047b43` has the whole attempt: a cluster embedded
+in one JVM, a training load with restarts, class preloading and the launcher's cache handling.
+
+| Restart to ready, three runs each | No cache | Cache trained on that role |
+|---|---|---|
+| Replica | 2.40, 2.53, 2.11 s | 2.36, 1.71, 1.51 s |
+| Ingress | 2.27, 1.98, 1.67 s | 1.62, 1.31, 1.31 s |
+| Relay | 2.28, 1.91, 1.55 s | 1.72, 1.34, 1.25 s |
+
+That gain is only class loading. The guess was wrong twice:
+
+- With ZGC, `-Xlog:aot` reports "Using AOT-linked classes: false", and no profile is used: `jcmd Compiler.codelist`
+  showed 2,708 methods at tier 3 and 4 at tier 2 on a follower. With G1 or Shenandoah the classes are linked.
+- With Shenandoah the profiles are used (2,986 methods at tier 2, 104 at tier 3), but nothing is compiled before it
+  runs. An idle follower had no compiled method of `OrderMerger`, even with its class initialized.
+
+Training took 21 s and three minutes of CPU for each build, to save about half a second of start. Not worth a second
+collector or a cache to keep valid. Measure again on a JDK whose cache supports ZGC.
+
+## The real cause: TLS without its intrinsics
+
+One thread sending 32 KB messages to itself over loopback TLS, in a new JVM. MB/s in each 250 ms, two runs:
+
+| | Before load | First | Second | Third | Fourth |
+|---|---|---|---|---|---|
+| Cold | - | 20, 13 | 68, 38 | 329, 506 | 627, 694 |
+| Option 2: 12,000 small TLS round trips first | 0.9 s, 3 s of CPU | 540, 627 | 663, 762 | 881, 981 | 875, 990 |
+| **Option 3: `CompileThresholdScaling` 0.05 for `com.sun.crypto.provider`** | - | 387, 424 | 791, 887 | 957, 1,173 | 923, 1,306 |
+
+The AES and GHASH instructions are used only from C2-compiled code, and C2 waits for a number of calls, whatever their
+size. The peak load is about 90 MB/s on each link, so for half a second a cold node cannot even decrypt its input.
+
+Option 3 is above that rate at once, delays no start, needs no code, and also covers the load generator. It is in
+`jvm/common.options`. A firm's JVM that receives the full feed can use the same option.
+
+## Not built: a throw-away cluster in each node
+
+It would compile everything, but the one training JVM above already needed three minutes of CPU, and a benchmark starts
+a dozen nodes. The leader's merge code is therefore still cold at a replica's first leadership.
