@@ -4,7 +4,7 @@ groups:
   - name: bilbrook
     rules:
       - alert: BilbrookNoLeader
-        expr: max(bilbrook_leader) < 1 or absent(bilbrook_leader)
+        expr: max(bilbrook_log_leader) < 1 or absent(bilbrook_log_leader)
         for: 10s
         labels: {severity: page}
         annotations:

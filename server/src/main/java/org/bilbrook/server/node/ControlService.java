@@ -48,9 +48,6 @@ public final class ControlService {
       publisher = new RegistryPublisher(store, registry, network.getClock());
       registryAgent = publisher;
       RegistryCommands.addCommands(runtime.getDispatcher(), store);
-      runtime
-          .getMetrics()
-          .addGauge("leader", "1 if this replica leads", () -> store.isLeader() ? 1 : 0);
     }
     runtime.addStatus("health", () -> getHealth(runtime, store));
     runtime.addAdminCommand(NodeHealth.COMMAND, _ -> getHealth(runtime, store));
