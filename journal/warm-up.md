@@ -44,13 +44,23 @@ One thread sending 32 KB messages to itself over loopback TLS, in a new JVM. MB/
 |---|---|---|---|---|---|
 | Cold | - | 20, 13 | 68, 38 | 329, 506 | 627, 694 |
 | Option 2: 12,000 small TLS round trips first | 0.9 s, 3 s of CPU | 540, 627 | 663, 762 | 881, 981 | 875, 990 |
-| **Option 3: `CompileThresholdScaling` 0.05 for `com.sun.crypto.provider`** | - | 387, 424 | 791, 887 | 957, 1,173 | 923, 1,306 |
+| Option 3: `CompileThresholdScaling` 0.05 for `com.sun.crypto.provider` | - | 387, 424 | 791, 887 | 957, 1,173 | 923, 1,306 |
 
 The AES and GHASH instructions are used only from C2-compiled code, and C2 waits for a number of calls, whatever their
 size. The peak load is about 90 MB/s on each link, so for half a second a cold node cannot even decrypt its input.
 
-Option 3 is above that rate at once, delays no start, needs no code, and also covers the load generator. It is in
-`jvm/common.options`. A firm's JVM that receives the full feed can use the same option.
+Option 3 is above that rate at once, needs no code, and also covers the load generator. But a flight recording of a start
+then showed 3.6 s of C2 time in that package. Option 4 lowers the threshold (to 0.01) only for the three small methods
+that call the intrinsics. On an otherwise idle 8-core machine:
+
+| | First 250 ms, MB/s | Second | Seven nodes start together: ready | User CPU |
+|---|---|---|---|---|
+| Cold | 22, 23 | 128, 240 | 5.99 s | 36.8 s |
+| Option 3 | 346, 385 | 797, 759 | 6.84 s | 43.0 s |
+| **Option 4** | 228, 232 | 678, 846 | 5.95 s | 37.1 s |
+
+Option 4 is enough for the load and costs the start nothing. It is in `jvm/common.options`; a firm's JVM that receives
+the full feed can use the same lines. If a JDK renames those methods, the options have no effect and do no harm.
 
 ## Not built: a throw-away cluster in each node
 
