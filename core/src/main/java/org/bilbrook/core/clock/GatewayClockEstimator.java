@@ -18,6 +18,9 @@ public final class GatewayClockEstimator {
   /** Longer than ingresses can disagree about the market-wide offset while both are sources. */
   private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
 
+  /** A smaller jump between two readings is taken for noise. */
+  private static final double MIN_STEP_NS = 10_000;
+
   private static final double MAX_BOUND_NS = 2e9;
   private static final double ORDER_RATE_HORIZON_NS = 500e6;
 
@@ -267,6 +270,12 @@ public final class GatewayClockEstimator {
         hasReport
             ? Math.max(reportedNs + Math.abs(errorNs), 3 * estimator.jitter.getDeviationNs())
             : 0;
+    // One reading does not refute a report, but it may follow a step. The orders before the step
+    // can be handed the times of those after it, so their bound must not wait for the flag.
+    double surpriseNs = Math.abs(estimator.getReadingJitterNs()) + errorChangeNs;
+    if (surpriseNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
+      radiusNs += surpriseNs + getExtentNs();
+    }
     if (!hasReport || degradation.isReportInDoubt() || status.isFlagged()) {
       double bracketNs = estimator.getCausalRadiusNs(errorNs);
       double jitterNs =

@@ -83,6 +83,20 @@ class ClockDegradationTest {
     }
   }
 
+  /** The orders just before a step can be handed the times of those just after it. */
+  @Test
+  void boundCoversAnUndeclaredStepFromItsFirstFrame() {
+    for (int stepUs : new int[] {-2_000, -500, -120, -70, 70, 120, 500}) {
+      SimulatedGateway gateway = GatewayClockEstimatorTest.createGateway(stepUs);
+      gateway.offsetUs = timeS -> timeS < 7.00005 ? 20 : 20 + stepUs;
+      GatewayClockEstimatorTest.runWarmUp(gateway);
+
+      gateway.runUntil(8);
+
+      assertEquals(0, gateway.violationCount, "step of " + stepUs + " us");
+    }
+  }
+
   @Test
   void recoversWithoutIntervention() {
     SimulatedGateway gateway = createGateway(1);
