@@ -55,9 +55,9 @@ that call the intrinsics. On an otherwise idle 8-core machine:
 
 | | First 250 ms, MB/s | Second | Seven nodes start together: ready | User CPU |
 |---|---|---|---|---|
-| Cold | 22, 23 | 128, 240 | 5.99 s | 36.8 s |
-| Option 3 | 346, 385 | 797, 759 | 6.84 s | 43.0 s |
-| **Option 4** | 228, 232 | 678, 846 | 5.95 s | 37.1 s |
+| Cold | 22, 23 | 128, 240 | 5.99, 5.28 s | 36.8, 31.3 s |
+| Option 3 | 346, 385 | 797, 759 | 6.84, 5.83 s | 43.0, 36.3 s |
+| **Option 4** | 228, 232 | 678, 846 | 5.95, 5.15 s | 37.1, 31.8 s |
 
 Option 4 is enough for the load and costs the start nothing. It is in `jvm/common.options`; a firm's JVM that receives
 the full feed can use the same lines. If a JDK renames those methods, the options have no effect and do no harm.

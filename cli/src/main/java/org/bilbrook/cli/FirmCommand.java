@@ -106,10 +106,17 @@ final class FirmCommand {
   void rotateCredentials(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
-      @Parameters(paramLabel = "NAME") String name)
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--gateways",
+              paramLabel = "N",
+              description = "Raise its number of gateway ids to N.")
+          @Nullable Integer gatewayCount)
       throws IOException {
     output.checkWritable();
-    applyChange(cluster, manager -> output.writeCredentials(List.of(manager.rotateToken(name))));
+    applyChange(
+        cluster,
+        manager -> output.writeCredentials(List.of(manager.rotateToken(name, gatewayCount))));
   }
 
   @Command(name = "revoke", description = "End a firm's sessions and refuse its logons.")
@@ -178,11 +185,13 @@ final class FirmCommand {
   }
 
   private static String formatGatewayIds(List<Integer> ids) {
-    return switch (ids.size()) {
-      case 0 -> "-";
-      case 1 -> ids.getFirst().toString();
-      default -> ids.getFirst() + "-" + ids.getLast();
-    };
+    if (ids.isEmpty()) {
+      return "-";
+    }
+    boolean isRange = ids.size() > 2 && ids.getLast() - ids.getFirst() == ids.size() - 1;
+    return isRange
+        ? ids.getFirst() + "-" + ids.getLast()
+        : ids.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   private static void applyChange(ClusterOptions cluster, Change change) throws IOException {

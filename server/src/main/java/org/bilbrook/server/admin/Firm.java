@@ -45,6 +45,11 @@ public record Firm(
         id, name, newTokenHash, roles, gatewayIds, maxOrdersPerSecond, pinnedDelayNs, revoked);
   }
 
+  Firm withGatewayIds(List<Integer> newGatewayIds) {
+    return new Firm(
+        id, name, tokenHash, roles, newGatewayIds, maxOrdersPerSecond, pinnedDelayNs, isRevoked);
+  }
+
   Firm withLimits(long newMaxOrdersPerSecond, long newPinnedDelayNs) {
     return new Firm(
         id, name, tokenHash, roles, gatewayIds, newMaxOrdersPerSecond, newPinnedDelayNs, isRevoked);

@@ -53,9 +53,27 @@ public final class FirmManager {
         .toList();
   }
 
-  /** Replaces the firm's token, which ends its sessions and reinstates a revoked firm. */
-  public Credentials rotateToken(String name) throws IOException {
-    return rotateTokens(List.of(name)).getFirst();
+  /**
+   * Replaces the firm's token, which ends its sessions and reinstates a revoked firm.
+   *
+   * @param gatewayCount a larger total of gateway ids for the firm, or null to keep the total
+   */
+  public Credentials rotateToken(String name, @Nullable Integer gatewayCount) throws IOException {
+    String token = generateToken();
+    String hash = FirmRegistry.hashToken(token);
+    FirmRegistry registry =
+        changeRegistry(
+            current ->
+                RegistryEditor.updateFirm(
+                    current,
+                    name,
+                    firm -> {
+                      Firm rotated = firm.withToken(hash, false);
+                      return gatewayCount == null
+                          ? rotated
+                          : RegistryEditor.extendGateways(current, rotated, gatewayCount);
+                    }));
+    return createCredentials(registry, name, token);
   }
 
   /** Like {@link #rotateToken} for several firms, in one change. */

@@ -20,8 +20,7 @@ final class RegistryEditor {
   static List<Firm> addFirms(
       FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
     List<Firm> firms = new ArrayList<>(registry.getFirms());
-    int nextGatewayId =
-        firms.stream().flatMap(firm -> firm.gatewayIds().stream()).reduce(-1, Math::max) + 1;
+    int nextGatewayId = getNextGatewayId(registry);
     Set<String> names = new HashSet<>();
     for (int index = 0; index < specs.size(); index++) {
       FirmSpec spec = specs.get(index);
@@ -32,24 +31,17 @@ final class RegistryEditor {
       if (existing != null || !names.add(spec.name())) {
         throw new IllegalArgumentException("a firm named " + spec.name() + " already exists");
       }
-      int endGatewayId = nextGatewayId + spec.gatewayCount();
-      if (endGatewayId > Limits.MAX_GATEWAY_COUNT) {
-        throw new IllegalArgumentException(
-            "firm %s needs %d gateway ids, but %d of %d are in use"
-                .formatted(
-                    spec.name(), spec.gatewayCount(), nextGatewayId, Limits.MAX_GATEWAY_COUNT));
-      }
       firms.add(
           new Firm(
               firms.size(),
               spec.name(),
               tokenHashes.get(index),
               spec.roles(),
-              IntStream.range(nextGatewayId, endGatewayId).boxed().toList(),
+              allocateGatewayIds(nextGatewayId, spec.gatewayCount()),
               spec.maxOrdersPerSecond(),
               Firm.MEASURED_DELAY,
               false));
-      nextGatewayId = endGatewayId;
+      nextGatewayId += spec.gatewayCount();
     }
     return firms;
   }
@@ -65,6 +57,20 @@ final class RegistryEditor {
     return firms;
   }
 
+  /** Returns {@code firm} with new gateway ids appended until it has {@code gatewayCount}. */
+  static Firm extendGateways(FirmRegistry registry, Firm firm, int gatewayCount) {
+    List<Integer> ids = new ArrayList<>(firm.gatewayIds());
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException(firm.name() + " has no gateway or publisher role");
+    }
+    if (gatewayCount < ids.size()) {
+      throw new IllegalArgumentException(
+          firm.name() + " has " + ids.size() + " gateway ids, which cannot be taken back");
+    }
+    ids.addAll(allocateGatewayIds(getNextGatewayId(registry), gatewayCount - ids.size()));
+    return firm.withGatewayIds(ids);
+  }
+
   static List<Firm> updateFirm(FirmRegistry registry, String name, UnaryOperator<Firm> update) {
     Firm firm = getFirm(registry, name);
     List<Firm> firms = new ArrayList<>(registry.getFirms());
@@ -78,5 +84,21 @@ final class RegistryEditor {
       throw new IllegalArgumentException("no firm is named " + name);
     }
     return firm;
+  }
+
+  private static int getNextGatewayId(FirmRegistry registry) {
+    return registry.getFirms().stream()
+            .flatMap(firm -> firm.gatewayIds().stream())
+            .reduce(-1, Math::max)
+        + 1;
+  }
+
+  private static List<Integer> allocateGatewayIds(int firstId, int count) {
+    if (count > Limits.MAX_GATEWAY_COUNT - firstId) {
+      throw new IllegalArgumentException(
+          "cannot assign %d more gateway ids: %d of %d are in use"
+              .formatted(count, firstId, Limits.MAX_GATEWAY_COUNT));
+    }
+    return IntStream.range(firstId, firstId + count).boxed().toList();
   }
 }

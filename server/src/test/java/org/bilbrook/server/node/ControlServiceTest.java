@@ -107,7 +107,7 @@ class ControlServiceTest {
     firms.revokeFirm("acme");
     assertNull(awaitIngressRegistry().revalidate(session));
 
-    Credentials rotated = firms.rotateToken("acme");
+    Credentials rotated = firms.rotateToken("acme", null);
     FirmRegistry registry = awaitIngressRegistry();
     assertNull(registry.authenticate("acme", original.token()));
     assertNotNull(registry.authenticate("acme", rotated.token()));
@@ -122,6 +122,18 @@ class ControlServiceTest {
     FirmRegistry registry = awaitIngressRegistry();
     assertEquals(1, registry.getVersion());
     assertNotNull(registry.authenticate("acme", credentials.token()));
+  }
+
+  @Test
+  void extendsGatewaysWithoutReusingIds() throws IOException {
+    addFirm("acme");
+    addFirm("other");
+    store.isNextResultUnknown = true;
+
+    assertEquals(List.of(0, 2, 3), firms.rotateToken("acme", 3).gatewayIds());
+    assertEquals("acme", awaitIngressRegistry().findFirmByGateway(3).name());
+    assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 2));
+    assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 4096));
   }
 
   @Test
