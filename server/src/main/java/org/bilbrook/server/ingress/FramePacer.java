@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses how often gateways send frames and get replies. A message costs a system call at each
- * end, so the intervals grow with the number of trading gateways and the worker's message rate
- * stays bounded. See journal/frame-interval.md.
+ * end, so the intervals grow with the number of trading gateways, and are stretched further
+ * while the worker is nearly saturated. See journal/frame-interval.md.
  */
 final class FramePacer {
   /** Interval of an idle gateway's frames, which keep its clock model current. */
@@ -25,21 +25,54 @@ final class FramePacer {
 
   private static final long TYPICAL_TRANSIT_NS = MICROSECONDS.toNanos(150);
   private static final int FRAMES_PER_REPLY = 4;
-  private static final long INTERVAL_STEP_NS = MICROSECONDS.toNanos(250);
+
+  /** Above this, frames queue behind each other for longer than a shorter interval saves. */
+  private static final double TARGET_UTILIZATION = 0.7;
+
+  /** Work for each order does not shrink with the frame rate, so the stretch is limited. */
+  private static final double MAX_STRETCH = 2.5;
+
+  private static final double STRETCH_GAIN = 0.3;
 
   private final IngressSettings settings;
   private long frameIntervalNs;
   private long replyIntervalNs;
+  private double stretch = 1;
+  private boolean isBusy;
+  private long busyStartNs;
+  private long busyNs;
+  private long periodStartNs;
 
-  FramePacer(IngressSettings settings) {
+  FramePacer(IngressSettings settings, long nowNs) {
     this.settings = settings;
-    updateIntervals(0);
+    frameIntervalNs = settings.frameIntervalNs();
+    periodStartNs = nowNs;
   }
 
-  void updateIntervals(int tradingCount) {
-    long budgetIntervalNs = tradingCount * 1_000_000_000L / settings.maxFramesPerSecond();
-    long roundedNs = Math.round((double) budgetIntervalNs / INTERVAL_STEP_NS) * INTERVAL_STEP_NS;
-    frameIntervalNs = Math.clamp(roundedNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
+  /** Counts the rest of the duty cycle, from the arrival of its first frame, as busy. */
+  void recordFrame(long receiveTimeNs) {
+    if (!isBusy) {
+      isBusy = true;
+      busyStartNs = receiveTimeNs;
+    }
+  }
+
+  void recordCycleEnd(long nowNs) {
+    busyNs += isBusy ? nowNs - busyStartNs : 0;
+    isBusy = false;
+  }
+
+  /** Recomputes the intervals from the utilization since the last call. */
+  void updateIntervals(int tradingCount, long nowNs) {
+    double utilization = Math.min(1, (double) busyNs / Math.max(1, nowNs - periodStartNs));
+    busyNs = 0;
+    periodStartNs = nowNs;
+    stretch =
+        Math.clamp(
+            stretch * (1 + STRETCH_GAIN * (utilization / TARGET_UTILIZATION - 1)), 1, MAX_STRETCH);
+    long budgetIntervalNs = (long) (stretch * tradingCount * 1e9 / settings.maxFramesPerSecond());
+    frameIntervalNs =
+        Math.clamp(budgetIntervalNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
     replyIntervalNs = Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS);
   }
 
@@ -56,15 +89,10 @@ final class FramePacer {
     if (!session.isTrading(nowNs) || session.isPublisher()) {
       return IDLE_FRAME_INTERVAL_NS;
     }
-    long intervalNs =
-        Math.clamp(
-            frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
+    return Math.clamp( frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
             frameIntervalNs / 2,
             frameIntervalNs);
-    // Each change costs a reply, so small ones are ignored.
-    boolean isSmallChange =
-        Math.abs(intervalNs - session.announcedFrameIntervalNs) < frameIntervalNs / 16;
-    return isSmallChange ? session.announcedFrameIntervalNs : intervalNs;
+    
   }
 
   /** Returns whether so few gateways trade that outcomes need not wait for a frame. */

@@ -58,6 +58,7 @@ final class FrameProcessor {
         Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
     session.lastFrameTimeNs = receiveTimeNs;
     monitor.recordFrame();
+ pacer.recordFrame(receiveTimeNs);
     boolean hasStatusChanged = false;
     if (!session.isPublisher()) {
       processGatewayFrame(session, frame, receiveTimeNs);
@@ -65,13 +66,19 @@ final class FrameProcessor {
     } else if (frame.orderCount > 0) {
       admission.admitResults(session, frame, receiveTimeNs);
     }
-    if (hasStatusChanged
-        || session.announcedFrameIntervalNs != pacer.selectFrameIntervalNs(session, receiveTimeNs)
+    
+ if (hasStatusChanged
+        || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))
         || pacer.isReplyDue(
             receiveTimeNs - session.lastReplyTimeNs, session.unsentOutcomesLength > 0)) {
       replies.sendReply(session, receiveTimeNs);
       monitor.recordReply();
     }
+  }
+
+  /** A gateway that starts to trade is told at once; other changes ride on the next reply. */
+  private static boolean isAnnouncementUrgent(GatewaySession session, long intervalNs) {
+    return intervalNs < session.announcedFrameIntervalNs * 3 / 4;
   }
 
   private static void checkSequences(GatewaySession session, Frame frame) {
@@ -121,9 +128,11 @@ final class FrameProcessor {
     long watermarkNs = Math.clamp(estimator.getWatermarkNs(), 0, marketTimeNs - delayNs);
     session.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
     long toleranceNs = session.transitNs + settings.slackNs();
+    long selectedNs = pacer.selectFrameIntervalNs(session, receiveTimeNs);
+    long intervalNs = isAnnouncementUrgent(session, selectedNs) ? selectedNs : Math.max(selectedNs, session.announcedFrameIntervalNs);
     session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
-        pacer.selectFrameIntervalNs(session, receiveTimeNs) + toleranceNs,
+        intervalNs + toleranceNs,
         session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + toleranceNs);
     session.hasWatermark = true;
   }

@@ -76,7 +76,7 @@ public final class IngressWorker implements Agent {
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
-    pacer = new FramePacer(config.settings());
+    pacer = new FramePacer(config.settings(), nowNs);
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
@@ -108,8 +108,8 @@ public final class IngressWorker implements Agent {
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
-    int workCount = 0;
-    if (nowNs - scanDueNs >= 0) {
+    pacer.recordCycleEnd(nowNs);
+ int workCount = 0; if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
       workCount += closeSlots(nowNs);
     }
@@ -180,7 +180,7 @@ public final class IngressWorker implements Agent {
     }
     if (nowNs - statusDueNs >= 0) {
       statusDueNs = nowNs + STATUS_INTERVAL_NS;
-      pacer.updateIntervals(tradingCount);
+      pacer.updateIntervals(tradingCount, nowNs);
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,
