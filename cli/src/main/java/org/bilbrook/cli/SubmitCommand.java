@@ -10,10 +10,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,8 +28,8 @@ import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.IdlePolicy;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -50,14 +50,14 @@ final class SubmitCommand implements Callable<Integer> {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  @Spec private CommandSpec spec;
+  @Spec private @Nullable CommandSpec spec;
 
   @Option(
       names = "--credentials",
       required = true,
       paramLabel = "FILE",
       description = "The firm's credentials file.")
-  private Path credentialsFile;
+  private @Nullable Path credentialsFile;
 
   @Option(
       names = "--gateway",
@@ -81,13 +81,12 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Credentials credentials = Credentials.load(credentialsFile);
+    Credentials credentials = Credentials.load(Objects.requireNonNull(credentialsFile));
     GatewaySettings settings =
         (gatewayId == null
                 ? GatewaySettings.create(credentials)
                 : GatewaySettings.create(credentials, gatewayId))
-            .withLogonTimeout(Duration.ofSeconds(timeoutSeconds))
-            .withIdlePolicy(IdlePolicy.BLOCKING);
+            .withLogonTimeout(Duration.ofSeconds(timeoutSeconds));
     try (var printer = new OutcomePrinter();
         var client =
             GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
@@ -160,7 +159,7 @@ final class SubmitCommand implements Callable<Integer> {
     final Semaphore permits = new Semaphore(MAX_OUTSTANDING_COUNT);
     final AtomicInteger refusedCount = new AtomicInteger();
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
-    private final PrintWriter output = spec.commandLine().getOut();
+    private final CommandLine command = Objects.requireNonNull(spec).commandLine();
     private long firstOwnSequence;
 
     @Override
@@ -186,8 +185,7 @@ final class SubmitCommand implements Callable<Integer> {
 
     @Override
     public void onClockStatus(ClockStatus status) {
-      executor.execute(
-          () -> spec.commandLine().getErr().println("bilbrook: clock: " + status.getReason()));
+      executor.execute(() -> command.getErr().println("bilbrook: clock: " + status.getReason()));
     }
 
     @Override
@@ -206,7 +204,7 @@ final class SubmitCommand implements Callable<Integer> {
       if (isOwn || isPrintingUnconfirmed) {
         executor.execute(
             () -> {
-              output.println(outcome);
+              command.getOut().println(outcome);
               permits.release(isOwn ? 1 : 0);
             });
       }

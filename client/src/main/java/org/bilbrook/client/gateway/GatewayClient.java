@@ -19,6 +19,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 
@@ -30,6 +31,9 @@ import org.bilbrook.transport.NioNetwork;
 public final class GatewayClient implements AutoCloseable {
   /** Result of {@code submit} while the send buffer is full. The order was not accepted. */
   public static final long BACKPRESSURE = EmbeddedGatewayClient.BACKPRESSURE;
+
+  /** The thread blocks for whole milliseconds, so it polls this long before a frame is due. */
+  private static final long POLLING_LEAD_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private static final int HANDOFF_CAPACITY = 1 << 20;
   private static final int ORDER_TYPE_ID = 1;
@@ -59,7 +63,7 @@ public final class GatewayClient implements AutoCloseable {
     client.setOrderSupplier(this::transferStampedOrders);
     loop =
         EventLoop.start(
-            client.roleName(), network, settings.idlePolicy(), driver::onError, List.of(driver));
+            client.roleName(), network, IdlePolicy.LOW_LATENCY, driver::onError, List.of(driver));
   }
 
   /** Like {@link #connect(GatewaySettings, GatewayListener)}, with the default settings. */
@@ -250,7 +254,10 @@ public final class GatewayClient implements AutoCloseable {
           lock.notifyAll();
         }
       }
-      return workCount;
+      boolean isFrameNear =
+          client.getState() == GatewayState.LOGGED_ON
+              && client.getNextDeadlineNs() - network.getClock().nanoTime() < POLLING_LEAD_NS;
+      return isFrameNear ? workCount + 1 : workCount;
     }
 
     @Override

@@ -10,7 +10,6 @@ import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 
@@ -24,8 +23,6 @@ import org.bilbrook.transport.TlsMaterial;
  * @param maxBufferedBytes memory for orders without an outcome, allocated on demand; beyond it,
  *     {@code submit} signals backpressure
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
- * @param idlePolicy of the thread of a {@link GatewayClient}. {@code LOW_LATENCY} occupies a core
- *     on a large host and gives more accurate clock probes than {@code BLOCKING}
  */
 public record GatewaySettings(
     String firm,
@@ -36,8 +33,7 @@ public record GatewaySettings(
     ClockSource clockSource,
     boolean isPublisher,
     long maxBufferedBytes,
-    Duration logonTimeout,
-    IdlePolicy idlePolicy) {
+    Duration logonTimeout) {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
   private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
 
@@ -99,29 +95,24 @@ public record GatewaySettings(
         SystemClockSource.createWithoutBound(),
         false,
         DEFAULT_MAX_BUFFERED_BYTES,
-        DEFAULT_LOGON_TIMEOUT,
-        IdlePolicy.LOW_LATENCY);
+        DEFAULT_LOGON_TIMEOUT);
   }
 
   public GatewaySettings withClockSource(ClockSource value) {
-    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, idlePolicy);
+    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout);
   }
 
   /** Returns these settings with {@code isPublisher} set. */
   public GatewaySettings asPublisher() {
-    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, idlePolicy);
+    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout);
   }
 
   public GatewaySettings withMaxBufferedBytes(long value) {
-    return withOptions(clockSource, isPublisher, value, logonTimeout, idlePolicy);
+    return withOptions(clockSource, isPublisher, value, logonTimeout);
   }
 
   public GatewaySettings withLogonTimeout(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, idlePolicy);
-  }
-
-  public GatewaySettings withIdlePolicy(IdlePolicy value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value);
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, value);
   }
 
   /** Omits the token, so that settings can be logged. */
@@ -131,11 +122,7 @@ public record GatewaySettings(
   }
 
   private GatewaySettings withOptions(
-      ClockSource clockSource,
-      boolean isPublisher,
-      long maxBufferedBytes,
-      Duration logonTimeout,
-      IdlePolicy idlePolicy) {
+      ClockSource clockSource, boolean isPublisher, long maxBufferedBytes, Duration logonTimeout) {
     return new GatewaySettings(
         firm,
         token,
@@ -145,7 +132,6 @@ public record GatewaySettings(
         clockSource,
         isPublisher,
         maxBufferedBytes,
-        logonTimeout,
-        idlePolicy);
+        logonTimeout);
   }
 }

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses how often gateways send frames and get replies. A message costs a system call at each
- * end, so the intervals grow with the number of trading gateways, and are stretched further
- * while the worker is nearly saturated. See journal/frame-interval.md.
+ * end, so the intervals grow with the number of trading gateways, and are stretched further while
+ * the worker is nearly saturated. See journal/frame-interval.md.
  */
 final class FramePacer {
   /** Interval of an idle gateway's frames, which keep its clock model current. */
@@ -89,10 +89,10 @@ final class FramePacer {
     if (!session.isTrading(nowNs) || session.isPublisher()) {
       return IDLE_FRAME_INTERVAL_NS;
     }
-    return Math.clamp( frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
-            frameIntervalNs / 2,
-            frameIntervalNs);
-    
+    return Math.clamp(
+        frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
+        frameIntervalNs / 2,
+        frameIntervalNs);
   }
 
   /** Returns whether so few gateways trade that outcomes need not wait for a frame. */

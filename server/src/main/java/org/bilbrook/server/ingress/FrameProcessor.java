@@ -58,7 +58,7 @@ final class FrameProcessor {
         Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
     session.lastFrameTimeNs = receiveTimeNs;
     monitor.recordFrame();
- pacer.recordFrame(receiveTimeNs);
+    pacer.recordFrame(receiveTimeNs);
     boolean hasStatusChanged = false;
     if (!session.isPublisher()) {
       processGatewayFrame(session, frame, receiveTimeNs);
@@ -66,8 +66,8 @@ final class FrameProcessor {
     } else if (frame.orderCount > 0) {
       admission.admitResults(session, frame, receiveTimeNs);
     }
-    
- if (hasStatusChanged
+
+    if (hasStatusChanged
         || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))
         || pacer.isReplyDue(
             receiveTimeNs - session.lastReplyTimeNs, session.unsentOutcomesLength > 0)) {
@@ -129,7 +129,10 @@ final class FrameProcessor {
     session.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
     long toleranceNs = session.transitNs + settings.slackNs();
     long selectedNs = pacer.selectFrameIntervalNs(session, receiveTimeNs);
-    long intervalNs = isAnnouncementUrgent(session, selectedNs) ? selectedNs : Math.max(selectedNs, session.announcedFrameIntervalNs);
+    long intervalNs =
+        isAnnouncementUrgent(session, selectedNs)
+            ? selectedNs
+            : Math.max(selectedNs, session.announcedFrameIntervalNs);
     session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
         intervalNs + toleranceNs,

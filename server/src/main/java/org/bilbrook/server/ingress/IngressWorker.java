@@ -109,7 +109,8 @@ public final class IngressWorker implements Agent {
   public int doWork() {
     long nowNs = clock.nanoTime();
     pacer.recordCycleEnd(nowNs);
- int workCount = 0; if (nowNs - scanDueNs >= 0) {
+    int workCount = 0;
+    if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
       workCount += closeSlots(nowNs);
     }
