@@ -101,6 +101,9 @@ public final class LoadSession {
       }
     }
     drain(drainTarget);
+    if (nodeControl != null) {
+      summaryLines.add(StageMonitor.drainStages(nodeControl));
+    }
     collectProblems();
   }
 
@@ -120,6 +123,9 @@ public final class LoadSession {
     while (previousNs < scenario.durationNs()) {
       if (previousNs == 0) {
         cpuMonitor = new CpuMonitor(nodes);
+        if (nodeControl != null) {
+          StageMonitor.drainStages(nodeControl);
+        }
       }
       long nextSecondNs = (Math.floorDiv(previousNs, SECOND_NS) + 1) * SECOND_NS;
       long timeNs = Math.min(nextSecondNs, scenario.durationNs());

@@ -10,6 +10,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.admin.ConfigurationStore.Document;
 import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.release.BatchDistributor;
+import org.bilbrook.server.sequencer.StageTimer.Stage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,18 @@ final class Leadership {
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
 
   /** A proposed entry, with the batch that must be released before its actions run. */
-  private record Proposal(long gateBatchNumber, List<Runnable> releaseActions) {}
+  private static final class Proposal {
+    final long gateBatchNumber;
+    final boolean hasBatch;
+    final List<Runnable> releaseActions;
+    long stageStartNs;
+
+    Proposal(long gateBatchNumber, boolean hasBatch, List<Runnable> releaseActions) {
+      this.gateBatchNumber = gateBatchNumber;
+      this.hasBatch = hasBatch;
+      this.releaseActions = releaseActions;
+    }
+  }
 
   private final long term;
   private final Sequencer.Services services;
@@ -46,6 +58,7 @@ final class Leadership {
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final SourceManager sources;
+  private final StageTimer stages;
   private final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Proposal> unreleased = new ArrayDeque<>();
   private List<Runnable> releaseActions = new ArrayList<>();
@@ -78,6 +91,7 @@ final class Leadership {
     this.services = services;
     this.models = models;
     log = services.log();
+    stages = counters.stages;
     distributor = services.distributor();
     entry = entryBuffer;
     control = new ControlWriter(entryBuffer);
@@ -129,7 +143,7 @@ final class Leadership {
   /** Follows the commit of this leadership's oldest uncommitted entry. */
   void onEntryApplied(long index, EntryView committed) {
     commitIndex = index;
-    unreleased.add(uncommitted.remove());
+    unreleased.add(finishStage(uncommitted.remove(), Stage.COMMIT));
     dispatcher.onEntryApplied(committed);
     if (committed.hasBatch()) {
       distributor.onCommitted(committed.getBatchNumber());
@@ -139,13 +153,17 @@ final class Leadership {
   /** Proposes the next entry if one is due, and returns the work count. */
   int proposeEntry(long nowNs) {
     if (entryLength == 0 && canPropose() && nowNs - lastProposalNs >= getEntryIntervalNs()) {
-      long closedThroughNs = sources.getClosedThroughNs(services.marketClock().getTimeNs());
+      long marketTimeNs = services.marketClock().getTimeNs();
+      long closedThroughNs = sources.getClosedThroughNs(marketTimeNs);
       if (isMergeDue
           || merger.hasResults()
           || (closedThroughNs != lastClosedThroughNs && merger.hasOrders())) {
         lastClosedThroughNs = closedThroughNs;
         writeEntry(closedThroughNs);
         if (batchLength > 0) {
+          stages.recordDuration(Stage.WINDOW, marketTimeNs - closedThroughNs);
+          uncommitted.getLast().stageStartNs = nowNs;
+          finishStage(uncommitted.getLast(), Stage.MERGE);
           distributor.onProposed(nextBatchNumber - 1, entry, EntryView.HEADER_LENGTH, batchLength);
         }
       }
@@ -162,8 +180,8 @@ final class Leadership {
   int releaseEntries() {
     long releasedBatchNumber = distributor.getReleasedBatchNumber();
     int workCount = 0;
-    while (!unreleased.isEmpty() && unreleased.element().gateBatchNumber() <= releasedBatchNumber) {
-      unreleased.remove().releaseActions().forEach(Runnable::run);
+    while (!unreleased.isEmpty() && unreleased.element().gateBatchNumber <= releasedBatchNumber) {
+      finishStage(unreleased.remove(), Stage.RELEASE).releaseActions.forEach(Runnable::run);
       workCount++;
     }
     if (workCount > 0 || releasedBatchNumber != dispatchedBatchNumber) {
@@ -205,6 +223,15 @@ final class Leadership {
           new IllegalStateException(
               "leadership ended before the change was known to be committed"));
     }
+  }
+
+  private Proposal finishStage(Proposal proposal, Stage stage) {
+    if (proposal.hasBatch) {
+      long nowNs = services.monotonicClock().nanoTime();
+      stages.recordDuration(stage, nowNs - proposal.stageStartNs);
+      proposal.stageStartNs = nowNs;
+    }
+    return proposal;
   }
 
   private void addReleaseAction(Runnable action) {
@@ -276,7 +303,7 @@ final class Leadership {
       nextSequence += merger.getRecordCount();
     }
     allSources.forEach(source -> releaseActions.add(createProgressReport(source)));
-    uncommitted.add(new Proposal(nextBatchNumber - 1, releaseActions));
+    uncommitted.add(new Proposal(nextBatchNumber - 1, batchLength > 0, releaseActions));
     releaseActions = new ArrayList<>();
   }
 

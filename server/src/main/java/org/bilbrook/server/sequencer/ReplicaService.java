@@ -74,6 +74,7 @@ public final class ReplicaService {
                 counters.committedSequence.get(),
                 counters.haltState.get() != 0,
                 counters.evictionCount.get()));
+    context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
     NodeMetrics metrics = context.getMetrics();
     metrics.addGauge(
         "sequencer_committed_sequence",

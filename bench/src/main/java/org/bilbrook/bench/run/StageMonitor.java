@@ -1,0 +1,39 @@
+package org.bilbrook.bench.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.bilbrook.bench.fault.NodeControl;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+
+/** Reads how long the leader's stages took for each batch. */
+final class StageMonitor {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private StageMonitor() {}
+
+  /** Describes the stages since the previous call, with one line for each replica that led. */
+  static String drainStages(NodeControl control) {
+    var lines = new StringJoiner("\n").setEmptyValue("Leader stages: no batch");
+    for (NodeConfig replica : control.config().getNodes(NodeRole.REPLICA)) {
+      try {
+        JsonNode stages =
+            control.adminClient().callNode(replica, "sequencer.stages", Map.of(), CALL_TIMEOUT);
+        var line = new StringJoiner(", ", "Stages on " + replica.name() + ", p50/p99 us: ", "");
+        for (JsonNode stage : stages) {
+          line.add(
+              stage.path("stage").asText() + " " + stage.get("p50_us") + "/" + stage.get("p99_us"));
+        }
+        if (stages.path(0).path("count").asLong() > 0) {
+          lines.add(line.toString());
+        }
+      } catch (IOException e) {
+        lines.add("Stages on " + replica.name() + " are unknown: " + e.getMessage());
+      }
+    }
+    return lines.toString();
+  }
+}
