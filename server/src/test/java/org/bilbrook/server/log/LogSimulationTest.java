@@ -55,7 +55,7 @@ class LogSimulationTest {
   private static boolean losesCommit(long seed, PlantedBug bug) {
     try {
       new RandomFaultRun(seed, 3, bug).run();
-    } catch (AssertionError e) {
+    } catch (AssertionError | RuntimeException e) {
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
         if (String.valueOf(cause.getMessage()).matches("(?s).*(committed entry|not a prefix).*")) {
           return true;

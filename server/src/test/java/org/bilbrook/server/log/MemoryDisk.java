@@ -69,7 +69,7 @@ public final class MemoryDisk implements Disk {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Runs {@code hook} inside each write, in place of the threads that run meanwhile. */
+  /** Runs {@code hook} before each modification, in place of the threads that run meanwhile. */
   public void setWriteHook(Runnable hook) {
     writeHook = hook;
   }
@@ -111,6 +111,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public void writeZeros(String name, int offset, int length) {
+    modify(() -> Arrays.fill(files.get(name).content, offset, offset + length, (byte) 0));
+  }
+
+  @Override
   public byte[] readAll(String name) {
     return exists(name) ? files.get(name).content.clone() : null;
   }
@@ -125,15 +130,19 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public void rename(String source, String target) {
-    modify(() -> files.put(target, files.remove(source)));
+    modify(
+        () -> {
+          requireFile(source);
+          files.put(target, files.remove(source));
+        });
   }
 
   @Override
   public boolean renameIfAbsent(String source, String target) {
-    if (exists(target)) {
+    modify(() -> files.putIfAbsent(target, requireFile(source)));
+    if (!files.get(source).equals(files.get(target))) {
       return false;
     }
-    modify(() -> files.put(target, files.get(source)));
     delete(source);
     return true;
   }
@@ -155,10 +164,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public long getModifiedTimeMs(String name) {
-    if (!exists(name)) {
-      throw new UncheckedIOException(new IOException(name + " does not exist"));
-    }
-    return files.get(name).modifiedTimeMs;
+    return requireFile(name).modifiedTimeMs;
   }
 
   @Override
@@ -171,6 +177,7 @@ public final class MemoryDisk implements Disk {
   }
 
   private void modify(Runnable change) {
+    writeHook.run();
     boolean isInterrupted = startOperation();
     if (!isInterrupted || random.nextBoolean()) {
       change.run();
@@ -178,6 +185,13 @@ public final class MemoryDisk implements Disk {
     if (isInterrupted) {
       throw new PowerLoss();
     }
+  }
+
+  private Inode requireFile(String name) {
+    if (!exists(name)) {
+      throw new UncheckedIOException(new IOException(name + " does not exist"));
+    }
+    return files.get(name);
   }
 
   /** Returns whether the power fails during this operation. */

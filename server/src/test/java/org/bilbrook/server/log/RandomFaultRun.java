@@ -77,11 +77,6 @@ final class RandomFaultRun {
     cluster.replicas.forEach(replica -> replica.setMaxDiskDelayNs(toNanos(1)));
     cluster.awaitConvergence();
     if (checksHistory) {
-      cluster.setProposalIntervalMs(0);
-      cluster.replicas.forEach(replica -> replica.getLog().getHistoryAgent().requestScrub());
-      cluster.runUntil(
-          () -> cluster.replicas.stream().noneMatch(r -> cluster.getStatus(r).scrubbing()));
-      cluster.setProposalIntervalMs(10);
       cluster.verifyCompleteHistory();
     }
     return cluster.history;

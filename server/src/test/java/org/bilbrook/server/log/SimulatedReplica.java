@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.log.history.Retention;
 import org.bilbrook.server.log.replica.LogReplica;
@@ -73,7 +74,6 @@ public final class SimulatedReplica {
     var retention =
         new Retention(
             settings, this::getTimeMs, exportDisk == null ? null : () -> exportDisk, getName());
-    disk.setWriteHook(() -> {});
     var started =
         new LogReplica(
             membership,
@@ -87,14 +87,18 @@ public final class SimulatedReplica {
                 new Random(random.nextLong()),
                 () -> {},
                 () -> {}));
-    Agent consensus = new GuardedAgent(started.getConsensus(), false);
-    consensusNetwork.addAgent(consensus);
+    consensusNetwork.addAgent(new GuardedAgent(started.getConsensus(), false));
+    var writer = new GuardedAgent(started.getWriter(), true);
+    // The threads that would run while another one waits for the disk.
     disk.setWriteHook(
         () -> {
           consensusNetwork.poll();
           started.getConsensus().doWork();
+          while (!writer.isRunning && !Thread.holdsLock(disk) && random.nextInt(4) > 0) {
+            writer.runAgent();
+          }
         });
-    diskNetwork.addAgent(new GuardedAgent(started.getWriter(), true));
+    diskNetwork.addAgent(writer);
     diskNetwork.addAgent(new GuardedAgent(started.getHistoryAgent(), true));
     started.getMaintenanceAgents().forEach(a -> diskNetwork.addAgent(new GuardedAgent(a, true)));
     replica = started;
@@ -108,6 +112,7 @@ public final class SimulatedReplica {
   public void crash() {
     networks.forEach(SimulatedNetwork::close);
     networks.clear();
+    disk.setWriteHook(() -> {});
     disk.cutPower();
     replica = null;
   }
@@ -181,6 +186,7 @@ public final class SimulatedReplica {
     private final Agent agent;
     private final boolean usesDisk;
     private long nextRunNs;
+    private boolean isRunning;
 
     GuardedAgent(Agent agent, boolean usesDisk) {
       this.agent = agent;
@@ -188,7 +194,7 @@ public final class SimulatedReplica {
     }
 
     @Override
-    public int doWork() throws Exception {
+    public int doWork() {
       if (usesDisk) {
         if (isDiskHung || simulation.getTimeNs() < nextRunNs) {
           return 0;
@@ -196,11 +202,23 @@ public final class SimulatedReplica {
         nextRunNs = simulation.getTimeNs() + random.nextLong(maxDiskDelayNs + 1);
       }
       try {
-        return agent.doWork();
+        return runAgent();
       } catch (MemoryDisk.PowerLoss | UncheckedIOException e) {
         failure = e;
         crash();
         return 1;
+      }
+    }
+
+    int runAgent() {
+      isRunning = true;
+      try {
+        return agent.doWork();
+      } catch (Exception e) {
+        LangUtil.rethrowUnchecked(e);
+        return 0;
+      } finally {
+        isRunning = false;
       }
     }
 

@@ -1,7 +1,6 @@
 package org.bilbrook.server.log.replica;
 
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
@@ -11,15 +10,17 @@ import org.agrona.concurrent.Agent;
  * at the first exception and never interrupts, which would close the file being written.
  */
 final class DiskThread implements AutoCloseable {
-  private static final long MAX_PARK_NS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long CLOSE_TIMEOUT_MS = 2000;
 
   private final Thread thread;
+  private final long maxParkNs;
   private final ErrorHandler errorHandler;
   private Agent[] agents = {};
   private volatile boolean isRunning = true;
 
-  DiskThread(String name, ErrorHandler errorHandler) {
+  /** Creates a thread that looks for work every {@code maxParkNs} unless it is woken earlier. */
+  DiskThread(String name, long maxParkNs, ErrorHandler errorHandler) {
+    this.maxParkNs = maxParkNs;
     this.errorHandler = errorHandler;
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runAgents);
   }
@@ -53,7 +54,7 @@ final class DiskThread implements AutoCloseable {
           workCount += agent.doWork();
         }
         if (workCount == 0) {
-          LockSupport.parkNanos(MAX_PARK_NS);
+          LockSupport.parkNanos(maxParkNs);
         }
       }
       for (Agent agent : agents) {

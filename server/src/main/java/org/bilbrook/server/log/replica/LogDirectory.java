@@ -14,6 +14,7 @@ import org.bilbrook.server.log.storage.FileDisk;
 import org.bilbrook.server.log.storage.LogCopier;
 import org.bilbrook.server.log.storage.LogFiles;
 import org.bilbrook.server.log.storage.Metadata;
+import org.bilbrook.server.log.storage.SegmentAllocator;
 import org.bilbrook.server.log.storage.SegmentReader;
 import org.bilbrook.server.log.storage.StoredRange;
 
@@ -40,11 +41,13 @@ public final class LogDirectory {
    * @throws IllegalArgumentException if {@code directory} already holds a log
    */
   public static void createLog(Path directory) {
-    if (containsLog(directory)) {
+    FileDisk disk = FileDisk.createDirectory(directory);
+    if (containsLog(directory) || LogFiles.selectSegmentNumbers(disk.listNames()).length > 0) {
       throw new IllegalArgumentException(
           directory + " already holds a log, so the cluster cannot be created again");
     }
-    new Metadata(0, true).store(FileDisk.createDirectory(directory));
+    SegmentAllocator.createFirstSegment(disk, LogFiles.SEGMENT_LENGTH);
+    new Metadata(0, true).store(disk);
   }
 
   /**

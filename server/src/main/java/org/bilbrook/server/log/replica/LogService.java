@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
@@ -20,9 +21,15 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one {@link LogReplica} on its own threads, sockets and directory. */
 public final class LogService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
+  private static final long WRITER_INTERVAL_NS = 100_000_000;
+  private static final long MAINTENANCE_INTERVAL_NS = 1_200_000;
+
   /** Closed from the head, so in the reverse order of creation. */
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -39,8 +46,9 @@ public final class LogService implements AutoCloseable {
     try {
       Disk disk = FileDisk.createDirectory(directory);
       resources.push(LogDirectory.lock(directory));
-      var writerThread = new DiskThread("log-writer", errorHandler);
-      var maintenanceThread = new DiskThread("log-maintenance", errorHandler);
+      var writerThread = new DiskThread("log-writer", WRITER_INTERVAL_NS, errorHandler);
+      var maintenanceThread =
+          new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);
       Network consensusNetwork = networkFactory.get();
       Network historyNetwork = networkFactory.get();
       resources.push(consensusNetwork);
@@ -60,7 +68,13 @@ public final class LogService implements AutoCloseable {
               new SecureRandom(),
               writerThread::wakeUp,
               wakeup);
+      long startNs = System.nanoTime();
       replica = new LogReplica(membership, settings, environment);
+      LOGGER.info(
+          "Loaded {} up to position {} in {} ms",
+          directory,
+          replica.getStatus().lastIndex(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
       writerThread.start(List.of(replica.getWriter()));
       maintenanceThread.start(replica.getMaintenanceAgents());
       resources.push(writerThread);

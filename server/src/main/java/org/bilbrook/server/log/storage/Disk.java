@@ -32,8 +32,11 @@ public interface Disk {
   /** Creates the file if it does not exist, and keeps its content otherwise. */
   File openForWriting(String name);
 
-  /** Creates the file if it does not exist, and reserves disk space for {@code length} bytes. */
+  /** Creates the file if it does not exist, reserves space for {@code length} bytes, and syncs. */
   void allocate(String name, int length);
+
+  /** Overwrites whole blocks of an existing file with zeros, which alone need not be durable. */
+  void writeZeros(String name, int offset, int length);
 
   /** Returns the whole content, or null if the file does not exist. */
   byte @Nullable [] readAll(String name);

@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk {
   private static final int BLOCK_LENGTH = 4096;
+  private static final ByteBuffer ZEROS = BufferUtil.allocateDirectAligned(256 << 10, BLOCK_LENGTH);
 
   private final Path directory;
   private final FileStore fileStore;
@@ -77,6 +79,15 @@ public final class FileDisk implements Disk {
   @Override
   public void allocate(String name, int length) {
     modify("allocate", name, path -> FileAllocator.allocate(path, length));
+  }
+
+  @Override
+  public void writeZeros(String name, int offset, int length) {
+    try (File file = call("open", name, path -> new ChannelFile(name, openChannel(path, WRITE)))) {
+      for (int done = 0; done < length; done += ZEROS.capacity()) {
+        file.write(offset + done, ZEROS.slice(0, Math.min(ZEROS.capacity(), length - done)));
+      }
+    }
   }
 
   @Override

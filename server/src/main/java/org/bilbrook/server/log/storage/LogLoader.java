@@ -90,12 +90,8 @@ public final class LogLoader {
     long provenCommitPosition = 0;
     boolean isContinuous = true;
     for (; segmentStart < tail.getLimit(); segmentStart += segmentLength) {
-      ByteBuffer segment = tail.sliceSegment(segmentStart);
-      if (!readSegment(segmentStart, segment)) {
-        isContinuous = false;
-        continue;
-      }
-      int offset = isContinuous ? acceptRecords(segmentStart) : 0;
+      ByteBuffer segment = readSegment(segmentStart, isContinuous);
+      int offset = isContinuous && segment.hasRemaining() ? acceptRecords(segmentStart) : 0;
       isContinuous = offset > 0 && isZero(new UnsafeBuffer(segment), offset);
       if (!isContinuous) {
         provenCommitPosition =
@@ -107,14 +103,21 @@ public final class LogLoader {
     tail.advanceDurable(tail.getGeneration(), tail.getEndPosition());
   }
 
-  private boolean readSegment(long segmentStart, ByteBuffer segment) {
+  /** Reads into the tail: all of a segment that is needed and in use, else its first block. */
+  private ByteBuffer readSegment(long segmentStart, boolean isNeeded) {
+    ByteBuffer segment = tail.sliceSegment(segmentStart);
     try (Disk.File file =
         disk.openForReading(LogFiles.getSegmentName(segmentStart / segmentLength))) {
       if (file == null) {
-        return false;
+        return segment.slice(0, 0);
       }
-      file.read(0, segment.duplicate());
-      return true;
+      int blockLength = disk.getBlockLength();
+      file.read(0, segment.slice(0, blockLength));
+      if (!isNeeded || new RecordView(segment).getPosition() != segmentStart) {
+        return segment.slice(0, blockLength);
+      }
+      file.read(blockLength, segment.slice(blockLength, segmentLength - blockLength));
+      return segment;
     }
   }
 
@@ -139,7 +142,9 @@ public final class LogLoader {
     int startOffset = Math.clamp(tornEndPosition - segmentStart, 0, segmentLength);
     var scanner = new RecordView(segment);
     long position = 0;
-    for (int offset = startOffset; offset < segmentLength; offset += RecordView.HEADER_LENGTH) {
+    for (int offset = startOffset;
+        offset < segment.capacity();
+        offset += RecordView.HEADER_LENGTH) {
       if (scanner.moveTo(offset).hasValidHeader(segmentStart + offset)
           && (tail.getEndPosition() == 0 || scanner.getLogId() == tail.getLogId())) {
         position = Math.max(position, scanner.getCommitPosition());

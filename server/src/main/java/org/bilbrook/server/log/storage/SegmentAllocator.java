@@ -8,33 +8,59 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Allocates segment files before the writer needs them, and measures the free disk space. If it
- * falls behind, the writer creates a growing file instead, which is slower but equally durable.
+ * Prepares segment files before the writer needs them, and measures the free disk space.
+ *
+ * <p>The first write to a block also commits file system metadata, so a spare file is filled with
+ * zeros beforehand, in small paced steps that delay no commit for long. When the log grows faster
+ * than that pace, files are only allocated, and the disk's bandwidth goes to the log. If even that
+ * falls behind, the writer creates a growing file. See journal/segment-writes.md.
  */
 public final class SegmentAllocator implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentAllocator.class);
   private static final String SPARE_NAME = "spare" + LogFiles.TEMPORARY_SUFFIX;
   private static final String RECYCLED_NAME = "recycled" + LogFiles.TEMPORARY_SUFFIX;
   private static final int SPARE_SEGMENT_COUNT = 2;
+  private static final int MAX_FILL_LENGTH = 256 << 10;
+  private static final long FILL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(1500);
   private static final long SPACE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final Disk disk;
   private final LogTail tail;
   private final NanoClock clock;
+  private final int segmentLength;
+  private final int fillLength;
   private volatile long freeBytes;
-  private long nextSegmentNumber;
   private long nextSpaceCheckNs;
-  private long nextAttemptNs;
+  private long nextStepNs;
+  private long nextSegmentNumber;
+  private long currentNumber;
+  private long currentStartNs;
+  private boolean isLogFast;
+
+  /** The part of the spare file that is filled; -1 if there is no spare file. */
+  private int filledLength = -1;
 
   public SegmentAllocator(Disk disk, LogTail tail, NanoClock clock) {
     this.disk = disk;
     this.tail = tail;
     this.clock = clock;
+    segmentLength = tail.getSegmentLength();
+    fillLength = Math.min(MAX_FILL_LENGTH, segmentLength / 2);
     freeBytes = disk.getFreeBytes();
     nextSpaceCheckNs = clock.nanoTime();
-    nextAttemptNs = nextSpaceCheckNs;
+    nextStepNs = nextSpaceCheckNs;
+    currentStartNs = nextSpaceCheckNs;
+    currentNumber = getWritePosition() / segmentLength;
     deleteSpares();
+  }
+
+  /** Creates the first segment of a new log, which no running allocator could fill in time. */
+  public static void createFirstSegment(Disk disk, int segmentLength) {
+    String name = LogFiles.getSegmentName(0);
+    disk.allocate(name, segmentLength);
+    disk.writeZeros(name, 0, segmentLength);
+    disk.allocate(name, segmentLength);
   }
 
   /** Removes an expired segment, and keeps its file for reuse if none is waiting. */
@@ -57,25 +83,22 @@ public final class SegmentAllocator implements Agent {
       nextSpaceCheckNs = nowNs + SPACE_CHECK_INTERVAL_NS;
       freeBytes = disk.getFreeBytes();
     }
-    long currentNumber =
-        Math.max(
-            tail.getEndPosition() / tail.getSegmentLength(), tail.getSnapshot().getSegmentNumber());
+    long position = getWritePosition();
+    if (position / segmentLength > currentNumber) {
+      isLogFast = nowNs - currentStartNs < segmentLength / fillLength * FILL_INTERVAL_NS;
+      currentNumber = position / segmentLength;
+      currentStartNs = nowNs;
+    }
     nextSegmentNumber = Math.max(nextSegmentNumber, currentNumber);
-    if (nextSegmentNumber > currentNumber + SPARE_SEGMENT_COUNT || nowNs - nextAttemptNs < 0) {
+    if (nextSegmentNumber > currentNumber + SPARE_SEGMENT_COUNT || nowNs - nextStepNs < 0) {
       return 0;
     }
-    String name = LogFiles.getSegmentName(nextSegmentNumber);
     try {
-      if (!disk.exists(name)) {
-        // A recycled file is the fastest to write, because its blocks are already initialized.
-        String spareName = disk.exists(RECYCLED_NAME) ? RECYCLED_NAME : SPARE_NAME;
-        disk.allocate(spareName, tail.getSegmentLength());
-        disk.renameIfAbsent(spareName, name);
-      }
-      nextSegmentNumber++;
+      boolean isNeededSoon = nextSegmentNumber * segmentLength - position < segmentLength / 2;
+      prepareSegment(nowNs, isLogFast || isNeededSoon);
     } catch (UncheckedIOException e) {
-      LOGGER.warn("Segment {} is not allocated in advance: {}", name, e.getMessage());
-      nextAttemptNs = nowNs + RETRY_DELAY_NS;
+      LOGGER.warn("Segment {} is not allocated in advance: {}", nextSegmentNumber, e.getMessage());
+      nextStepNs = nowNs + RETRY_DELAY_NS;
       deleteSpares();
     }
     return 1;
@@ -86,8 +109,43 @@ public final class SegmentAllocator implements Agent {
     return "segment-allocator";
   }
 
+  private void prepareSegment(long nowNs, boolean isUrgent) {
+    String name = LogFiles.getSegmentName(nextSegmentNumber);
+    if (filledLength < 0) {
+      if (disk.exists(name) || (disk.exists(RECYCLED_NAME) && publishFile(RECYCLED_NAME, name))) {
+        nextSegmentNumber++;
+      } else {
+        disk.allocate(SPARE_NAME, segmentLength);
+        filledLength = 0;
+      }
+    } else if (filledLength < segmentLength && !isUrgent) {
+      disk.writeZeros(SPARE_NAME, filledLength, fillLength);
+      filledLength += fillLength;
+      nextStepNs = Math.max(nextStepNs, nowNs - FILL_INTERVAL_NS) + FILL_INTERVAL_NS;
+    } else {
+      filledLength = publishFile(SPARE_NAME, name) ? -1 : filledLength;
+      nextSegmentNumber++;
+    }
+  }
+
+  /** Returns false if the segment was created or became obsolete meanwhile. */
+  private boolean publishFile(String spareName, String name) {
+    disk.allocate(spareName, segmentLength);
+    // An installed snapshot may have passed the segment, and an empty file must not appear in the
+    // history after the stale ones were deleted, which holds the same lock.
+    synchronized (disk) {
+      return nextSegmentNumber >= tail.getSnapshot().getSegmentNumber()
+          && disk.renameIfAbsent(spareName, name);
+    }
+  }
+
+  private long getWritePosition() {
+    return Math.max(tail.getEndPosition(), tail.getSnapshot().getSegmentNumber() * segmentLength);
+  }
+
   /** After a crash or a failure, either name may still be a second link to a live segment. */
   private void deleteSpares() {
+    filledLength = -1;
     disk.delete(SPARE_NAME);
     disk.delete(RECYCLED_NAME);
   }

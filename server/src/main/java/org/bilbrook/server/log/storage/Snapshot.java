@@ -1,6 +1,7 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +111,11 @@ public final class Snapshot {
   /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
   void deleteStaleSegments(Disk disk, Runnable progressListener) {
     if (firstStaleSegmentNumber < segmentNumber) {
-      for (long number : LogFiles.selectSegmentNumbers(disk.listNames())) {
+      List<String> names;
+      synchronized (disk) { // Waits for a segment that SegmentAllocator is publishing.
+        names = disk.listNames();
+      }
+      for (long number : LogFiles.selectSegmentNumbers(names)) {
         if (number >= firstStaleSegmentNumber && number < segmentNumber) {
           disk.delete(LogFiles.getSegmentName(number));
           progressListener.run();

@@ -99,7 +99,8 @@ class SegmentFilesTest {
     assertFalse(disk.renameIfAbsent("source", "target"));
     assertTrue(disk.renameIfAbsent("source", "other"));
     assertEquals(
-        List.of("metadata", "other", "target"), disk.listNames().stream().sorted().toList());
+        List.of(LogFiles.getSegmentName(0), "metadata", "other", "target"),
+        disk.listNames().stream().sorted().toList());
     assertEquals(2, disk.readAll("target")[0]);
   }
 

@@ -1,0 +1,136 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runCommand;
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.agrona.IoUtil;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.launch.LocalTopology;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the procedures of docs/replication.md on a cluster of real processes. */
+class LogOperationsTest {
+  private static final int ORDER_COUNT = 100;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private LocalCluster cluster;
+  private String configOption;
+  private Credentials credentials;
+  private List<LocalNode> replicas;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = LocalCluster.start(directory.resolve("cluster"), LocalTopology.createDefault());
+    configOption = "--config=" + cluster.getConfig().getFile();
+    replicas = cluster.getNodes(NodeRole.REPLICA);
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+
+    runSuccessfully("firm", "add", configOption, "acme", "--output-directory", directory);
+    credentials = Credentials.load(directory.resolve("acme.credentials"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void transfersLeadershipAndReplacesReplicaWhileTrading() throws Exception {
+    LocalNode replaced = replicas.get(2);
+    try (var sender = new OrderSender(credentials, 0);
+        var feed = new FeedRecorder(credentials)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      assertEquals(
+          replaced.getName() + " leads",
+          runSuccessfully("log", "transfer", configOption, replaced.getName()).strip());
+      assertRefused("so recovery is not needed", "log", "recover", configOption);
+
+      runSuccessfully("log", "replace", configOption, replaced.getName());
+      wipe(replaced);
+      assertRefused("no majority", "log", "replace", configOption, replicas.get(0).getName());
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      replaced.start();
+      runSuccessfully("status", configOption, "--wait=90s");
+      runSuccessfully("log", "scrub", configOption);
+
+      replicas.get(0).kill();
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      sender.finishSending();
+      List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  @Test
+  void recoversDestroyedMajority() throws Exception {
+    List<String> expected = sendOrders(1);
+    LocalNode survivor = cluster.findLeader();
+
+    List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
+    destroyed.forEach(LogOperationsTest::wipe);
+    for (LocalNode replica : destroyed) {
+      replica.start();
+    }
+    Polling.waitUntil(
+        "all replicas answer without a leader",
+        () -> {
+          CommandResult plan = runCommand("log", "recover", configOption);
+          return plan.exitStatus() == 0 && !plan.output().contains("unreachable\n");
+        });
+    assertThrows(
+        IOException.class, () -> cluster.getAdminClient().findLeader(Duration.ofSeconds(1)));
+    List<LocalNode> others =
+        cluster.getNodes().stream().filter(n -> !replicas.contains(n)).toList();
+    others.forEach(LocalNode::kill);
+    String output = runSuccessfully("log", "recover", configOption, "--accept-data-loss");
+    assertTrue(output.contains("Recovery keeps the log of " + survivor.getName()), output);
+    startNodes(others);
+    sendOrders(expected.size() + 1);
+    try (var feed = new FeedRecorder(credentials)) {
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  /** Returns the acknowledged payloads, whose sequence numbers must start as given. */
+  private List<String> sendOrders(long expectedFirstSequence) throws Exception {
+    try (var sender = new OrderSender(credentials, 0)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      sender.finishSending();
+      return OrderSender.mergeAcknowledgements(expectedFirstSequence, sender);
+    }
+  }
+
+  private void startNodes(List<LocalNode> nodes) throws IOException {
+    for (LocalNode node : nodes) {
+      node.start();
+    }
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+  }
+
+  private static void wipe(LocalNode replica) {
+    replica.kill();
+    IoUtil.delete(replica.getDataDirectory().toFile(), false);
+  }
+
+  private static void assertRefused(String expectedReason, Object... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());
+    assertTrue(result.output().contains(expectedReason), result.output());
+  }
+}
