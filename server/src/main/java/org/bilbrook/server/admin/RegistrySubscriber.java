@@ -13,9 +13,17 @@ import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ReconnectingLink;
 import org.bilbrook.transport.Security;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the registry of an ingress or a relay current, through a link to every replica. */
 public final class RegistrySubscriber implements Agent, ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistrySubscriber.class);
+
+  // Names the cause, such as a wrong CA or key, after a few seconds and then once a minute.
+  private static final int FIRST_WARNING_COUNT = 30;
+  private static final int FAILURES_PER_WARNING = 600;
+
   private static final long IDLE_TIMEOUT_NS = 4 * RegistryPublisher.HEARTBEAT_INTERVAL_NS;
 
   private final RegistryHolder holder;
@@ -44,7 +52,16 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   public int doWork() {
     int workCount = 0;
     for (int index = 0; index < links.size(); index++) {
-      workCount += links.get(index).doWork();
+      ReconnectingLink link = links.get(index);
+      int linkWorkCount = link.doWork();
+      workCount += linkWorkCount;
+      if (linkWorkCount > 0
+          && link.getFailureCount() % FAILURES_PER_WARNING == FIRST_WARNING_COUNT) {
+        LOG.warn(
+            "cannot connect to the replica at {}: {}",
+            link.getAddress(),
+            link.getLastCloseReason());
+      }
     }
     return workCount;
   }
