@@ -74,6 +74,7 @@ public final class TreeBenchmark {
           TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime());
   private final DeliveryTimes times = new DeliveryTimes();
   private final List<ParticipantClient> clients = new ArrayList<>();
+  private final List<RelayReplayAgent> replayAgents = new ArrayList<>();
   private final long[] proposeTimesNs = new long[DeliveryTimes.MAX_BATCH_COUNT];
   private volatile int committedCount;
 
@@ -126,6 +127,8 @@ public final class TreeBenchmark {
             committedCount + 1,
             load.participantCount(),
             batch -> proposeTimesNs[batch] + COMMIT_DELAY_NS)
+        + "; replayed "
+        + replayAgents.stream().mapToLong(RelayReplayAgent::getReplayedBatchCount).sum()
         + "; "
         + timing;
   }
@@ -177,10 +180,9 @@ public final class TreeBenchmark {
   private void startRelay(NodeConfig relay, FirmRegistry registry) {
     var watermark = new ReleasedWatermark();
     TreeNode replayNode = createNode(relay);
-    threads.startThread(
-        replayNode.network(),
-        IdlePolicy.BLOCKING,
+    replayAgents.add(
         new RelayReplayAgent(replayNode, () -> registry, watermark, new DeliveryRecorder()));
+    threads.startThread(replayNode.network(), IdlePolicy.BLOCKING, replayAgents.getLast());
     TreeNode node = createNode(relay);
     var worker = new RelayWorker(node, 0, () -> registry, watermark, new DeliveryRecorder());
     boolean isStalling =

@@ -1,47 +1,54 @@
 package org.bilbrook.core.clock;
 
-/** Estimates the one-way delay from a relay to one participant. Not thread-safe. */
+/**
+ * Estimates the one-way delay from a relay to one participant, from the exchange with the shortest
+ * recent round trip. Participants probe too rarely for {@link OffsetEstimator}, which would take
+ * their queueing for path; see journal/path-compensation.md. Not thread-safe.
+ */
 public final class PathDelayEstimator {
-  /**
-   * The round trip is the minimum over one to two of these periods. Participants probe too rarely
-   * for the estimator's own horizon to hold an exchange without queueing.
-   */
+  /** The best exchange is kept for one to two of these periods. */
   private static final long PERIOD_NS = 10_000_000_000L;
 
   private static final long NO_ROUND_TRIP = Long.MAX_VALUE;
 
-  private final OffsetEstimator estimator = new OffsetEstimator();
   private long periodIndex;
-  private long minRoundTripNs = NO_ROUND_TRIP;
-  private long previousMinRoundTripNs = NO_ROUND_TRIP;
+  private long roundTripNs = NO_ROUND_TRIP;
+  private long downlinkNs;
+  private long previousRoundTripNs = NO_ROUND_TRIP;
+  private long previousDownlinkNs;
 
   /**
-   * Adds a probe from the participant. If it reports a bound, its reading also reveals an
-   * asymmetric path; otherwise the delay is half the round trip.
+   * Adds a probe from the participant. The delay is half the round trip, moved as far as is needed
+   * to agree with the probe's reading and reported bound, if it has one.
    *
    * @param receiveTimeNs market time of the socket read
    */
   public void addProbe(Probe probe, long receiveTimeNs) {
-    if (probe.getEchoNs() != Probe.NO_ECHO) {
-      estimator.addProbe(probe, receiveTimeNs, 0);
-      if (receiveTimeNs / PERIOD_NS != periodIndex) {
-        periodIndex = receiveTimeNs / PERIOD_NS;
-        previousMinRoundTripNs = minRoundTripNs;
-        minRoundTripNs = NO_ROUND_TRIP;
-      }
-      long roundTripNs = receiveTimeNs - probe.getEchoNs() - probe.getHeldNs();
-      minRoundTripNs = Math.min(minRoundTripNs, Math.max(0, roundTripNs));
+    if (probe.getEchoNs() == Probe.NO_ECHO) {
+      return;
+    }
+    if (receiveTimeNs / PERIOD_NS != periodIndex) {
+      periodIndex = receiveTimeNs / PERIOD_NS;
+      previousRoundTripNs = roundTripNs;
+      previousDownlinkNs = downlinkNs;
+      roundTripNs = NO_ROUND_TRIP;
+    }
+    long sampleNs = Math.max(0, receiveTimeNs - probe.getEchoNs() - probe.getHeldNs());
+    if (sampleNs >= roundTripNs) {
+      return;
+    }
+    roundTripNs = sampleNs;
+    downlinkNs = sampleNs / 2;
+    long boundNs = probe.getReportedBoundNs();
+    long measuredNs = probe.getReadingNs() - probe.getHeldNs() - probe.getEchoNs();
+    // A reading that contradicts causality refutes the bound, and is ignored.
+    if (boundNs >= 0 && measuredNs + boundNs >= 0 && measuredNs - boundNs <= sampleNs) {
+      downlinkNs = Math.max(measuredNs - boundNs, Math.min(measuredNs + boundNs, downlinkNs));
     }
   }
 
   /** Returns the downlink delay without queueing, or 0 before the first echo. */
   public long getDownlinkDelayNs() {
-    if (estimator.getProbeCount() == 0) {
-      return 0;
-    }
-    double halfRoundTripNs = Math.min(minRoundTripNs, previousMinRoundTripNs) / 2.0;
-    return Math.round(
-        halfRoundTripNs
-            + Numbers.clampMagnitude(estimator.asymmetry.getAsymmetryNs(), halfRoundTripNs));
+    return roundTripNs <= previousRoundTripNs ? downlinkNs : previousDownlinkNs;
   }
 }

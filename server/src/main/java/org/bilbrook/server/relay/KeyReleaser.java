@@ -89,7 +89,18 @@ final class KeyReleaser {
     return isPlanned && plan.hasStarted();
   }
 
+  /** Sends all overdue batches before it returns, so that their keys can share one write. */
   int doWork() {
+    int workCount = 0;
+    int keyCount;
+    do {
+      keyCount = keys.getSize();
+      workCount += sendNext();
+    } while (keys.getSize() < keyCount && !keys.isEmpty());
+    return workCount;
+  }
+
+  private int sendNext() {
     PendingKey key = keys.peekFirst();
     if (key == null && sentBatchNumber <= releasedBatchNumber) {
       return sendCiphertext();

@@ -179,17 +179,23 @@ public final class RelayWorker implements Agent {
             timing);
   }
 
+  /**
+   * The batch cost counts a ciphertext as little more than a key. The rest of its cost is per byte,
+   * which a longer interval does not save: counting it made intervals and batches grow each other.
+   */
   private TreeTiming measureTiming(int liveCount, long maxCompensationNs) {
     if (liveCount == 0) {
       return TreeTiming.EMPTY;
     }
     long keyCostNs = liveCount * releaser.getSendCostNs();
+    long dataCostNs = liveCount * fanout.getSendCostNs();
+    // The last participants still have to read the ciphertext once it has been sent.
     return new TreeTiming(
         measurements.computeKeyDelayNs(),
-        measurements.computeDataDelayNs(),
+        measurements.computeDataDelayNs() + dataCostNs / 2,
         maxCompensationNs,
         node.settings().trustedHold() ? 0 : (long) (WINDOW_PER_COST * keyCostNs),
-        keyCostNs + liveCount * fanout.getSendCostNs());
+        keyCostNs + Math.min(dataCostNs, keyCostNs * 5 / 4));
   }
 
   private void refreshFirms() {

@@ -5,8 +5,10 @@ final class ReleaseSchedule {
   /** Keeps the send times of different firms distinct even when sending costs nothing. */
   private static final long MIN_SEND_WINDOW_NS = 10_000;
 
-  /** The relays are kept at two thirds of their capacity, so that a backlog drains. */
-  private static final double INTERVAL_PER_COST = 1.5;
+  /**
+   * The relays are kept at half their capacity, so that a ciphertext round rarely meets a window.
+   */
+  private static final long INTERVAL_PER_COST = 2;
 
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
@@ -57,7 +59,6 @@ final class ReleaseSchedule {
   }
 
   long getMinBatchIntervalNs() {
-    return Math.min(
-        (long) (INTERVAL_PER_COST * timing.batchCostNs()), settings.maxBatchIntervalNs());
+    return Math.min(INTERVAL_PER_COST * timing.batchCostNs(), settings.maxBatchIntervalNs());
   }
 }

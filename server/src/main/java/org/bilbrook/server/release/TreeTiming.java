@@ -10,7 +10,8 @@ import org.bilbrook.protocol.sbe.feed.TreeReportEncoder;
  * @param dataDelayNs tail of the time from proposal until every participant was sent the ciphertext
  * @param pathCompensationNs largest compensation of any participant
  * @param sendWindowNs time to send one key to every participant of a worker
- * @param batchCostNs sending time per batch; 0 if the subtree has no participant
+ * @param batchCostNs sending time per batch, apart from the cost per byte; 0 if the subtree has no
+ *     participant
  */
 public record TreeTiming(
     long keyDelayNs,
