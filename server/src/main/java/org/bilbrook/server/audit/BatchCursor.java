@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.server.log.LogReader;
 import org.bilbrook.server.log.replica.LogDirectory;
 
 /**
@@ -15,13 +17,21 @@ import org.bilbrook.server.log.replica.LogDirectory;
  * does not depend on the length of the history. Not thread-safe.
  */
 interface BatchCursor extends Closeable {
-  /** Opens a recording file, a log directory, or a replica's data directory. */
-  static BatchCursor open(Path source) throws IOException {
+  /** Opens independent cursors on one history. Thread-safe. */
+  @FunctionalInterface
+  interface Factory {
+    BatchCursor openCursor() throws IOException;
+  }
+
+  /** Inspects a recording file, a log directory, or a replica's data directory. */
+  static Factory createFactory(Path source) {
     if (!Files.isDirectory(source)) {
-      return new RecordingCursor(source);
+      return () -> new RecordingCursor(source);
     }
     Path nested = source.resolve("log");
-    return new LogCursor(LogDirectory.openReader(Files.isDirectory(nested) ? nested : source));
+    Supplier<LogReader> readers =
+        LogDirectory.createReaderFactory(Files.isDirectory(nested) ? nested : source);
+    return () -> new LogCursor(readers.get());
   }
 
   boolean moveToFirst() throws IOException;

@@ -28,7 +28,7 @@ public final class OrderExplainer {
     if (sequenceA == sequenceB) {
       throw new IllegalArgumentException("both sequence numbers are " + sequenceA);
     }
-    try (BatchCursor cursor = BatchCursor.open(source)) {
+    try (BatchCursor cursor = BatchCursor.createFactory(source).openCursor()) {
       long secondSequence = Math.max(sequenceA, sequenceB);
       Model secondModel = moveToRecord(cursor, source, secondSequence);
       SequencedRecord second = readRecord(cursor, secondModel, secondSequence);

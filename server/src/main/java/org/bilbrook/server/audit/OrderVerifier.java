@@ -55,8 +55,9 @@ public final class OrderVerifier {
     if (threadCount < 1) {
       throw new IllegalArgumentException("thread count must be positive: " + threadCount);
     }
+    BatchCursor.Factory cursors = BatchCursor.createFactory(source);
     long[] boundaries;
-    try (BatchCursor cursor = BatchCursor.open(source)) {
+    try (BatchCursor cursor = cursors.openCursor()) {
       if (!cursor.moveToFirst()) {
         return Result.EMPTY;
       }
@@ -64,7 +65,7 @@ public final class OrderVerifier {
     }
     return LongStream.range(0, boundaries.length + 1L)
         .parallel()
-        .mapToObj(index -> verifyRange(source, boundaries, (int) index))
+        .mapToObj(index -> verifyRange(cursors, boundaries, (int) index))
         .reduce(Result.EMPTY, Result::appendRange);
   }
 
@@ -87,10 +88,10 @@ public final class OrderVerifier {
     return boundaries.build().toArray();
   }
 
-  private static Result verifyRange(Path source, long[] boundaries, int index) {
-    try (BatchCursor cursor = BatchCursor.open(source)) {
+  private static Result verifyRange(BatchCursor.Factory cursors, long[] boundaries, int index) {
+    try (BatchCursor cursor = cursors.openCursor()) {
       if (!(index == 0 ? cursor.moveToFirst() : cursor.moveToSequence(boundaries[index - 1]))) {
-        throw new IOException(source + " lost batches while it was being verified");
+        throw new IOException("the history lost batches while it was being verified");
       }
       long lastSequence = index < boundaries.length ? boundaries[index] : Long.MAX_VALUE;
       return new RangeVerifier(cursor).verifyThrough(lastSequence, index > 0);

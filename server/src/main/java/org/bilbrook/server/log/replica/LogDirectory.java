@@ -7,6 +7,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.log.LogReader;
@@ -51,13 +52,13 @@ public final class LogDirectory {
   }
 
   /**
-   * Opens the entries that are known to be committed, without modifying the directory, which may be
-   * a replica's, a backup or an export directory.
+   * Returns a thread-safe factory of readers of the entries that are known to be committed, without
+   * modifying the directory. Finding the committed end loads the log's tail into memory, so several
+   * readers should share that work.
    */
-  public static LogReader openReader(Path directory) {
-    var disk = new FileDisk(directory);
-    return new SegmentReader(
-        disk, LogFiles.SEGMENT_LENGTH, StoredRange.load(disk, LogFiles.SEGMENT_LENGTH));
+  public static Supplier<LogReader> createReaderFactory(Path directory) {
+    var range = StoredRange.load(new FileDisk(directory), LogFiles.SEGMENT_LENGTH);
+    return () -> new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
   }
 
   /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */

@@ -54,7 +54,7 @@ class SegmentFilesTest {
     }
     closeLog();
 
-    try (LogReader reader = LogDirectory.openReader(directory)) {
+    try (LogReader reader = LogDirectory.createReaderFactory(directory).get()) {
       for (int index = entries.size() - 1; index >= 0; index--) {
         assertTrue(reader.readEntry(previousIndexes.get(index) + 1 + random.nextInt(64)));
         assertEquals(0, entries.get(index).compareTo(reader.getEntry()));
@@ -75,7 +75,7 @@ class SegmentFilesTest {
     commitEntry(new UnsafeBuffer(new byte[5]));
     closeLog();
 
-    try (LogReader reader = LogDirectory.openReader(directory)) {
+    try (LogReader reader = LogDirectory.createReaderFactory(directory).get()) {
       assertTrue(reader.readEntry(forgedPosition));
       assertEquals(5, reader.getEntry().capacity());
     }
