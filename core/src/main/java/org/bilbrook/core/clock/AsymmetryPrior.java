@@ -33,12 +33,13 @@ public final class AsymmetryPrior {
 
   /** The prior before any fit. */
   public static final AsymmetryPrior INITIAL =
-      new AsymmetryPrior(false, 0, 100_000, 0, 0.3, new double[] {0.55, 0.1, 0.15, 0.2});
+      new AsymmetryPrior(false, 0, 100_000, 0, 0, 0.3, new double[] {0.55, 0.1, 0.15, 0.2});
 
   private final boolean isFitted;
   private final long marketOffsetNs;
   private final long marketUncertaintyNs;
   private final long centreNs;
+private final long nodeShiftNs;
   private final double tightProbability;
   private final double[] weights;
 
@@ -46,13 +47,13 @@ public final class AsymmetryPrior {
       boolean isFitted,
       long marketOffsetNs,
       long marketUncertaintyNs,
-      long centreNs,
-      double tightProbability,
+      long centreNs, long nodeShiftNs, double tightProbability,
       double[] weights) {
     this.isFitted = isFitted;
     this.marketOffsetNs = marketOffsetNs;
     this.marketUncertaintyNs = marketUncertaintyNs;
     this.centreNs = centreNs;
+this.nodeShiftNs = nodeShiftNs;
     this.tightProbability = tightProbability;
     this.weights = weights;
   }
@@ -94,7 +95,7 @@ public final class AsymmetryPrior {
     double[] weights = new double[COMPONENT_COUNT];
     input.asDoubleBuffer().get(weights);
     return new AsymmetryPrior(
-        isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, tightProbability, weights);
+        isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, 0, tightProbability, weights);
   }
 
   /**
@@ -117,8 +118,12 @@ public final class AsymmetryPrior {
 
   /** Returns the apparent offset of a perfect clock on a typical path. */
   long getCentreNs() {
-    return centreNs;
-  }
+    return centreNs + nodeShiftNs; }
+
+/** Returns the part of the centre that is due to this node's market time error. It is not encoded. */
+long getNodeShiftNs() { return nodeShiftNs; }
+
+AsymmetryPrior withNodeShift(long shiftNs) { return new AsymmetryPrior(isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, shiftNs, tightProbability, weights); }
 
   double getWeight(int component) {
     return weights[component];

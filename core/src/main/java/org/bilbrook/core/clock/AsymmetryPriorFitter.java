@@ -58,12 +58,12 @@ final class AsymmetryPriorFitter {
         true,
         Math.round(offsetNs),
         Math.round(uncertaintyNs),
-        Math.round(centreNs),
+        Math.round(centreNs), 0,
         tightProbability,
         weights);
   }
 
-  private static boolean isUsable(PathEvidence path) {
+  static boolean isUsable(PathEvidence path) {
     return path.offsetLimitNs() >= 0
         && Math.abs((double) path.apparentOffsetNs()) < AsymmetryPrior.MAX_MARKET_OFFSET_NS;
   }
@@ -76,7 +76,7 @@ final class AsymmetryPriorFitter {
     return path.halfRoundTripNs() + getLimitNs(path) + 3.0 * path.noiseNs();
   }
 
-  private static double computePercentile(
+  static double computePercentile(
       List<PathEvidence> paths, ToDoubleFunction<PathEvidence> getValue, double percent) {
     return StatUtils.percentile(paths.stream().mapToDouble(getValue).toArray(), percent);
   }
@@ -86,7 +86,7 @@ final class AsymmetryPriorFitter {
    * asymmetric paths not at all. No gateway counts as tighter than the lower quartile, so that
    * understating a bound buys no influence.
    */
-  private static double fitCentre(List<PathEvidence> paths) {
+  static double fitCentre(List<PathEvidence> paths) {
     double centreNs = computePercentile(paths, PathEvidence::apparentOffsetNs, 50);
     double minScaleNs = computePercentile(paths, AsymmetryPriorFitter::getLimitNs, 25);
     for (int iteration = 0; iteration < 10; iteration++) {

@@ -189,7 +189,7 @@ final class OffsetEstimator {
     }
     double limitNs = AsymmetryEstimator.getOffsetLimitNs(boundNs, getCertainExtentNs());
     return new PathEvidence(
-        Math.round(getApparentOffsetNs()),
+        Math.round(getApparentOffsetNs()) - prior.getNodeShiftNs(),
         Math.round(getNoiseNs()),
         Math.round(link.getHalfRoundTripNs()),
         Double.isInfinite(boundNs) ? Probe.NO_BOUND : Math.round(limitNs),

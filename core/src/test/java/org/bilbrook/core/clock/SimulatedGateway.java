@@ -34,6 +34,11 @@ final class SimulatedGateway {
 
   int stepCount;
 
+/** The ingress's market time error, and its bound. */
+long nodeErrorNs;
+
+long nodeBoundNs;
+
   /** Statuses and statistics of the orders since {@link #clearStatistics()}. */
   final Set<ClockStatus> statuses = EnumSet.noneOf(ClockStatus.class);
 
@@ -72,7 +77,7 @@ final class SimulatedGateway {
 
   /** Returns a prior as fitted to a large market with symmetric paths. */
   static AsymmetryPrior createSymmetricPrior() {
-    return new AsymmetryPrior(true, 0, 50_000, 0, 0.3, new double[] {0.99, 0.007, 0.002, 0.001});
+    return new AsymmetryPrior(true, 0, 50_000, 0, 0, 0.3, new double[] {0.99, 0.007, 0.002, 0.001});
   }
 
   void runUntil(double endS) {
@@ -122,7 +127,7 @@ final class SimulatedGateway {
     probe.set(
         readClockNs(timeS),
         monotonicNs,
-        toNs(echoTimeS),
+        toNs(echoTimeS) + nodeErrorNs,
         monotonicNs - readMonotonicNs(echoArrivalS),
         boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
         stepCount);
@@ -133,7 +138,7 @@ final class SimulatedGateway {
     }
     long stampNs =
         readClockNs(orderTimeS) + Math.round(backdatingUs.applyAsDouble(orderTimeS) * 1e3);
-    estimator.addProbe(probe, toNs(arrivalS), 0);
+    estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     estimator.observeOrders(1, stampNs, stampNs);
     recordOrder(orderTimeS, stampNs - estimator.getCorrectionNs());
   }

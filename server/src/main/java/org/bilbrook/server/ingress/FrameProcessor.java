@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.NodeErrorEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.time.MarketClock;
@@ -28,7 +30,8 @@ final class FrameProcessor {
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final IngressMonitor monitor;
-  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private final NodeErrorEstimator nodeError = new NodeErrorEstimator();
+private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
 
   FrameProcessor(
       IngressConfig config,
@@ -48,7 +51,7 @@ final class FrameProcessor {
   }
 
   void setAsymmetryPrior(AsymmetryPrior prior) {
-    this.prior = prior;
+    this.prior = nodeError.adaptPrior(prior, marketClock.getBoundNs());
   }
 
   /** Throws {@link FormatException}, before any effect, if the frame is out of sequence. */
@@ -150,7 +153,9 @@ final class FrameProcessor {
     }
     if (hasChanged || nowNs - session.summaryDueTimeNs >= 0) {
       session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
-      leader.sendClockSummary(session.estimator.createSummary());
+      ClockSummary summary = session.estimator.createSummary();
+nodeError.addSummary(summary);
+leader.sendClockSummary(summary);
     }
     return hasChanged;
   }
