@@ -39,7 +39,7 @@ public final class AsymmetryPrior {
   private final long marketOffsetNs;
   private final long marketUncertaintyNs;
   private final long centreNs;
-private final long nodeShiftNs;
+  private final long nodeShiftNs;
   private final double tightProbability;
   private final double[] weights;
 
@@ -47,13 +47,15 @@ private final long nodeShiftNs;
       boolean isFitted,
       long marketOffsetNs,
       long marketUncertaintyNs,
-      long centreNs, long nodeShiftNs, double tightProbability,
+      long centreNs,
+      long nodeShiftNs,
+      double tightProbability,
       double[] weights) {
     this.isFitted = isFitted;
     this.marketOffsetNs = marketOffsetNs;
     this.marketUncertaintyNs = marketUncertaintyNs;
     this.centreNs = centreNs;
-this.nodeShiftNs = nodeShiftNs;
+    this.nodeShiftNs = nodeShiftNs;
     this.tightProbability = tightProbability;
     this.weights = weights;
   }
@@ -118,12 +120,26 @@ this.nodeShiftNs = nodeShiftNs;
 
   /** Returns the apparent offset of a perfect clock on a typical path. */
   long getCentreNs() {
-    return centreNs + nodeShiftNs; }
+    return centreNs + nodeShiftNs;
+  }
 
-/** Returns the part of the centre that is due to this node's market time error. It is not encoded. */
-long getNodeShiftNs() { return nodeShiftNs; }
+  /**
+   * Returns the part of the centre that is due to this node's market time error. It is not encoded.
+   */
+  long getNodeShiftNs() {
+    return nodeShiftNs;
+  }
 
-AsymmetryPrior withNodeShift(long shiftNs) { return new AsymmetryPrior(isFitted, marketOffsetNs, marketUncertaintyNs, centreNs, shiftNs, tightProbability, weights); }
+  AsymmetryPrior withNodeShift(long shiftNs) {
+    return new AsymmetryPrior(
+        isFitted,
+        marketOffsetNs,
+        marketUncertaintyNs,
+        centreNs,
+        shiftNs,
+        tightProbability,
+        weights);
+  }
 
   double getWeight(int component) {
     return weights[component];

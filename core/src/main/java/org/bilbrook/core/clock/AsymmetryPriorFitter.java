@@ -58,7 +58,8 @@ final class AsymmetryPriorFitter {
         true,
         Math.round(offsetNs),
         Math.round(uncertaintyNs),
-        Math.round(centreNs), 0,
+        Math.round(centreNs),
+        0,
         tightProbability,
         weights);
   }
@@ -66,6 +67,17 @@ final class AsymmetryPriorFitter {
   static boolean isUsable(PathEvidence path) {
     return path.offsetLimitNs() >= 0
         && Math.abs((double) path.apparentOffsetNs()) < AsymmetryPrior.MAX_MARKET_OFFSET_NS;
+  }
+
+  /**
+   * Returns a gateway's weight in the centre's estimate, from which it is {@code residualNs} away.
+   */
+  static double computeCentreWeight(PathEvidence path, double residualNs, double minLimitNs) {
+    double variance =
+        4
+            * (Numbers.square(Math.max(minLimitNs, getLimitNs(path)))
+                + Numbers.square(2.0 * path.noiseNs()));
+    return variance / Numbers.square(variance + residualNs * residualNs);
   }
 
   private static double getLimitNs(PathEvidence path) {
@@ -76,7 +88,7 @@ final class AsymmetryPriorFitter {
     return path.halfRoundTripNs() + getLimitNs(path) + 3.0 * path.noiseNs();
   }
 
-  static double computePercentile(
+  private static double computePercentile(
       List<PathEvidence> paths, ToDoubleFunction<PathEvidence> getValue, double percent) {
     return StatUtils.percentile(paths.stream().mapToDouble(getValue).toArray(), percent);
   }
@@ -86,19 +98,16 @@ final class AsymmetryPriorFitter {
    * asymmetric paths not at all. No gateway counts as tighter than the lower quartile, so that
    * understating a bound buys no influence.
    */
-  static double fitCentre(List<PathEvidence> paths) {
+  private static double fitCentre(List<PathEvidence> paths) {
     double centreNs = computePercentile(paths, PathEvidence::apparentOffsetNs, 50);
     double minScaleNs = computePercentile(paths, AsymmetryPriorFitter::getLimitNs, 25);
     for (int iteration = 0; iteration < 10; iteration++) {
       double weightSum = 0;
       double shiftSum = 0;
       for (PathEvidence path : paths) {
-        double variance =
-            4
-                * (Numbers.square(Math.max(minScaleNs, getLimitNs(path)))
-                    + Numbers.square(2.0 * path.noiseNs()));
+
         double residualNs = path.apparentOffsetNs() - centreNs;
-        double weight = variance / Numbers.square(variance + residualNs * residualNs);
+        double weight = computeCentreWeight(path, residualNs, minScaleNs);
         weightSum += weight;
         shiftSum += weight * residualNs;
       }

@@ -16,8 +16,9 @@ class AsymmetryPriorTest {
   private final List<SimulatedGateway> gateways =
       IntStream.range(0, 60).mapToObj(SimulatedGateway::new).toList();
   private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
-  private final List<NodeErrorEstimator> ingresses = List.of(new NodeErrorEstimator(), new NodeErrorEstimator());
-private double timeS;
+  private final List<NodeErrorEstimator> ingresses =
+      List.of(new NodeErrorEstimator(), new NodeErrorEstimator());
+  private double timeS;
 
   @Test
   void correctsOffsetsOnSymmetricPathsAndSparesGoodClocksOnAsymmetricOnes() {
@@ -80,22 +81,23 @@ private double timeS;
   }
 
   @Test
-void ingressErrorDoesNotFavourItsGateways() {
-setOffsets(0);
-gateways.forEach(gateway -> gateway.nodeBoundNs = 150_000);
-gateways.subList(0, 30).forEach(gateway -> gateway.nodeErrorNs = -40_000);
-runMarketUntil(6);
-assertNoFlag();
-gateways.forEach(SimulatedGateway::clearStatistics);
-runMarketUntil(8);
+  void ingressErrorDoesNotFavourItsGateways() {
+    setOffsets(0);
+    gateways.forEach(gateway -> gateway.nodeBoundNs = 150_000);
+    gateways.subList(0, 30).forEach(gateway -> gateway.nodeErrorNs = -40_000);
+    runMarketUntil(6);
+    assertNoFlag();
+    gateways.forEach(SimulatedGateway::clearStatistics);
+    runMarketUntil(8);
 
-for (SimulatedGateway gateway : gateways) {
-assertTrue(gateway.getCorrectionErrorUs() < 5, "error " + gateway.getCorrectionErrorUs());
-assertEquals(0, gateway.violationCount);
-}
-}
+    for (SimulatedGateway gateway : gateways) {
+      assertTrue(gateway.getCorrectionErrorUs() < 5, "error " + gateway.getCorrectionErrorUs());
+      assertEquals(0, gateway.violationCount);
+    }
+  }
 
-@Test void needsSeveralGateways() {
+  @Test
+  void needsSeveralGateways() {
     gateways.get(0).runUntil(1);
 
     assertSame(
@@ -140,12 +142,12 @@ assertEquals(0, gateway.violationCount);
       prior = AsymmetryPrior.decode(new UnsafeBuffer(bytes), 0, bytes.length);
       assertArrayEquals(bytes, prior.encode());
       for (int index = 0; index < ingresses.size(); index++) {
-NodeErrorEstimator ingress = ingresses.get(index);
-List<SimulatedGateway> connected = gateways.subList(30 * index, 30 * index + 30);
-connected.forEach(gateway -> ingress.addSummary(gateway.estimator.createSummary()));
-AsymmetryPrior adapted = ingress.adaptPrior(prior, connected.get(0).nodeBoundNs);
-connected.forEach(gateway -> gateway.estimator.setAsymmetryPrior(adapted));
-}
+        NodeErrorEstimator ingress = ingresses.get(index);
+        List<SimulatedGateway> connected = gateways.subList(30 * index, 30 * index + 30);
+        connected.forEach(gateway -> ingress.addSummary(gateway.estimator.createSummary()));
+        AsymmetryPrior adapted = ingress.adaptPrior(prior, connected.get(0).nodeBoundNs);
+        connected.forEach(gateway -> gateway.estimator.setAsymmetryPrior(adapted));
+      }
     }
   }
 

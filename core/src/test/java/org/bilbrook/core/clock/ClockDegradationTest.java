@@ -98,6 +98,17 @@ class ClockDegradationTest {
   }
 
   @Test
+  void boundCoversUndeclaredStepBeforeFlag() {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.offsetUs = createRamp(20, -500, 8.0005, 1e-9);
+      gateway.runUntil(9);
+
+      assertEquals(0, gateway.violationCount, "seed " + seed);
+    }
+  }
+
+  @Test
   void recoversWithoutIntervention() {
     SimulatedGateway gateway = createGateway(1);
     DoubleUnaryOperator rise = createRamp(0, 1, 8, 1);

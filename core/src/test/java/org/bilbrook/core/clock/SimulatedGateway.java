@@ -34,10 +34,10 @@ final class SimulatedGateway {
 
   int stepCount;
 
-/** The ingress's market time error, and its bound. */
-long nodeErrorNs;
+  /** The ingress's market time error, and its bound. */
+  long nodeErrorNs;
 
-long nodeBoundNs;
+  long nodeBoundNs;
 
   /** Statuses and statistics of the orders since {@link #clearStatistics()}. */
   final Set<ClockStatus> statuses = EnumSet.noneOf(ClockStatus.class);

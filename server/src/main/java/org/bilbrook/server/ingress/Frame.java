@@ -29,6 +29,9 @@ final class Frame {
   int minTimeOffsetNs;
   int maxTimeOffsetNs;
 
+  /** The most by which a stamp precedes that of an earlier order in this frame. */
+  long maxInversionNs;
+
   /** Decodes a message and checks every record's length, or throws {@link FormatException}. */
   void decode(DirectBuffer message, int offset, int length) {
     int templateId = GatewayMessages.readTemplateId(message, offset, length);
@@ -57,6 +60,7 @@ final class Frame {
     int maxOffsetNs = Integer.MIN_VALUE;
     int previousOffsetNs = 0;
     int changeCount = 0;
+    long inversionNs = 0;
     for (int index = 0; index < orderCount; index++) {
       if (position + OrderRecord.HEADER_LENGTH > limit) {
         throw new FormatException("the frame ends before order " + index + " of " + orderCount);
@@ -71,6 +75,7 @@ final class Frame {
       previousOffsetNs = timeOffsetNs;
       minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
       maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
+      inversionNs = Math.max(inversionNs, (long) maxOffsetNs - timeOffsetNs);
       position += OrderRecord.HEADER_LENGTH + payloadLength;
     }
     if (position != limit) {
@@ -79,6 +84,7 @@ final class Frame {
               .formatted(orderCount, position - recordsOffset, recordsLength));
     }
     stampCount = changeCount;
+    maxInversionNs = inversionNs;
     minTimeOffsetNs = minOffsetNs;
     maxTimeOffsetNs = maxOffsetNs;
   }

@@ -20,7 +20,7 @@ final class FrameProcessor {
   private static final long SUMMARY_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
   /** Covers the change of the learned correction between two frames. */
-  private static final long WATERMARK_MARGIN_NS = MICROSECONDS.toNanos(25);
+  static final long WATERMARK_MARGIN_NS = MICROSECONDS.toNanos(25);
 
   private final IngressSettings settings;
   private final long maxWindowNs;
@@ -31,7 +31,7 @@ final class FrameProcessor {
   private final LeaderLink leader;
   private final IngressMonitor monitor;
   private final NodeErrorEstimator nodeError = new NodeErrorEstimator();
-private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
 
   FrameProcessor(
       IngressConfig config,
@@ -154,8 +154,8 @@ private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
     if (hasChanged || nowNs - session.summaryDueTimeNs >= 0) {
       session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
       ClockSummary summary = session.estimator.createSummary();
-nodeError.addSummary(summary);
-leader.sendClockSummary(summary);
+      nodeError.addSummary(summary);
+      leader.sendClockSummary(summary);
     }
     return hasChanged;
   }

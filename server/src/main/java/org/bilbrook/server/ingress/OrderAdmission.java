@@ -157,7 +157,9 @@ final class OrderAdmission {
     long boundNs = session.estimator.getBoundNs();
     long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
     FragmentWriter writer = startRun(session, count);
-    if (minOffsetNs >= floorOffsetNs || !session.hasWatermark) {
+    long jitterExtentNs = session.estimator.getJitterExtentNs();
+    if ((minOffsetNs >= floorOffsetNs && frame.maxInversionNs <= jitterExtentNs)
+        || !session.hasWatermark) {
       writer.addOrders(
           count,
           frame.baseStampNs,
@@ -167,13 +169,16 @@ final class OrderAdmission {
           offset,
           length);
     } else {
-      // The stamps may be honest and submitted late, so the bound covers the distance moved.
-      copyFlooredRecords(frame.buffer, offset, length, floorOffsetNs);
+      // The stamps may be honest and submitted late, so the bound covers the distance moved. An old
+      // floor is brought closer, so that the offsets from it fit an int.
+      floorOffsetNs = Math.max(floorOffsetNs, minOffsetNs - maxWindowNs - jitterExtentNs);
+      long distanceNs =
+          copyRaisedRecords(frame.buffer, offset, length, floorOffsetNs, jitterExtentNs);
       writer.addOrders(
           count,
           frame.baseStampNs + floorOffsetNs,
           correctionNs,
-          clampToInt(boundNs + floorOffsetNs - minOffsetNs),
+          clampToInt(boundNs + distanceNs),
           flooredRecords,
           0,
           length);
@@ -182,15 +187,34 @@ final class OrderAdmission {
     monitor.recordAccepted(count);
   }
 
-  /** Copies records with their time offsets relative to the floor, and none below it. */
-  private void copyFlooredRecords(DirectBuffer records, int offset, int length, long floorNs) {
+  /**
+   * Copies records with their time offsets relative to the floor. A time below the floor, or
+   * further below an earlier order's than jitter explains, is raised to the latest time before it.
+   * Raising it less would let the leader hand that early time to the orders before it.
+   *
+   * @return the largest distance by which a time was raised
+   */
+  private long copyRaisedRecords(
+      DirectBuffer records, int offset, int length, long floorNs, long jitterExtentNs) {
     flooredRecords.putBytes(0, records, offset, length);
+    // The floor is this far below the previous frame's clock reading.
+    long latestNs = jitterExtentNs / 2 + FrameProcessor.WATERMARK_MARGIN_NS;
+    long minTimeNs = 0;
+    long maxDistanceNs = 0;
     for (int position = 0;
         position < length;
         position += OrderRecord.getRecordLength(flooredRecords, position)) {
-      long timeOffsetNs = OrderRecord.getTimeOffsetNs(flooredRecords, position) - floorNs;
-      OrderRecord.putTimeOffsetNs(flooredRecords, position, clampToInt(timeOffsetNs));
+      long timeNs = OrderRecord.getTimeOffsetNs(flooredRecords, position) - floorNs;
+      if (timeNs < minTimeNs) {
+        maxDistanceNs = Math.max(maxDistanceNs, latestNs - timeNs);
+        timeNs = latestNs;
+      } else {
+        latestNs = Math.max(latestNs, timeNs);
+        minTimeNs = Math.max(minTimeNs, timeNs - jitterExtentNs);
+      }
+      OrderRecord.putTimeOffsetNs(flooredRecords, position, clampToInt(timeNs));
     }
+    return maxDistanceNs;
   }
 
   private void refuseOrders(GatewaySession session, int count, RefusalReason reason) {

@@ -75,6 +75,22 @@ class WindowTest {
   }
 
   @Test
+  void earlyStampDoesNotMoveOrderBeforeItInSameFrame() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.runMilliseconds(200);
+
+    long stampNs = fixture.marketClock.getTimeNs();
+    gateway.submitOrder(0);
+    gateway.submitOrder(-200_000);
+    fixture.drainAndVerify();
+
+    assertEquals(2, fixture.leader.readFeed().size());
+    for (Committed order : fixture.leader.readFeed()) {
+      assertEquals((double) stampNs, (double) order.correctedTimeNs(), 30_000);
+    }
+  }
+
+  @Test
   void waitsForGatewayThatStallsWithinMaxWindow() {
     fixture.startTrading(3, 5000);
     pauseHosts(fixture.gateways.subList(0, 1), 4);
