@@ -20,7 +20,12 @@ final class AsymmetryEstimator {
 
   private static final int PATH_CHANGE_BLOCK_COUNT = 10;
   private static final double MIN_PATH_CHANGE_NS = 8_000;
-  private static final int BISECTION_COUNT = 12;
+  private static final int BISECTION_COUNT = 14;
+
+  /** How likely a refuted report was already false at the baseline, and by how much. */
+  private static final double FALSE_REPORT_PROBABILITY = 0.03;
+
+  private static final double FALSE_REPORT_RANGE_NS = 200_000;
 
   private int blockCount;
   private int changedBlockCount;
@@ -37,6 +42,7 @@ final class AsymmetryEstimator {
   private double splitHalfRoundTripNs;
   private double splitNoiseNs;
   private double limitNs;
+  private double falseReportWeight;
   private double asymmetryNs;
   private double deviationNs;
 
@@ -112,8 +118,10 @@ final class AsymmetryEstimator {
    *
    * @param toleranceNs how far the asymmetry can exceed the half round trip, through errors of the
    *     market time and of the prior's centre
+   * @param isReportRefuted whether the clock has since left its bound, so that it may have been
+   *     outside it at the baseline too
    */
-  void updatePosterior(AsymmetryPrior prior, double toleranceNs) {
+  void updatePosterior(AsymmetryPrior prior, double toleranceNs, boolean isReportRefuted) {
     if (isInherited || blockCount == 0) {
       return;
     }
@@ -126,11 +134,17 @@ final class AsymmetryEstimator {
     double maxAsymmetryNs = splitHalfRoundTripNs + toleranceNs + 3 * splitNoiseNs;
     double lowNs = Math.max(-maxAsymmetryNs, offsetNs - limitNs);
     double highNs = Math.min(maxAsymmetryNs, offsetNs + limitNs);
+    falseReportWeight =
+        isReportRefuted && !Double.isInfinite(limitNs)
+            ? FALSE_REPORT_PROBABILITY * limitNs / FALSE_REPORT_RANGE_NS
+            : 0;
     if (lowNs > highNs) {
-      // The report is refuted, so only the prior is left.
+      // The baseline itself refutes the report, so only the prior is left.
+      limitNs = Double.POSITIVE_INFINITY;
+    }
+    if (lowNs > highNs || falseReportWeight > 0) {
       lowNs = -maxAsymmetryNs;
       highNs = maxAsymmetryNs;
-      limitNs = Double.POSITIVE_INFINITY;
     }
     double medianNs = findQuantileNs(prior, lowNs, highNs, 0.5);
     asymmetryNs = splitOffsetNs > 0 ? -medianNs : medianNs;
@@ -193,7 +207,15 @@ final class AsymmetryEstimator {
   }
 
   private double computeCumulative(AsymmetryPrior prior, double valueNs) {
-    return prior.computeMass(
-        valueNs, -Math.abs(splitOffsetNs), limitNs, splitHalfRoundTripNs, splitNoiseNs);
+    double mass =
+        prior.computeMass(
+            valueNs, -Math.abs(splitOffsetNs), limitNs, splitHalfRoundTripNs, splitNoiseNs);
+    if (falseReportWeight > 0) {
+      mass +=
+          falseReportWeight
+              * prior.computeMass(
+                  valueNs, 0, Double.POSITIVE_INFINITY, splitHalfRoundTripNs, splitNoiseNs);
+    }
+    return mass;
   }
 }

@@ -78,7 +78,7 @@ public final class GatewayClockEstimator {
       offsetChangeNs += changeNs;
       offsetChangeTimeNs = nowNs;
     }
-    estimator.setPrior(prior, degradation.isRefuted() && changeNs == 0);
+    estimator.setPrior(prior);
   }
 
   /**
@@ -97,6 +97,7 @@ public final class GatewayClockEstimator {
     boolean isMarketOffsetKnown =
         estimator.getPrior().isFitted() || nowNs - sessionStartNs > PRIOR_TIMEOUT_NS;
     degradation.addProbe(estimator, nowNs, isMarketOffsetKnown);
+    estimator.setRefuted(degradation.isRefuted());
     status = classifyClock(probe, isMarketOffsetKnown);
 
     boolean isFirstProbe = estimator.getProbeCount() == 1;
@@ -188,6 +189,7 @@ public final class GatewayClockEstimator {
   }
 
   private void inheritPath(PathEvidence path) {
+    estimator.setRefuted(degradation.isRefuted());
     if (degradation.isRefuted() && path.halfRoundTripNs() > 0) {
       estimator.asymmetry.inherit(path);
     }

@@ -28,6 +28,7 @@ final class OffsetEstimator {
   final AsymmetryEstimator asymmetry = new AsymmetryEstimator();
 
   private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private boolean isRefuted;
   private long originNs;
   private int stepCount;
   private long probeCount;
@@ -44,8 +45,14 @@ final class OffsetEstimator {
     probeCount = 0;
   }
 
-  /** Sets the prior; {@code keepsBaseline} protects the baseline of a clock under suspicion. */
-  void setPrior(AsymmetryPrior newPrior, boolean keepsBaseline) {
+  /** Records that the clock has left its reported bound, or has recovered. */
+  void setRefuted(boolean newIsRefuted) {
+    isRefuted = newIsRefuted;
+  }
+
+  /** Sets the prior. A refuted clock keeps its baseline, which would otherwise absorb the error. */
+  void setPrior(AsymmetryPrior newPrior) {
+    boolean keepsBaseline = isRefuted && newPrior.getMarketOffsetNs() == prior.getMarketOffsetNs();
     if (!keepsBaseline
         && Math.abs(newPrior.getCentreNs() - prior.getCentreNs()) > MAX_CENTRE_SHIFT_NS) {
       asymmetry.reset();
@@ -93,7 +100,9 @@ final class OffsetEstimator {
       if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0 || isNewBaseline || isBoundTighter) {
         posteriorBoundNs = boundNs;
         asymmetry.updatePosterior(
-            prior, marketBoundNs + Math.abs(prior.getCentreNs() - prior.getMarketOffsetNs()));
+            prior,
+            marketBoundNs + Math.abs(prior.getCentreNs() - prior.getMarketOffsetNs()),
+            isRefuted);
       }
     }
   }

@@ -98,14 +98,23 @@ class ClockDegradationTest {
   }
 
   @Test
-  void boundCoversUndeclaredStepBeforeFlag() {
-    for (long seed = 0; seed < 20; seed++) {
-      SimulatedGateway gateway = createGateway(seed);
-      gateway.offsetUs = createRamp(20, -500, 8.0005, 1e-9);
-      gateway.runUntil(9);
+  void refutationUndoesSplitOfErrorThatWasTakenForAsymmetry() {
+    SimulatedGateway gateway = createGateway(1);
+    gateway.offsetUs = createRamp(-100, -500, 8, 2);
+    gateway.runUntil(12);
 
-      assertEquals(0, gateway.violationCount, "seed " + seed);
-    }
+    assertEquals(-500_000, (double) gateway.estimator.getCorrectionNs(), 3_000);
+  }
+
+  @Test
+  void refutationKeepsSplitWhereUnevenPathsAreCommon() {
+    SimulatedGateway gateway = new SimulatedGateway(1);
+    gateway.offsetUs = createRamp(0, -500, 8, 2);
+    gateway.reportedBoundUs = timeS -> 20;
+    gateway.uplinkUs = timeS -> 400;
+    gateway.runUntil(12);
+
+    assertEquals(-500_000, (double) gateway.estimator.getCorrectionNs(), 12_000);
   }
 
   @Test

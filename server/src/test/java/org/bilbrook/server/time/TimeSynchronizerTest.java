@@ -47,8 +47,8 @@ class TimeSynchronizerTest {
 
     Node(int index) {
       this.index = index;
-      originNs = index * 777 * SECOND_NS;
-      rateError = (index * 3 % 5 - 2) * 15e-6;
+      originNs = 777 * SECOND_NS * index;
+      rateError = (index * 3 % 5 - 2.0) * 15e-6;
       kernelId = index + 1;
     }
 
