@@ -54,32 +54,27 @@ public final class ThreadAssignment {
   }
 
   /**
-   * Gives the participants of one relay worker to one thread, which then reads each key while the
-   * worker sends the next. Participants that a fault names get a thread of their own: on separate
-   * machines, their replay and TLS handshakes would not take processor time from the others.
+   * Gives every thread equally many participants, of as few relay workers as possible, so that it
+   * reads each key while the worker sends the next. Participants that a fault names get a thread of
+   * their own: on separate machines, their replay and TLS handshakes would not delay the others.
    */
   static List<List<Integer>> assignParticipants(
       Map<Integer, Credentials> participants, Set<Integer> namedByFault, int threadCount) {
-    Map<String, List<Integer>> byWorker = new TreeMap<>();
-    List<Integer> isolated = new ArrayList<>();
-    new TreeMap<>(participants)
-        .forEach(
-            (index, credentials) -> {
-              String worker = credentials.relays().getFirst().toString();
-              (namedByFault.contains(index)
-                      ? isolated
-                      : byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()))
-                  .add(index);
-            });
+    List<Integer> indexesByWorker =
+        new TreeMap<>(participants)
+            .entrySet().stream()
+                .filter(entry -> !namedByFault.contains(entry.getKey()))
+                .sorted(
+                    Comparator.comparing(entry -> entry.getValue().relays().getFirst().toString()))
+                .map(Map.Entry::getKey)
+                .toList();
     List<List<Integer>> threads = createLists(threadCount);
-    int threadsPerWorker = Math.max(1, threadCount / Math.max(1, byWorker.size()));
-    for (List<Integer> indexes : byWorker.values()) {
-      threads.sort(Comparator.comparingInt(List::size));
-      for (int position = 0; position < indexes.size(); position++) {
-        threads.get(position % threadsPerWorker).add(indexes.get(position));
-      }
+    for (int position = 0; position < indexesByWorker.size(); position++) {
+      threads
+          .get(position * threadCount / indexesByWorker.size())
+          .add(indexesByWorker.get(position));
     }
-    threads.add(isolated);
+    threads.add(participants.keySet().stream().filter(namedByFault::contains).sorted().toList());
     threads.removeIf(List::isEmpty);
     return threads;
   }

@@ -4,7 +4,6 @@ import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableRingBuffer.MessageConsumer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
@@ -27,8 +26,8 @@ final class ImpairedConnection implements Connection {
   private final ConnectionHandler realHandler = new RealHandler();
   private final OutboundLine outbound;
   private final TimerQueue.Timer timer;
-  private final MessageQueue heldMessages = new MessageQueue();
-  private final MessageConsumer heldMessageConsumer = this::deliverHeldMessage;
+  private final MessageQueue heldMessages;
+  private final MessageQueue.Consumer heldMessageConsumer = this::deliverHeldMessage;
 
   private @Nullable ConnectionHandler handler;
   private @Nullable Acceptor acceptor;
@@ -41,13 +40,13 @@ final class ImpairedConnection implements Connection {
   private boolean isReadEnabled = true;
   private long throttledUntilNs = Long.MIN_VALUE;
   private long readResumeTimeNs = Long.MIN_VALUE;
-  private long heldReceiveTimeNs;
 
   ImpairedConnection(ImpairedNetwork network, InetSocketAddress remoteAddress) {
     this.network = network;
     this.remoteAddress = remoteAddress;
     timeline = network.getTimeline();
     outbound = new OutboundLine(network, realHandler);
+    heldMessages = network.getTimerQueue().createMessageQueue();
     timer = network.getTimerQueue().new Timer(this::deliverDueEvents);
   }
 
@@ -237,15 +236,13 @@ final class ImpairedConnection implements Connection {
         timer.schedule(timeline.toTrueClockNs(dueTimeNs));
         return;
       }
-      // The thread's lateness is not the path's: a client on its own core would read on time.
-      heldReceiveTimeNs = Math.max(dueTimeNs, readResumeTimeNs);
       heldMessages.consumeFirst(heldMessageConsumer);
     }
   }
 
-  private boolean deliverHeldMessage(DirectBuffer buffer, int offset, int length, int headOffset) {
-    deliverMessage(buffer, offset, length, heldReceiveTimeNs);
-    return true;
+  /** The thread's lateness is not the path's: a client on its own core would read on time. */
+  private void deliverHeldMessage(DirectBuffer buffer, int length, long dueTimeNs) {
+    deliverMessage(buffer, 0, length, Math.max(dueTimeNs, readResumeTimeNs));
   }
 
   private void deliverMessage(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {

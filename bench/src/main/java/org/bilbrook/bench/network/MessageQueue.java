@@ -1,48 +1,59 @@
 package org.bilbrook.bench.network;
 
+import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableRingBuffer;
-import org.agrona.collections.LongArrayQueue;
 
 /** Copies of messages in order, each with the time at which it is due. Its users bound it. */
 final class MessageQueue {
-  private static final int INITIAL_CAPACITY = 1024;
-
-  private final ExpandableRingBuffer messages =
-      new ExpandableRingBuffer(INITIAL_CAPACITY, ExpandableRingBuffer.MAX_CAPACITY, false);
-  private final LongArrayQueue dueTimesNs = new LongArrayQueue(Long.MIN_VALUE);
+  private final MessagePool pool;
+  private final ArrayDeque<MessagePool.Message> messages = new ArrayDeque<>(4);
   private long lastDueTimeNs;
+  private int byteCount;
+
+  /** Receives a message, whose buffer is valid during the call. */
+  @FunctionalInterface
+  interface Consumer {
+    void onMessage(DirectBuffer buffer, int length, long dueTimeNs);
+  }
+
+  MessageQueue(MessagePool pool) {
+    this.pool = pool;
+  }
 
   boolean isEmpty() {
-    return dueTimesNs.isEmpty();
+    return messages.isEmpty();
   }
 
   int getByteCount() {
-    return messages.size();
+    return byteCount;
   }
 
   /** Returns the due time of the first message; the queue must not be empty. */
   long getFirstDueTimeNs() {
-    return dueTimesNs.peekLong();
+    return messages.getFirst().dueTimeNs;
   }
 
   /** Appends a message, due no earlier than its predecessor. */
   void append(DirectBuffer buffer, int offset, int length, long dueTimeNs) {
-    if (!messages.append(buffer, offset, length)) {
-      throw new IllegalStateException("delay queue is full at " + messages.size() + " bytes");
-    }
     lastDueTimeNs = Math.max(lastDueTimeNs, dueTimeNs);
-    dueTimesNs.addLong(lastDueTimeNs);
+    MessagePool.Message message = pool.acquire(length);
+    message.buffer.putBytes(0, buffer, offset, length);
+    message.length = length;
+    message.dueTimeNs = lastDueTimeNs;
+    messages.addLast(message);
+    byteCount += length;
   }
 
   void clear() {
-    messages.reset(INITIAL_CAPACITY);
-    dueTimesNs.clear();
+    messages.clear();
+    byteCount = 0;
   }
 
-  /** Removes the first message and passes it to {@code consumer}, which must return true. */
-  void consumeFirst(ExpandableRingBuffer.MessageConsumer consumer) {
-    dueTimesNs.pollLong();
-    messages.consume(consumer, 1);
+  /** Removes the first message and passes it to {@code consumer}. */
+  void consumeFirst(Consumer consumer) {
+    MessagePool.Message message = messages.removeFirst();
+    byteCount -= message.length;
+    consumer.onMessage(message.buffer, message.length, message.dueTimeNs);
+    pool.release(message);
   }
 }

@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.ExpandableRingBuffer.MessageConsumer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -19,9 +18,9 @@ final class OutboundLine {
   private final ClientTimeline timeline;
   private final ConnectionHandler realHandler;
   private final TimerQueue.Timer timer;
-  private final MessageQueue heldMessages = new MessageQueue();
+  private final MessageQueue heldMessages;
   private final ExpandableArrayBuffer claimBuffer = new ExpandableArrayBuffer();
-  private final MessageConsumer messageWriter = this::writeMessage;
+  private final MessageQueue.Consumer messageWriter = this::writeMessage;
 
   private @Nullable Function<ConnectionHandler, Connection> connector;
   private @Nullable Connection realConnection;
@@ -36,6 +35,7 @@ final class OutboundLine {
     this.network = network;
     this.realHandler = realHandler;
     timeline = network.getTimeline();
+    heldMessages = network.getTimerQueue().createMessageQueue();
     timer = network.getTimerQueue().new Timer(this::releaseDue);
   }
 
@@ -163,9 +163,8 @@ final class OutboundLine {
     }
   }
 
-  private boolean writeMessage(DirectBuffer buffer, int offset, int length, int headOffset) {
-    Objects.requireNonNull(realConnection).send(buffer, offset, length);
-    return true;
+  private void writeMessage(DirectBuffer buffer, int length, long dueTimeNs) {
+    Objects.requireNonNull(realConnection).send(buffer, 0, length);
   }
 
   private int getRealQueuedBytes() {

@@ -31,11 +31,17 @@ public final class TimerQueue {
 
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((first, second) -> Long.compare(first.dueTimeNs, second.dueTimeNs));
+  private final MessagePool messagePool = new MessagePool();
   private final NanoClock clock;
 
   /** {@code clock} must be the clock of the thread's real network. */
   public TimerQueue(NanoClock clock) {
     this.clock = clock;
+  }
+
+  /** Creates a queue for messages that wait for a timer of this thread. */
+  MessageQueue createMessageQueue() {
+    return new MessageQueue(messagePool);
   }
 
   /** Runs the timers that are due and returns their count. Never call it from a handler. */

@@ -54,6 +54,13 @@ public final class LocalRun {
   public RunResult run() throws IOException, InterruptedException {
     try (var directory = new WorkDirectory(options.keptDirectory());
         LocalCluster cluster = startCluster(directory.getPath())) {
+      if (Rehearsal.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
+        printLine("Warming up the load generator on a separate cluster");
+        RunResult rehearsal = Rehearsal.run(scenario);
+        if (rehearsal.report().hasViolation()) {
+          return rehearsal;
+        }
+      }
       List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(scenario));
       return runLoad(cluster, createClients(credentials));
     }

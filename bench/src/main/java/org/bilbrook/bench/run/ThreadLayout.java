@@ -15,12 +15,16 @@ public record ThreadLayout(
     int relayWorkerCount,
     int participantThreadCount) {
 
-  /** The replicas' sequencer and log threads, and the checker. */
+  /** The replicas' sequencer and log threads, the checker, and all background threads. */
   private static final int FIXED_THREAD_COUNT = 8;
 
   private static final int MAX_THREAD_COUNT = 1024;
   private static final int MIN_NODE_COUNT = 2;
-  private static final double TARGET_UTILIZATION = 0.75;
+  private static final double MAX_UTILIZATION = 0.75;
+
+  /** Spare cores lower the utilization to this, which also leaves room for losing an ingress. */
+  private static final double MIN_UTILIZATION = 0.4;
+
   private static final double INGRESS_FRAME_COST_NS = 6_000;
   private static final double INGRESS_ORDER_COST_NS = 20;
   private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
@@ -38,53 +42,72 @@ public record ThreadLayout(
     }
   }
 
-  /** Sizes each tier for its load, and shrinks all of them in proportion to fit the cores. */
+  /**
+   * First gives each tier the threads that its throughput needs, shrinking all in proportion if
+   * they do not fit. Remaining cores go to the audience, because spread grows with the participants
+   * per thread, and then to order entry. A relay worker and a participant thread form a pair.
+   */
   public static ThreadLayout compute(Workload workload, int coreCount) {
     Scenario scenario = workload.getScenario();
     int gatewayCount = scenario.load().gatewayCount();
+    int participantCount = scenario.participants().count();
     double gatewayCores =
         IntStream.range(0, gatewayCount)
             .mapToDouble(gatewayId -> ThreadAssignment.estimateCoreCount(workload, gatewayId))
             .sum();
-    double framesPerSecond =
-        IntStream.range(0, gatewayCount)
-            .mapToDouble(gatewayId -> ThreadAssignment.estimateFramesPerSecond(workload, gatewayId))
-            .sum();
-    double ingressCores =
-        (framesPerSecond * INGRESS_FRAME_COST_NS
-                + scenario.load().ordersPerSecond() * INGRESS_ORDER_COST_NS)
-            / 1e9;
-    double gatewayDemand = Math.ceil(gatewayCores / TARGET_UTILIZATION);
-    double ingressDemand = Math.max(MIN_NODE_COUNT, Math.ceil(ingressCores / TARGET_UTILIZATION));
-    double relayDemand = computeRelayDemand(scenario);
-    double scale =
+    double ingressCores = estimateIngressCores(workload);
+    double copyCores =
+        participantCount
+            * scenario.load().getFeedBytesPerSecond()
+            / FEED_BYTES_PER_SECOND_PER_THREAD;
+    int availableCount = coreCount - FIXED_THREAD_COUNT;
+    // Rounding up three tiers takes about this many further cores.
+    int roundingCount = 2;
+    double threadsPerCore =
         Math.min(
-            1,
-            Math.max(0, coreCount - FIXED_THREAD_COUNT)
-                / (gatewayDemand + ingressDemand + 2 * relayDemand));
-    int gatewayThreadCount = Math.clamp(Math.round(gatewayDemand * scale), 1, gatewayCount);
-    int ingressWorkerCount = Math.max(MIN_NODE_COUNT, (int) Math.round(ingressDemand * scale));
-    int remainingCount = coreCount - FIXED_THREAD_COUNT - gatewayThreadCount - ingressWorkerCount;
-    int relayPairCount = Math.clamp(remainingCount / 2, 1, (int) relayDemand);
-    return new ThreadLayout(
-        gatewayThreadCount,
-        ingressWorkerCount,
-        Math.max(MIN_NODE_COUNT, relayPairCount),
-        relayPairCount);
+            1 / MAX_UTILIZATION,
+            Math.max(0, availableCount - roundingCount)
+                / (gatewayCores + ingressCores + 2 * copyCores));
+    int gatewayThreads =
+        Math.clamp((long) Math.ceil(gatewayCores * threadsPerCore), 1, gatewayCount);
+    int ingressWorkers = Math.max(MIN_NODE_COUNT, (int) Math.ceil(ingressCores * threadsPerCore));
+    int usefulPairCount =
+        Math.max(
+            computeSpreadPairCount(participantCount),
+            (int) Math.min(participantCount, Math.ceil(copyCores / MIN_UTILIZATION)));
+    int pairCount =
+        Math.clamp((availableCount - gatewayThreads - ingressWorkers) / 2, 1, usefulPairCount);
+    int relayWorkers = Math.max(MIN_NODE_COUNT, pairCount);
+    while (gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
+      double gatewayUtilization = gatewayThreads < gatewayCount ? gatewayCores / gatewayThreads : 0;
+      double ingressUtilization = ingressCores / ingressWorkers;
+      if (Math.max(gatewayUtilization, ingressUtilization) <= MIN_UTILIZATION) {
+        break;
+      } else if (gatewayUtilization > ingressUtilization) {
+        gatewayThreads++;
+      } else {
+        ingressWorkers++;
+      }
+    }
+    return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, pairCount);
   }
 
-  /** Spread grows with the participants per sending thread, and copying with the feed's rate. */
-  private static double computeRelayDemand(Scenario scenario) {
-    int participantCount = scenario.participants().count();
-    int smallCount =
-        Math.min(
-            MAX_SMALL_RELAY_COUNT, Math.ceilDiv(participantCount, PARTICIPANTS_PER_SMALL_RELAY));
-    int largeCount = Math.ceilDiv(participantCount, PARTICIPANTS_PER_LARGE_RELAY);
-    double copyCount =
-        Math.ceil(
-            participantCount
-                * scenario.load().getFeedBytesPerSecond()
-                / FEED_BYTES_PER_SECOND_PER_THREAD);
-    return Math.max(Math.max(smallCount, largeCount), Math.min(participantCount, copyCount));
+  private static double estimateIngressCores(Workload workload) {
+    Scenario.Load load = workload.getScenario().load();
+    double framesPerSecond =
+        IntStream.range(0, load.gatewayCount())
+            .mapToDouble(gatewayId -> ThreadAssignment.estimateFramesPerSecond(workload, gatewayId))
+            .sum();
+    return (framesPerSecond * INGRESS_FRAME_COST_NS
+            + load.ordersPerSecond() * INGRESS_ORDER_COST_NS)
+        / 1e9;
+  }
+
+  /** Returns the number of pairs beyond which spread is no longer the limit. */
+  private static int computeSpreadPairCount(int participantCount) {
+    int smallCount = Math.ceilDiv(participantCount, PARTICIPANTS_PER_SMALL_RELAY);
+    return Math.max(
+        Math.min(MAX_SMALL_RELAY_COUNT, smallCount),
+        Math.ceilDiv(participantCount, PARTICIPANTS_PER_LARGE_RELAY));
   }
 }
