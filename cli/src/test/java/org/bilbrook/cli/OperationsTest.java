@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayException;
@@ -27,7 +28,6 @@ import org.bilbrook.server.launch.LocalCluster;
 import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.LocalTopology;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,20 +43,14 @@ class OperationsTest {
   private LocalCluster cluster;
   private String configOption;
 
-  @BeforeEach
-  void startCluster() throws IOException {
-    cluster = LocalCluster.start(directory, LocalTopology.createDefault());
-    configOption = "--config=" + cluster.getConfig().getFile();
-    cluster.awaitReady(LocalCluster.START_TIMEOUT);
-  }
-
   @AfterEach
   void stopCluster() {
-    cluster.close();
+    CloseHelper.close(cluster);
   }
 
   @Test
   void managesFirmsWithoutRestart() throws Exception {
+    startCluster(1);
     Credentials original = runFirmCommand("add", "acme");
     try (var sender = new OrderSender(original, 0);
         var feed = new FeedRecorder(original)) {
@@ -84,6 +78,7 @@ class OperationsTest {
 
   @Test
   void reportsStatusMetricsAndBusyPort() throws Exception {
+    startCluster(1);
     runSuccessfully("status", configOption, "--wait=90s");
     StringBuilder metrics = new StringBuilder();
     for (LocalNode node : cluster.getNodes()) {
@@ -125,6 +120,7 @@ class OperationsTest {
 
   @Test
   void restartsEveryNodeUnderLoadWithoutLoss() throws Exception {
+    startCluster(2);
     Credentials credentials = runFirmCommand("add", "acme", "--gateways=2");
     try (var first = new OrderSender(credentials, 0);
         var second = new OrderSender(credentials, 1);
@@ -149,6 +145,7 @@ class OperationsTest {
 
   @Test
   void restoresBackupTakenUnderLoad() throws Exception {
+    startCluster(1);
     Credentials credentials = runFirmCommand("add", "acme", "--gateways=2");
     Path backup = directory.resolve("backup");
     List<String> originalOrders;
@@ -182,6 +179,17 @@ class OperationsTest {
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
     runSuccessfully("verify", backup);
+  }
+
+  private void startCluster(int nodeCountPerRole) throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory,
+            LocalTopology.createDefault()
+                .withIngresses(nodeCountPerRole, 1)
+                .withRelays(nodeCountPerRole, 1));
+    configOption = "--config=" + cluster.getConfig().getFile();
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
   }
 
   private Credentials runFirmCommand(String verb, String name, String... options)
