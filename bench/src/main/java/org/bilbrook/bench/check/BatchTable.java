@@ -11,31 +11,33 @@ final class BatchTable {
   /** Allows for participants whose first batch precedes the first one that is recorded. */
   private static final long LEADING_RECORD_COUNT = 1024;
 
-  /** A 64-bit field with the value that it has before any delivery. */
+  /** A 64-bit field with its offset and the value that it has before any delivery. */
   enum Field {
-    DIGEST(0),
+    DIGEST(0, 0),
     /** -1 until a copy of the batch is seen. */
-    RECORD_COUNT(-1),
-    FIRST_DELIVERY(RunFacts.NEVER),
+    RECORD_COUNT(8, -1),
+    FIRST_DELIVERY(16, RunFacts.NEVER),
     /** The latest delivery without the late mark that has not been reported as late. */
-    LAST_UNMARKED_DELIVERY(Long.MIN_VALUE),
+    LAST_UNMARKED_DELIVERY(24, Long.MIN_VALUE),
     /** The earliest delivery that carried no release time, plus its allowance. */
-    FIRST_UNTIMED_DELIVERY(RunFacts.NEVER),
+    FIRST_UNTIMED_DELIVERY(32, RunFacts.NEVER),
     /** In true time. A batch can have two after a failover; this is the earlier. */
-    RELEASE_TIME(RunFacts.NEVER),
+    RELEASE_TIME(40, RunFacts.NEVER),
     /** The smallest allowance of any delivery, which is the closest to a relay's clock bound. */
-    MIN_EARLY_ALLOWANCE(RunFacts.NEVER);
+    MIN_EARLY_ALLOWANCE(48, RunFacts.NEVER);
 
+    private final int offset;
     private final long initialValue;
 
-    Field(long initialValue) {
+    Field(int offset, long initialValue) {
+      this.offset = offset;
       this.initialValue = initialValue;
     }
   }
 
   private static final Field[] FIELDS = Field.values();
 
-  private final RecordRing records = new RecordRing();
+  private final RecordQueue records = new RecordQueue(new RecordPool());
 
   long getStart() {
     return records.getStart();
@@ -63,11 +65,11 @@ final class BatchTable {
   }
 
   long get(long batchNumber, Field field) {
-    return records.getLong(batchNumber, field.ordinal() * Long.BYTES);
+    return records.getLong(batchNumber, field.offset);
   }
 
   void set(long batchNumber, Field field, long value) {
-    records.putLong(batchNumber, field.ordinal() * Long.BYTES, value);
+    records.putLong(batchNumber, field.offset, value);
   }
 
   void lower(long batchNumber, Field field, long value) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * its batch's deliveries, and passes it to the checks and statistics.
  */
 final class FeedAudit {
-  private final RunFacts facts;
+
   private final RunPeriods periods;
   private final ViolationLog violations;
   private final GatewayAudit gateways;
@@ -36,9 +36,6 @@ final class FeedAudit {
   private double maxThreshold = -1;
   private long modelCount;
 
-  /** Keeps the compiler from removing the reads of {@link #prefetchOrders}. */
-  int prefetchSink;
-
   // The batch in progress, which can be suspended at an order whose submission is not recorded yet.
   private boolean isBatchStarted;
   private int recordIndex;
@@ -54,7 +51,7 @@ final class FeedAudit {
       DeliveryAudit deliveries,
       DurationSeries latency,
       @Nullable SampleWriter sample) {
-    this.facts = facts;
+
     this.periods = new RunPeriods(facts);
     this.violations = violations;
     this.gateways = gateways;
@@ -153,6 +150,10 @@ final class FeedAudit {
     return nextSequence;
   }
 
+  long getLastOrderTimeNs() {
+    return lastOrderTimeNs;
+  }
+
   long getModelCount() {
     return modelCount;
   }
@@ -192,17 +193,6 @@ final class FeedAudit {
     payloadOffset = batch.getFirstPayloadOffset();
     oldestOrderNs = Long.MAX_VALUE;
     newestOrderNs = Long.MIN_VALUE;
-    prefetchOrders(batch);
-  }
-
-  /** The cache misses of this short loop overlap, which those of the join cannot. */
-  private void prefetchOrders(BatchView batch) {
-    for (int i = 0; i < batch.getOrderCount(); i++) {
-      int gatewayId = batch.getGatewayId(i);
-      if (gatewayId < isHealthy.length) {
-        prefetchSink ^= gateways.getLedger(gatewayId).prefetchNextOrder();
-      }
-    }
   }
 
   private void loadModel(Model model, long publicationTimeNs) {

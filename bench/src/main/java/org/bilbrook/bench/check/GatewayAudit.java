@@ -31,7 +31,7 @@ final class GatewayAudit implements GatewayRecorder {
     Gateway(int gatewayId) {
       RunFacts.Gateway gatewayFacts = facts.gateways().get(gatewayId);
       isHealthy = gatewayFacts.healthy();
-      ledger = new OrderLedger(gatewayId, violations);
+      ledger = new OrderLedger(gatewayId, violations, recordPool);
       flags = new FlagHistory(gatewayFacts);
     }
   }
@@ -42,6 +42,7 @@ final class GatewayAudit implements GatewayRecorder {
   private final DurationSeries latency;
   private final DurationSeries acknowledgementLatency;
   private final OutageTracker outages;
+  private final RecordPool recordPool = new RecordPool();
   private final Gateway[] gateways;
   private final Counts measured = new Counts();
   private final Counts warmUp = new Counts();

@@ -6,7 +6,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Carries the events of one gateway thread to the checker's thread. An event is a header of u8
- * type, u16 gatewayId at byte 2 and an i32 at byte 4, followed by 64-bit values.
+ * type, u16 gatewayId at byte 2 and an i32 at byte 4, followed by 64-bit values, with its time at
+ * byte 24.
  */
 final class GatewayEventQueue implements GatewayRecorder {
   private static final byte SUBMITTED = 0;
@@ -19,7 +20,7 @@ final class GatewayEventQueue implements GatewayRecorder {
   private static final int SUBMITTED_LENGTH = 64;
   private static final int OTHER_LENGTH = 32;
 
-  private final EventQueue queue = new EventQueue(256 * 1024, 32, 1024);
+  private final EventQueue queue = new EventQueue(256 * 1024, 32, 2048);
   private final EventQueue.Producer producer = queue.getProducer();
   private final List<String> refusalReasons = new CopyOnWriteArrayList<>();
 
@@ -90,11 +91,17 @@ final class GatewayEventQueue implements GatewayRecorder {
     producer.publish();
   }
 
-  /** Passes up to {@code maxEventCount} events to {@code target}, and returns their count. */
-  int drainTo(GatewayRecorder target, int maxEventCount) {
+  /**
+   * Passes up to {@code maxEventCount} events to {@code target}, stopping before the first one that
+   * is later than {@code maxTimeNs}, and returns their count.
+   */
+  int drainTo(GatewayRecorder target, int maxEventCount, long maxTimeNs) {
     EventQueue.Consumer consumer = queue.getConsumer();
     int eventCount = 0;
     for (; eventCount < maxEventCount && consumer.hasEvent(); eventCount++) {
+      if (consumer.getBuffer().getLong(consumer.getOffset() + 24) > maxTimeNs) {
+        break;
+      }
       consumer.remove(dispatchEvent(consumer.getBuffer(), consumer.getOffset(), target));
     }
     return eventCount;

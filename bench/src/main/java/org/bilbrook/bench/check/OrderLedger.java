@@ -6,8 +6,8 @@ import org.bilbrook.bench.scenario.OrderPayloads;
 
 /**
  * Joins one gateway's submissions with their outcomes and their records in the feed, which may
- * arrive in either order. Finished orders stay until their space is needed, so that repeated
- * outcomes and duplicates can be compared with them.
+ * arrive in either order. The last finished orders are kept, so that repeated outcomes and
+ * duplicates can be compared with them.
  *
  * <p>The feed does not carry gateway sequence numbers. A record is identified by its payload, or by
  * the acknowledgement that names its sequence number if the payload is too short to be unique.
@@ -17,8 +17,7 @@ final class OrderLedger {
   static final long NOT_FOUND = Long.MIN_VALUE;
 
   private static final int MIN_UNIQUE_PAYLOAD_LENGTH = 6;
-  private static final int MAX_RETIRED_PER_APPEND = 16;
-  private static final int MIN_SHRUNK_CAPACITY = 1024;
+  private static final int HISTORY_LENGTH = RecordQueue.RECORDS_PER_PAGE;
 
   /** After this long, a refused order is dropped although no later order has been sequenced. */
   private static final long REFUSAL_RETENTION_NS = 10 * RunPeriods.NANOS_PER_SECOND;
@@ -50,15 +49,14 @@ final class OrderLedger {
 
   private final int gatewayId;
   private final ViolationLog violations;
-  private final RecordRing orders = new RecordRing();
+  private final RecordQueue orders;
   private long feedCursor;
   private long outcomeCursor;
-  private long prefetchCursor;
-  private long peakBacklog;
   private long repeatableOutcomeLimit = Long.MIN_VALUE;
   private int searchFailureCount;
 
-  OrderLedger(int gatewayId, ViolationLog violations) {
+  OrderLedger(int gatewayId, ViolationLog violations, RecordPool pool) {
+    this.orders = new RecordQueue(pool);
     this.gatewayId = gatewayId;
     this.violations = violations;
   }
@@ -100,14 +98,12 @@ final class OrderLedger {
     if (gatewaySequence != orders.getEnd()) {
       startAt(gatewaySequence);
     }
-    if (orders.isFull()) {
-      retireOrders(MAX_RETIRED_PER_APPEND, trueTimeNs);
+    if (gatewaySequence % RecordQueue.RECORDS_PER_PAGE == 0) {
+      retireOrders(trueTimeNs);
     }
-    if (orders.getOffset(gatewaySequence) == 0) {
-      shrinkIfOversized(trueTimeNs);
-    }
-    int offset = orders.append();
-    UnsafeBuffer buffer = orders.getBuffer();
+    orders.append();
+    int offset = orders.getOffset(gatewaySequence);
+    UnsafeBuffer buffer = orders.getBuffer(gatewaySequence);
     buffer.putLong(offset + ORDER_INDEX, orderIndex);
     buffer.putLong(offset + TRUE_TIME, trueTimeNs);
     buffer.putLong(offset + STAMP, stampNs);
@@ -161,7 +157,6 @@ final class OrderLedger {
     if (nextGatewaySequence < getEnd()) {
       orders.setRange(Math.min(getStart(), nextGatewaySequence), nextGatewaySequence);
       feedCursor = Math.min(feedCursor, nextGatewaySequence);
-      prefetchCursor = feedCursor;
       outcomeCursor = Math.min(outcomeCursor, nextGatewaySequence);
     }
   }
@@ -201,12 +196,6 @@ final class OrderLedger {
     return NOT_FOUND;
   }
 
-  /** Reads the order that the next feed record probably holds, to bring it into the cache. */
-  int prefetchNextOrder() {
-    prefetchCursor = Math.max(prefetchCursor, feedCursor);
-    return getFlags(prefetchCursor++);
-  }
-
   /** Joins a feed record with its order, and fills in the rest. Returns false for a duplicate. */
   boolean addFeedRecord(long gatewaySequence, SequencedOrder record, DirectBuffer batch) {
     int flags = getFlags(gatewaySequence);
@@ -239,7 +228,7 @@ final class OrderLedger {
           record.earliestAcknowledgementNs);
     }
     int offset = orders.getOffset(gatewaySequence);
-    UnsafeBuffer buffer = orders.getBuffer();
+    UnsafeBuffer buffer = orders.getBuffer(gatewaySequence);
     record.gatewaySequence = gatewaySequence;
     record.trueTimeNs = buffer.getLong(offset + TRUE_TIME);
     record.stampNs = buffer.getLong(offset + STAMP);
@@ -268,21 +257,9 @@ final class OrderLedger {
     outcomeCursor = gatewaySequence;
   }
 
-  /** A ring that grew during an outage would otherwise miss the cache for the rest of the run. */
-  private void shrinkIfOversized(long nowNs) {
-    int halfCapacity = orders.getCapacity() / 2;
-    peakBacklog = Math.max(peakBacklog / 2, getEnd() - Math.min(feedCursor, outcomeCursor));
-    if (halfCapacity >= MIN_SHRUNK_CAPACITY && peakBacklog < halfCapacity / 8) {
-      retireOrders(getEnd() - getStart() - halfCapacity + 1, nowNs);
-      if (getEnd() - getStart() < halfCapacity) {
-        orders.resize(halfCapacity);
-      }
-    }
-  }
-
-  private void retireOrders(long maxCount, long nowNs) {
+  private void retireOrders(long nowNs) {
     long start = getStart();
-    long limit = Math.min(outcomeCursor, start + maxCount);
+    long limit = Math.min(outcomeCursor, getEnd() - HISTORY_LENGTH);
     while (start < limit
         && isResolved(start)
         && (start < feedCursor
@@ -320,15 +297,17 @@ final class OrderLedger {
 
   private void storePosition(long gatewaySequence, long sequence, int boundNs, long timeNs) {
     int offset = orders.getOffset(gatewaySequence);
-    orders.getBuffer().putLong(offset + SEQUENCE, sequence);
-    orders.getBuffer().putInt(offset + DECLARED_BOUND, boundNs);
-    orders.getBuffer().putLong(offset + ACKNOWLEDGEMENT_TIME, timeNs);
+    orders.getBuffer(gatewaySequence).putLong(offset + SEQUENCE, sequence);
+    orders.getBuffer(gatewaySequence).putInt(offset + DECLARED_BOUND, boundNs);
+    orders.getBuffer(gatewaySequence).putLong(offset + ACKNOWLEDGEMENT_TIME, timeNs);
   }
 
   private void compareWithStored(long gatewaySequence, long sequence, int boundNs) {
     long storedSequence = orders.getLong(gatewaySequence, SEQUENCE);
     int storedBoundNs =
-        orders.getBuffer().getInt(orders.getOffset(gatewaySequence) + DECLARED_BOUND);
+        orders
+            .getBuffer(gatewaySequence)
+            .getInt(orders.getOffset(gatewaySequence) + DECLARED_BOUND);
     if (storedSequence != sequence) {
       report(
           Violation.MOVED,
@@ -361,7 +340,7 @@ final class OrderLedger {
 
   private boolean hasPayload(long gatewaySequence, SequencedOrder record, DirectBuffer batch) {
     int offset = orders.getOffset(gatewaySequence);
-    UnsafeBuffer buffer = orders.getBuffer();
+    UnsafeBuffer buffer = orders.getBuffer(gatewaySequence);
     return buffer.getShort(offset + PAYLOAD_LENGTH) == record.payloadLength
         && OrderPayloads.matches(
             gatewayId,
@@ -377,11 +356,13 @@ final class OrderLedger {
   }
 
   private int getFlags(long gatewaySequence) {
-    return orders.getBuffer().getShort(orders.getOffset(gatewaySequence) + FLAGS);
+    return orders.getBuffer(gatewaySequence).getShort(orders.getOffset(gatewaySequence) + FLAGS);
   }
 
   private void setFlags(long gatewaySequence, int flags) {
-    orders.getBuffer().putShort(orders.getOffset(gatewaySequence) + FLAGS, (short) flags);
+    orders
+        .getBuffer(gatewaySequence)
+        .putShort(orders.getOffset(gatewaySequence) + FLAGS, (short) flags);
   }
 
   private void report(Violation violation, long gatewaySequence, String finding) {

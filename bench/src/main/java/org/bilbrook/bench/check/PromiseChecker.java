@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
+  private static final long LOOKAHEAD_NS = 20_000_000;
   private static final long IDLE_PARK_NS = 2_000_000;
 
   private final List<GatewayEventQueue> gatewayQueues = new CopyOnWriteArrayList<>();
@@ -99,6 +100,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   private void runJoin() {
     while (!isStopped) {
+      processBacklog();
       boolean wasInputComplete = isInputComplete;
       boolean isDrained = drainEvents();
       // Waiting for missing events ends with the input, or before the feed's producer would block.
@@ -117,11 +119,26 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     isJoinComplete = true;
   }
 
+  /**
+   * Reads gateway events only slightly ahead of the feed, so that a checker that has fallen behind
+   * still joins orders while they are in the cache, and catches up.
+   */
+  private void processBacklog() {
+    do {
+      long maxTimeNs = audits.feed().getLastOrderTimeNs() + LOOKAHEAD_NS;
+      for (GatewayEventQueue queue : gatewayQueues) {
+        queue.drainTo(audits.gateways(), Integer.MAX_VALUE, maxTimeNs);
+      }
+    } while (!isStopped && feedQueue.hasBatch() && processBatch(false));
+  }
+
   /** Returns true if every queue was emptied. */
   private boolean drainEvents() {
     boolean isDrained = true;
     for (GatewayEventQueue queue : gatewayQueues) {
-      isDrained &= queue.drainTo(audits.gateways(), MAX_EVENTS_PER_DRAIN) < MAX_EVENTS_PER_DRAIN;
+      isDrained &=
+          queue.drainTo(audits.gateways(), MAX_EVENTS_PER_DRAIN, Long.MAX_VALUE)
+              < MAX_EVENTS_PER_DRAIN;
     }
     for (DeliveryEventQueue queue : deliveryQueues) {
       isDrained &= queue.drainTo(audits.deliveries(), MAX_EVENTS_PER_DRAIN) < MAX_EVENTS_PER_DRAIN;

@@ -83,11 +83,11 @@ final class RaceStatistics {
   }
 
   @Nullable Double getRawAccuracy() {
-    return Ratios.divide(rawCorrectCount, pairCount);
+    return Ratios.divide(rawCorrectCount, (double) pairCount);
   }
 
   @Nullable Double getReferenceAccuracy() {
-    return Ratios.divide(referenceCorrectCount, pairCount);
+    return Ratios.divide(referenceCorrectCount, (double) pairCount);
   }
 
   @Nullable Double getGain() {

@@ -12,6 +12,10 @@ final class Ratios {
     return denominator == 0 ? null : numerator / denominator;
   }
 
+  static @Nullable Double divide(long numerator, long denominator) {
+    return divide((double) numerator, (double) denominator);
+  }
+
   static @Nullable Double findMin(List<Double> values) {
     return values.isEmpty() ? null : Collections.min(values);
   }

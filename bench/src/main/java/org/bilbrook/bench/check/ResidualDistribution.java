@@ -45,7 +45,7 @@ final class ResidualDistribution {
    * mean, over this distribution, of the other's distribution function at {@code R - gapNs}. On one
    * segment that mean is a difference of the function's integral, so the result is exact.
    */
-  double computeProbabilityFirst(ResidualDistribution other, double gapNs) {
+  double computeProbabilityFirst(ResidualDistribution other, long gapNs) {
     if (maxNs - gapNs <= other.minNs) {
       return 0;
     } else if (minNs - gapNs >= other.maxNs) {

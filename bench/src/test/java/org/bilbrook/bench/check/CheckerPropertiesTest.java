@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -41,7 +42,7 @@ class CheckerPropertiesTest {
     var starts = new long[500];
     long expectedCount = 0;
     for (int i = 0; i < starts.length; i++) {
-      starts[i] = i + random.nextInt(50);
+      starts[i] = (long) i + random.nextInt(50);
       long end = starts[i] + random.nextInt(20);
       counter.add(starts[i], end);
       for (int earlier = 0; earlier < i; earlier++) {
@@ -70,12 +71,36 @@ class CheckerPropertiesTest {
     EventQueue.Consumer consumer = queue.getConsumer();
     for (long expected = 0; expected < eventCount; expected++) {
       while (!consumer.hasEvent()) {
-        Thread.yield();
+        LockSupport.parkNanos(1_000);
       }
       assertEquals(expected, consumer.getBuffer().getLong(consumer.getOffset()));
       consumer.remove(20);
     }
     production.join();
+  }
+
+  @Property(tries = 20)
+  void recordQueuesKeepTheirRecordsInSharedPool(@ForAll long seed) {
+    var random = new Random(seed);
+    var pool = new RecordPool();
+    var queues = new RecordQueue[] {new RecordQueue(pool), new RecordQueue(pool)};
+    for (int step = 0; step < 200; step++) {
+      int queueIndex = random.nextInt(queues.length);
+      RecordQueue queue = queues[queueIndex];
+      long start = random.nextLong(queue.getStart(), queue.getEnd() + 1);
+      long end = random.nextLong(start, queue.getEnd() + 1);
+      long jump = start == end ? random.nextInt(-1000, 1000) : 0;
+      queue.setRange(start + jump, end + jump);
+      for (int count = random.nextInt(1 << random.nextInt(12)); count > 0; count--) {
+        queue.append();
+        queue.putLong(queue.getEnd() - 1, 56, 2 * (queue.getEnd() - 1) + queueIndex);
+      }
+      for (int i = 0; i < queues.length; i++) {
+        for (long index = queues[i].getStart(); index < queues[i].getEnd(); index++) {
+          assertEquals(2 * index + i, queues[i].getLong(index, 56));
+        }
+      }
+    }
   }
 
   private static GatewayModel createEntry(Random random) {

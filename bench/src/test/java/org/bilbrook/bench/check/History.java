@@ -118,7 +118,7 @@ final class History {
         batch.orders.stream().mapToLong(order -> order.trueTimeNs).max().orElseThrow() + 2 * MS;
     for (int i = 0; i < PARTICIPANT_COUNT; i++) {
       batch.deliveries[i] = new Delivery();
-      batch.deliveries[i].timeNs = batch.releaseTimeNs + i * 100 * US;
+      batch.deliveries[i].timeNs = batch.releaseTimeNs + i * 100L * US;
     }
     batch.orders.forEach(order -> order.outcomeTimeNs = batch.releaseTimeNs + 500 * US);
     batches.add(batch);
@@ -128,9 +128,10 @@ final class History {
   /** Adds batches 10 ms apart, each with two orders of every gateway, 100 µs apart. */
   History addRegularBatches(int batchCount, long offsetNs) {
     for (int i = 0; i < batchCount; i++) {
-      long batchOffsetNs = offsetNs + i * 10 * MS;
+      long batchOffsetNs = offsetNs + i * 10L * MS;
       var batchOrders = new Order[2 * GATEWAY_COUNT];
-      Arrays.setAll(batchOrders, j -> submitOrder(j % GATEWAY_COUNT, batchOffsetNs + j * 100 * US));
+      Arrays.setAll(
+          batchOrders, j -> submitOrder(j % GATEWAY_COUNT, batchOffsetNs + j * 100L * US));
       releaseBatch(batchOrders);
     }
     return this;

@@ -74,8 +74,8 @@ class ReportFiguresTest {
   void computesAccuracyGainAndWinRatios() {
     for (int raceId = 0; raceId < 400; raceId++) {
       int trueWinnerId = raceId % 2;
-      Order first = history.submitOrder(trueWinnerId, raceId * 10 * MS);
-      Order second = history.submitOrder(1 - trueWinnerId, raceId * 10 * MS + 5 * US);
+      Order first = history.submitOrder(trueWinnerId, raceId * 10L * MS);
+      Order second = history.submitOrder(1 - trueWinnerId, raceId * 10L * MS + 5 * US);
       for (Order order : List.of(first, second)) {
         order.raceId = raceId;
         order.meanErrorNs = order.gatewayId == 0 ? -10 * US : 0;
@@ -105,8 +105,8 @@ class ReportFiguresTest {
   void sharesExpectedWinsOfExactTiesAndDelaysDegradedRatios() {
     history.gateways.set(0, createDegradedGateway(SECOND));
     for (int raceId = 0; raceId < 800; raceId++) {
-      Order degraded = history.submitOrder(0, raceId * 10 * MS);
-      Order healthy = history.submitOrder(1, raceId * 10 * MS);
+      Order degraded = history.submitOrder(0, raceId * 10L * MS);
+      Order healthy = history.submitOrder(1, raceId * 10L * MS);
       degraded.raceId = raceId;
       healthy.raceId = raceId;
       boolean isDegradedFirst = raceId < 300 || raceId % 4 == 0;
@@ -244,7 +244,7 @@ class ReportFiguresTest {
     for (long offsetNs = -SECOND; offsetNs < 10 * SECOND; offsetNs += 10 * MS) {
       var orders = new Order[400];
       for (int i = 0; i < orders.length; i++) {
-        orders[i] = history.submitOrder(i % History.GATEWAY_COUNT, offsetNs + i * 25 * US);
+        orders[i] = history.submitOrder(i % History.GATEWAY_COUNT, offsetNs + i * 25L * US);
       }
       orders[0].raceId = history.batches.size();
       history.releaseBatch(orders);
@@ -263,8 +263,8 @@ class ReportFiguresTest {
             .toList();
     assertEquals(200_000, baseLoadSequences.size());
     assertEquals(1 + 200_000 + 1_000, lines.size());
-    assertEquals(200_501, baseLoadSequences.getLast() - baseLoadSequences.getFirst(), 1);
-    assertEquals(240_000, baseLoadSequences.get(100_000), 5_000);
+    assertEquals(200_501, (double) (baseLoadSequences.getLast() - baseLoadSequences.getFirst()), 1);
+    assertEquals(240_000, baseLoadSequences.get(100_000).doubleValue(), 5_000);
   }
 
   /** Corrected times are off by up to {@code maxErrorNs}; the model always says 16 µs. */
@@ -274,7 +274,8 @@ class ReportFiguresTest {
     for (int batchIndex = 0; batchIndex < 20_000; batchIndex++) {
       List<Order> orders = new ArrayList<>();
       for (int gatewayId = 0; gatewayId < History.GATEWAY_COUNT; gatewayId++) {
-        Order order = noisy.submitOrder(gatewayId, batchIndex * 450 * US + random.nextInt(200_000));
+        Order order =
+            noisy.submitOrder(gatewayId, batchIndex * 450L * US + random.nextInt(200_000));
         order.trueTimeNs -= random.nextInt(-maxErrorNs, maxErrorNs);
         orders.add(order);
       }
