@@ -3,31 +3,27 @@ package org.bilbrook.transport;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.transport.ByteQueuePool.Storage;
 
-/**
- * A contiguous FIFO of bytes on the heap. It allocates on first use and grows on demand, so that an
- * idle connection costs almost nothing; its owner bounds its size.
- */
+/** A contiguous FIFO of bytes in pooled heap storage. It grows on demand; its owner bounds it. */
 final class ByteQueue {
-  private static final byte[] EMPTY_ARRAY = {};
-  private static final int MIN_CAPACITY = 512;
-  private static final int RETAINED_CAPACITY = 16 * 1024;
-  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
-
-  private final UnsafeBuffer buffer = new UnsafeBuffer(EMPTY_ARRAY);
-  private ByteBuffer byteBuffer = ByteBuffer.wrap(EMPTY_ARRAY);
+  private final ByteQueuePool pool;
+  private Storage storage = Storage.EMPTY;
   private int head;
   private int tail;
-  private int peakSize;
+
+  ByteQueue(ByteQueuePool pool) {
+    this.pool = pool;
+  }
 
   /** Returns the storage; the content is in {@code [getHead(), getTail())}. */
   UnsafeBuffer getBuffer() {
-    return buffer;
+    return storage.buffer();
   }
 
   /** Returns a view whose position and limit enclose the content. */
   ByteBuffer getContent() {
-    return byteBuffer.limit(tail).position(head);
+    return isEmpty() ? ByteBuffer.allocate(0) : storage.byteBuffer().limit(tail).position(head);
   }
 
   int getHead() {
@@ -48,19 +44,21 @@ final class ByteQueue {
 
   /** Makes {@code length} bytes available at the tail, which may move the content. */
   void reserve(int length) {
-    int size = getSize();
-    peakSize = Math.max(peakSize, size + length);
-    if (length <= buffer.capacity() - tail) {
+    Storage source = storage;
+    int capacity = source.buffer().capacity();
+    if (length <= capacity - tail) {
       return;
     }
+    int size = getSize();
     // Half as much again as required keeps the cost of moving the content amortized constant.
     long requiredCapacity = size + size / 2L + length;
-    byte[] source = byteBuffer.array();
-    if (requiredCapacity > source.length) {
-      long capacity = Math.max(MIN_CAPACITY, Math.max(requiredCapacity, 2L * source.length));
-      setArray(new byte[(int) Math.min(capacity, MAX_CAPACITY)]);
+    if (requiredCapacity > capacity) {
+      storage = pool.acquire(requiredCapacity);
+      pool.release(source);
     }
-    System.arraycopy(source, head, byteBuffer.array(), 0, size);
+    if (size > 0) {
+      System.arraycopy(source.byteBuffer().array(), head, storage.byteBuffer().array(), 0, size);
+    }
     head = 0;
     tail = size;
   }
@@ -72,7 +70,7 @@ final class ByteQueue {
 
   void append(DirectBuffer source, int offset, int length) {
     reserve(length);
-    buffer.putBytes(tail, source, offset, length);
+    storage.buffer().putBytes(tail, source, offset, length);
     tail += length;
   }
 
@@ -80,32 +78,27 @@ final class ByteQueue {
   void append(ByteBuffer source) {
     int length = source.remaining();
     reserve(length);
-    source.get(byteBuffer.array(), tail, length);
+    source.get(storage.byteBuffer().array(), tail, length);
     tail += length;
   }
 
+  /** Returns the storage to the pool once the queue is empty. */
   void remove(int length) {
     head += length;
     if (head == tail) {
-      clear();
+      pool.release(storage);
+      abandon();
     }
   }
 
   void clear() {
+    remove(getSize());
+  }
+
+  /** Empties the queue without recycling its storage, to which a caller may still write. */
+  void abandon() {
+    storage = Storage.EMPTY;
     head = 0;
     tail = 0;
-  }
-
-  /** Releases storage of which less than a quarter was used since the last call. */
-  void trim() {
-    if (isEmpty() && buffer.capacity() > Math.max(RETAINED_CAPACITY, 4L * peakSize)) {
-      setArray(EMPTY_ARRAY);
-    }
-    peakSize = 0;
-  }
-
-  private void setArray(byte[] array) {
-    buffer.wrap(array);
-    byteBuffer = ByteBuffer.wrap(array);
   }
 }

@@ -55,8 +55,8 @@ public interface Connection {
 
   /**
    * Reserves queue space so that a message can be encoded in place, starting at index 0 of the
-   * result. The space is not zeroed. Any other send, claim or flush on this connection before
-   * {@link #commit(int)} abandons the claim.
+   * result. The space is zeroed. Any other send, claim or flush on this connection before {@link
+   * #commit(int)} abandons the claim.
    *
    * @return null where {@link #send(DirectBuffer, int, int)} would return false
    */

@@ -3,14 +3,22 @@ package org.bilbrook.transport;
 import java.util.ArrayDeque;
 import org.agrona.ErrorHandler;
 
-/** The connections of one network that have unflushed messages or undelivered events. */
+/**
+ * The connections of one network that have unflushed messages or undelivered events, and the
+ * storage of their queues.
+ */
 final class ConnectionScheduler {
   private final ArrayDeque<FramedConnection> flushQueue = new ArrayDeque<>();
   private final ArrayDeque<FramedConnection> eventQueue = new ArrayDeque<>();
+  private final ByteQueuePool queuePool = new ByteQueuePool();
   private final ErrorHandler handlerErrorObserver;
 
   ConnectionScheduler(ErrorHandler handlerErrorObserver) {
     this.handlerErrorObserver = handlerErrorObserver;
+  }
+
+  ByteQueuePool getQueuePool() {
+    return queuePool;
   }
 
   void scheduleFlush(FramedConnection connection) {

@@ -21,10 +21,10 @@ abstract class FramedConnection implements Connection {
   }
 
   /** Framed messages that the subclass has not taken yet. */
-  final ByteQueue outbound = new ByteQueue();
+  final ByteQueue outbound;
 
   /** An incomplete frame, or the frames that were read before reading was disabled. */
-  private final ByteQueue inbound = new ByteQueue();
+  private final ByteQueue inbound;
 
   private final UnsafeBuffer claimBuffer = new UnsafeBuffer();
   private final ConnectionScheduler scheduler;
@@ -42,6 +42,8 @@ abstract class FramedConnection implements Connection {
 
   FramedConnection(ConnectionScheduler scheduler, InetSocketAddress remoteAddress) {
     this.scheduler = scheduler;
+    this.outbound = new ByteQueue(scheduler.getQueuePool());
+    this.inbound = new ByteQueue(scheduler.getQueuePool());
     this.remoteAddress = remoteAddress;
   }
 
@@ -55,7 +57,40 @@ abstract class FramedConnection implements Connection {
   abstract void onReadStateChanged();
 
   @Override
+  public boolean send(DirectBuffer buffer, int offset, int length) {
+    return send(buffer, offset, 0, buffer, offset, length);
+  }
+
+  @Override
+  public boolean send(
+      DirectBuffer header,
+      int headerOffset,
+      int headerLength,
+      DirectBuffer body,
+      int bodyOffset,
+      int bodyLength) {
+    if (!reserveFrame(headerLength + bodyLength)) {
+      return false;
+    }
+    int index = outbound.getTail() + FRAME_HEADER_LENGTH;
+    outbound.getBuffer().putBytes(index, header, headerOffset, headerLength);
+    outbound.getBuffer().putBytes(index + headerLength, body, bodyOffset, bodyLength);
+    commit(headerLength + bodyLength);
+    return true;
+  }
+
+  @Override
   public final @Nullable MutableDirectBuffer claim(int maxLength) {
+    if (!reserveFrame(maxLength)) {
+      return null;
+    }
+    claimBuffer.wrap(outbound.getBuffer(), outbound.getTail() + FRAME_HEADER_LENGTH, maxLength);
+    // The storage has held other connections' messages, which unwritten padding must not reveal.
+    claimBuffer.setMemory(0, maxLength, (byte) 0);
+    return claimBuffer;
+  }
+
+  private boolean reserveFrame(int maxLength) {
     claimedLength = -1;
     if (maxLength < 0) {
       throw new IllegalArgumentException("message length " + maxLength + " is negative");
@@ -64,12 +99,11 @@ abstract class FramedConnection implements Connection {
     if (isClosed()
         || (queuedBytes > 0
             && (long) queuedBytes + FRAME_HEADER_LENGTH + maxLength > maxQueuedBytes)) {
-      return null;
+      return false;
     }
     outbound.reserve(FRAME_HEADER_LENGTH + maxLength);
-    claimBuffer.wrap(outbound.getBuffer(), outbound.getTail() + FRAME_HEADER_LENGTH, maxLength);
     claimedLength = maxLength;
-    return claimBuffer;
+    return true;
   }
 
   @Override
@@ -90,6 +124,7 @@ abstract class FramedConnection implements Connection {
   @Override
   public final void flush() {
     claimedLength = -1;
+    claimBuffer.wrap(0, 0);
     if (state == State.CONNECTED || state == State.DRAINING) {
       writeOutbound();
     }
@@ -156,7 +191,7 @@ abstract class FramedConnection implements Connection {
       closeReason = reason;
     }
     state = State.CLOSED;
-    outbound.clear();
+    outbound.abandon();
     closeStream();
     scheduler.scheduleEvents(this);
   }
@@ -248,14 +283,6 @@ abstract class FramedConnection implements Connection {
       isFlushScheduled = true;
       scheduler.scheduleFlush(this);
     }
-  }
-
-  /** Releases queue storage that a past burst required. */
-  void trimBuffers() {
-    claimedLength = -1;
-    claimBuffer.wrap(0, 0);
-    outbound.trim();
-    inbound.trim();
   }
 
   private boolean isDelivering() {

@@ -38,7 +38,7 @@ final class NioConnection extends FramedConnection {
   private final @Nullable Acceptor acceptor;
 
   /** TLS records that the socket did not accept. */
-  private final ByteQueue unsentRecords = new ByteQueue();
+  private final ByteQueue unsentRecords;
 
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
@@ -58,6 +58,7 @@ final class NioConnection extends FramedConnection {
     super(network.getScheduler(), remoteAddress);
     this.network = network;
     this.buffers = network.getBuffers();
+    this.unsentRecords = new ByteQueue(network.getScheduler().getQueuePool());
     this.channel = channel;
     this.security = security;
     this.acceptor = acceptor;
@@ -145,13 +146,6 @@ final class NioConnection extends FramedConnection {
   }
 
   @Override
-  public boolean send(DirectBuffer buffer, int offset, int length) {
-    return canWriteThrough(length)
-        ? writeThrough(buffer, offset, 0, buffer, offset, length)
-        : super.send(buffer, offset, length);
-  }
-
-  @Override
   public boolean send(
       DirectBuffer header,
       int headerOffset,
@@ -197,12 +191,6 @@ final class NioConnection extends FramedConnection {
     if (isConnected() || isDraining()) {
       updateInterest();
     }
-  }
-
-  @Override
-  void trimBuffers() {
-    super.trimBuffers();
-    unsentRecords.trim();
   }
 
   private void finishConnect() throws IOException {
@@ -270,7 +258,8 @@ final class NioConnection extends FramedConnection {
       } else if (engine != null) {
         handshake = null;
         hasDeadline = false;
-        var establishedCodec = new TlsRecordCodec(engine, buffers);
+        var establishedCodec =
+            new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
         establish(current.getPeerName(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());

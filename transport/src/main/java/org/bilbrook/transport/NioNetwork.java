@@ -269,13 +269,13 @@ public final class NioNetwork implements Network {
   private void runMaintenance(long nowNs) {
     nextMaintenanceTimeNs = nowNs + MAINTENANCE_INTERVAL_NS;
     isHandlerErrorLogged = false;
-    boolean isTrimDue = ++maintenancePassCount % MAINTENANCE_PASSES_PER_TRIM == 0;
+    if (++maintenancePassCount % MAINTENANCE_PASSES_PER_TRIM == 0) {
+      scheduler.getQueuePool().trim();
+    }
     for (SelectionKey key : selector.keys()) {
       if (key.attachment() instanceof NioConnection connection) {
         connection.checkDeadline(nowNs);
-        if (isTrimDue) {
-          connection.trimBuffers();
-        }
+
       } else {
         ((NioListener) key.attachment()).resumeAccepting();
       }

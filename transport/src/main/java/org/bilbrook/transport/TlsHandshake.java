@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  * object while a step runs.
  */
 final class TlsHandshake {
+  // Not the pool of the network, because steps run on other threads.
+  private final ByteQueuePool queuePool = new ByteQueuePool();
+
   /** Bytes from the peer; after the last step, the start of its application data. */
-  final ByteQueue input = new ByteQueue();
+  final ByteQueue input = new ByteQueue(queuePool);
 
   /** Bytes for the peer, including the alert after a failure. */
-  final ByteQueue output = new ByteQueue();
+  final ByteQueue output = new ByteQueue(queuePool);
 
   private final Security security;
   private @Nullable SSLEngine engine;

@@ -11,11 +11,12 @@ import javax.net.ssl.SSLException;
 final class TlsRecordCodec {
   private final SSLEngine engine;
   private final IoBuffers buffers;
-  private final ByteQueue incompleteRecord = new ByteQueue();
+  private final ByteQueue incompleteRecord;
   private boolean hasControlOutput;
   private boolean isClosedByPeer;
 
-  TlsRecordCodec(SSLEngine engine, IoBuffers buffers) {
+  TlsRecordCodec(SSLEngine engine, IoBuffers buffers, ByteQueuePool queuePool) {
+    this.incompleteRecord = new ByteQueue(queuePool);
     this.engine = engine;
     this.buffers = buffers;
   }

@@ -111,6 +111,19 @@ class NioNetworkTest {
   }
 
   @Test
+  void claimedSpaceRevealsNoEarlierMessage() {
+    Connection connection = connectPair(false);
+    connection.send(MESSAGE, 0, 3);
+    connection.flush();
+
+    connection.claim(8).putByte(0, (byte) 9);
+    connection.commit(3);
+    waitUntil(() -> server.messages.size() == 2);
+
+    assertArrayEquals(new byte[] {9, 0, 0}, server.messages.get(1));
+  }
+
+  @Test
   void reportsClientNameUnderMutualTls() {
     InetSocketAddress address = listen(Security.forMutualServer(SERVER_MATERIAL));
 
