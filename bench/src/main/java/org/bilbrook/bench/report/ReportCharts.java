@@ -125,7 +125,7 @@ record ReportCharts(Report.Details details) {
                 "declared bound",
                 GREY,
                 toPoints(points, ClockPoint::seconds, ClockPoint::declaredBoundUs))
-            .addLine(
+            .addDots(
                 "true error", ORANGE, toPoints(points, ClockPoint::seconds, ClockPoint::trueUs))
             .addLine("learned", BLUE, toPoints(points, ClockPoint::seconds, ClockPoint::learnedUs));
     int startIndex = 0;
