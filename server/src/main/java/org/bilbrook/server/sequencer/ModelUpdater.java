@@ -89,7 +89,7 @@ final class ModelUpdater {
   /**
    * Collects a finished computation and starts the next one that is due.
    *
-   * @param loggedModel the committed model; the same array for as long as it is unchanged
+   * @param loggedModel the committed model, or an empty array
    */
   void updateModel(long nowNs, boolean isLeader, byte[] loggedModel) {
     if (computation != null) {
@@ -105,7 +105,7 @@ final class ModelUpdater {
   }
 
   private void prepareLoggedModel(byte[] loggedModel) {
-    if (loggedModel == followedModel || loggedModel.length == 0) {
+    if (Arrays.equals(loggedModel, followedModel) || loggedModel.length == 0) {
       return;
     }
     followedModel = loggedModel;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -36,7 +35,7 @@ final class OrderMerger {
   private static final int MAX_DISTINCT_RUN_COUNT = 8192;
 
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
-  private final IntUnaryOperator maxPayloadLengths = id -> queues[id].getMaxPayloadLength();
+
   private final int[] batchRecordCounts = new int[Limits.MAX_GATEWAY_COUNT];
   private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
   private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
@@ -189,7 +188,9 @@ final class OrderMerger {
       long batchNumber,
       long firstSequence) {
     times.selectKeys(
-        closedThroughNs - model.getMaxEarlyShiftNs(), runs.getRecordBytes(), maxPayloadLengths);
+        closedThroughNs - model.getMaxEarlyShiftNs(),
+        runs.getRecordBytes(),
+        id -> queues[id].getMaxPayloadLength());
     orderCount = times.getSelectedCount();
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;

@@ -116,7 +116,7 @@ final class ReplicatedState {
     return horizonNs;
   }
 
-  /** Returns the model in force, as the same array until it changes; empty before the first. */
+  /** Returns the model in force; empty before the first. */
   byte[] getEncodedModel() {
     return encodedModel;
   }
