@@ -44,3 +44,10 @@ error of 0.042 and win ratios of 0.72 to 1.35, against 0.006 and 0.81 to 1.28.
 
 A basket shares one reading, so the rate counts distinct stamps. Baskets of varying size make the
 true residual a little wider than the formula says.
+
+## A step exposed a gap
+
+With an undeclared step of -500 µs, the checker found 14 pairs that broke the declared bounds. The
+orders stamped just before the step were honest, but were handed the times of those just after it,
+and the bound widened only after several readings had refuted the report. A frame whose own reading
+is an outlier now covers that deviation at once.

@@ -78,3 +78,15 @@ accuracy. Over the 30 s of `peak.toml` one model was enough.
 The pass may exchange two keys that differ by less than their pair's margin. Adding half of the
 largest margin to both gateways would let one very wide clock loosen every precise clock's declared
 bound, so the margin is divided in proportion to the two standard deviations.
+
+## On the running cluster
+
+`cycles.toml` for 15 s, with all nodes and the load on one busy 32-core machine: accuracy 0.702
+against 0.650 for raw stamps and 0.667 for the reference (gain 3.0), threshold 0.559, calibration
+error 0.005, 8 models, and no probability violation. The simulation had predicted 0.703 and 0.558.
+
+That run had 2 reported-bound inversions among 22.6 million orders. In its sample, 6 of 290,000
+orders were up to 8% further from true time than their reported bound. Each came from a clock whose
+offset opposes its skewed jitter, such as an offset of +14 µs with jitter down to -38 µs under a
+bound of 35 µs. Removing the offset exposes the whole tail, so subtracting the true offset would do
+the same. Only `strict_reported_bounds` excludes this, and the declared bounds cover it.
