@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures of processes and networks. All durations are virtual. */
 class ElectionTest {
-  private static final int TIMEOUT_MS = SETTINGS.electionTimeoutMs();
+  private static final long TIMEOUT_MS = SETTINGS.electionTimeoutMs();
 
   private final SimulatedLogCluster cluster = startCluster(3, SETTINGS);
   private final SimulatedReplica leader = cluster.findLeader();

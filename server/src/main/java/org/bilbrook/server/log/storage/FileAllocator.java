@@ -52,7 +52,7 @@ final class FileAllocator {
         return 0;
       }
       int errorNumber = (int) FALLOCATE.invokeExact(descriptor, 0L, length);
-      int unused = (int) CLOSE.invokeExact(descriptor);
+      int _ = (int) CLOSE.invokeExact(descriptor);
       return errorNumber;
     } catch (Throwable e) {
       throw new IOException("posix_fallocate could not be called", e);

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk {
   private static final int BLOCK_LENGTH = 4096;
+  private static final @Nullable OpenOption DIRECT = findDirectOption();
   private static final ByteBuffer ZEROS = BufferUtil.allocateDirectAligned(256 << 10, BLOCK_LENGTH);
 
   private final Path directory;
@@ -164,10 +164,20 @@ public final class FileDisk implements Disk {
     return directory.toString();
   }
 
+  /** By name, because the compiler's warning about this JDK-specific class cannot be suppressed. */
+  private static @Nullable OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      return null;
+    }
+  }
+
   private FileChannel openChannel(Path path, OpenOption... options) throws IOException {
-    if (isDirectIoAligned) {
+    if (isDirectIoAligned && DIRECT != null) {
       var directOptions = new HashSet<OpenOption>(List.of(options));
-      directOptions.add(ExtendedOpenOption.DIRECT);
+      directOptions.add(DIRECT);
       try {
         return FileChannel.open(path, directOptions);
       } catch (IOException | UnsupportedOperationException e) {

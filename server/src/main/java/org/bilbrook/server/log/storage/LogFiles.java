@@ -77,7 +77,10 @@ public final class LogFiles {
 
   /** Completes the checksum of a buffer from {@link #allocateContent}. */
   static byte[] finishContent(ByteBuffer content) {
-    return content.putInt(0, computeChecksum(content.array())).array();
+    byte[] bytes = new byte[content.capacity()];
+    content.get(0, bytes);
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(computeChecksum(bytes));
+    return bytes;
   }
 
   /**

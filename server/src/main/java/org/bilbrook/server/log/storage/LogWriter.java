@@ -1,6 +1,7 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.Agent;
@@ -25,9 +26,10 @@ public final class LogWriter implements Agent {
   private final ByteBuffer block;
   private final UnsafeBuffer blockBuffer;
 
+  private final AtomicLong writeCount = new AtomicLong();
+
   private volatile Metadata requestedMetadata;
   private volatile Metadata durableMetadata;
-  private volatile long writeCount;
   private Disk.@Nullable File file;
   private long fileSegmentNumber = -1;
 
@@ -62,7 +64,7 @@ public final class LogWriter implements Agent {
 
   /** Returns the number of completed writes, by which another thread detects a hung disk. */
   public long getWriteCount() {
-    return writeCount;
+    return writeCount.get();
   }
 
   @Override
@@ -169,6 +171,6 @@ public final class LogWriter implements Agent {
   }
 
   private void countWrite() {
-    writeCount = writeCount + 1;
+    writeCount.incrementAndGet();
   }
 }

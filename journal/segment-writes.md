@@ -1,0 +1,44 @@
+# How segments are written
+
+## Problem
+
+The write is about three quarters of a commit. The test machine's virtual disk has a write-back
+cache and no FUA, so each synchronous write is a write and a flush, and three replicas queue on it.
+
+## Options
+
+A C program with three writers, 48 KB each every 0.5 ms, `O_DIRECT | O_DSYNC`. The figures are the
+time until two of the three have finished, in microseconds, on the shared 32-core machine.
+
+First, the duration of single writes, one run each:
+
+| File | p50 | p99 |
+|---|---|---|
+| Growing | 819 | 2486 |
+| `fallocate` | 618 | 1635 |
+| Filled with zeros in the background, 1 MiB writes, unpaced | 578 | 2890 |
+| The same through the page cache | 733 | 2169 |
+| Filled before the run (the floor, and what a recycled file gives) | 448 | 1558 |
+
+The wrong conclusion was that filling in the background is worse than `fallocate`, and the first
+version only allocated. The tail came from the burst: three fills of 32 MiB at once occupy the disk
+for a tenth of the time. Then from the scheduled time, with group commit, two runs each:
+
+| File | p50 | p99 |
+|---|---|---|
+| `fallocate` | 537, 573 | 2665, 1171 |
+| Filled in paced 128 KiB steps | 439, 394 | 1128, 922 |
+| Filled in 64 KiB steps right after the writer's own write | 448, 381 | 1002, 1194 |
+| Filled before the run | 393, 390 | 865, 938 |
+
+Timing each step after a write gained nothing over plain pacing. Half as many writes of twice the
+size were slower, not faster (p50 640 and 644 allocated, 496 and 514 paced), against our guess that
+the queue of flushes dominated.
+
+## Choice
+
+Fill in 256 KiB steps every 1.5 ms, about 170 MB/s. Filling doubles the bytes written, so when the
+log grows faster than that, files are only allocated. Retention recycles a deleted segment's file,
+which needs no filling; stale records in it carry other positions and are ignored.
+
+Reads use `O_DIRECT` too, so that nothing depends on the page cache agreeing with direct writes.
