@@ -42,7 +42,7 @@ ring buffer from which it is written, sent and delivered.
 Hand-offs and the network cost SOFAJRaft 0.5 ms at best, as much as the write itself, and ours
 0.12 to 0.16 ms. The rest of ours is the disk (see segment-writes.md). On a separate 8-core virtual
 machine the gap on tmpfs was wider (p50 2.6 to 3.6 ms against 0.16 to 0.19 ms), and SOFAJRaft
-changed leader during five of its six runs there. Part of its garbage is the adapter's: it copies
+needed two to six terms in five of its six runs there. Part of its garbage is the adapter's: it copies
 through protobuf byte arrays, and could be tuned, but the hand-offs would stay.
 
 ## Choice
@@ -53,7 +53,7 @@ Our own engine. Speed was not the only reason:
 - The gate is a state of the protocol instead of a filter on a library's RPCs.
 - A leadership's entries commit as a prefix by construction, so no void entries are needed.
 
-The cost is about 1,700 lines of consensus code that nobody else has tested. Against that stand
+The cost is about 2,000 lines of consensus code that nobody else has tested. Against that stand
 the Spin model, and 21,000 simulated seeds with 20 million commits and 213,000 leaderships.
 
 ## Decisions inside it

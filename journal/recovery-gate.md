@@ -44,7 +44,7 @@ model.
 
 Each weakening has a counterexample with a single restart:
 
-| Planted bug | What goes wrong |
+| Planted bug | The hazard that it stands for |
 |---|---|
 | No gate; voting below the floor | A lagging replica is elected with the restored one's vote |
 | The vote is not spent | A forgotten vote makes two leaders in one term |

@@ -42,3 +42,18 @@ log grows faster than that, files are only allocated. Retention recycles a delet
 which needs no filling; stale records in it carry other positions and are ignored.
 
 Reads use `O_DIRECT` too, so that nothing depends on the page cache agreeing with direct writes.
+
+## In the real log
+
+`CommitBenchmark` (see consensus-engine.md) on an 8-core virtual machine, alternating, three runs:
+
+| Microseconds | p50 | p99 |
+|---|---|---|
+| Allocated only | 804, 594, 578 | 2447, 1912, 1930 |
+| Paced filling | 2431, 362, 412 | 8095, 1467, 2115 |
+| Paced filling, consensus thread blocking instead of polling | 697, 750, 715 | 3837, 3655, 3425 |
+
+Filling gains about 0.2 ms at the median and nothing certain at p99. We have no explanation for its
+first run; that machine had such runs with either version. Polling gains 0.3 ms for half a core on
+each replica. At 500 MB/s on each of three replicas, two runs had p50 1.8 and 1.6 ms, and p99 263
+and 6.5 ms: one disk holds that rate, with little to spare.

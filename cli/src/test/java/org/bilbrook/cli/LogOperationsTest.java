@@ -51,7 +51,7 @@ class LogOperationsTest {
   }
 
   @Test
-  void transfersLeadershipAndReplacesReplicaWhileTrading() throws Exception {
+  void replacesReplicaAndThenLosesZoneWhileTrading() throws Exception {
     LocalNode replaced = replicas.get(2);
     try (var sender = new OrderSender(credentials, 0);
         var feed = new FeedRecorder(credentials)) {
@@ -69,7 +69,12 @@ class LogOperationsTest {
       runSuccessfully("status", configOption, "--wait=90s");
       runSuccessfully("log", "scrub", configOption);
 
-      replicas.get(0).kill();
+      // The new replica is now needed for a majority. The leader's whole zone is lost at once.
+      runSuccessfully("log", "transfer", configOption, replicas.get(0).getName());
+      String zone = replicas.get(0).getConfig().zone();
+      cluster.getNodes().stream()
+          .filter(node -> node.getConfig().zone().equals(zone))
+          .forEach(LocalNode::sendKill);
       sender.awaitAcknowledgements(ORDER_COUNT);
       sender.finishSending();
       List<String> expected = OrderSender.mergeAcknowledgements(1, sender);

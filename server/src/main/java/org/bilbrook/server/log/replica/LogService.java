@@ -90,7 +90,7 @@ public final class LogService implements AutoCloseable {
           EventLoop.start(
               "log-consensus",
               consensusNetwork,
-              IdlePolicy.valueOf(System.getProperty("log.idle", "LOW_LATENCY")),
+              IdlePolicy.LOW_LATENCY,
               errorHandler,
               List.of(replica.getConsensus()));
       resources.push(consensusLoop);
