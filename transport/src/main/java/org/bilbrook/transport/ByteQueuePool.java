@@ -13,7 +13,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class ByteQueuePool {
   private static final int MIN_CAPACITY = 512;
-  private static final int MAX_CAPACITY = 1 << 30;
+  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
+
+  // The queue of a slow peer can be huge, so larger storage is left to the garbage collector.
+  private static final int MAX_POOLED_CAPACITY = 4 << 20;
+  private static final long MAX_POOLED_BYTES = 32 << 20;
 
   /** Two views of one array. */
   record Storage(UnsafeBuffer buffer, ByteBuffer byteBuffer) {
@@ -30,6 +34,8 @@ final class ByteQueuePool {
   /** The lowest size of each stack since the last trim. */
   private final int[] unusedCounts = new int[Integer.SIZE];
 
+  private long pooledBytes;
+
   ByteQueuePool() {
     for (int i = 0; i < unusedCounts.length; i++) {
       stacks.add(new ArrayDeque<>(1));
@@ -38,16 +44,26 @@ final class ByteQueuePool {
 
   Storage acquire(long minCapacity) {
     int capacity = (int) Math.max(MIN_CAPACITY, Math.min(MAX_CAPACITY, minCapacity));
+    if (capacity > MAX_POOLED_CAPACITY) {
+      return Storage.create(capacity);
+    }
     int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(capacity - 1);
     ArrayDeque<Storage> stack = stacks.get(sizeClass);
     Storage storage = stack.pollFirst();
     unusedCounts[sizeClass] = Math.min(unusedCounts[sizeClass], stack.size());
-    return storage != null ? storage : Storage.create(1 << sizeClass);
+    if (storage == null) {
+      return Storage.create(1 << sizeClass);
+    }
+    pooledBytes -= storage.buffer.capacity();
+    return storage;
   }
 
   void release(Storage storage) {
     int capacity = storage.buffer.capacity();
-    if (capacity > 0) {
+    if (capacity > 0
+        && capacity <= MAX_POOLED_CAPACITY
+        && pooledBytes + capacity <= MAX_POOLED_BYTES) {
+      pooledBytes += capacity;
       stacks.get(Integer.numberOfTrailingZeros(capacity)).addFirst(storage);
     }
   }
@@ -57,7 +73,7 @@ final class ByteQueuePool {
     for (int sizeClass = 0; sizeClass < unusedCounts.length; sizeClass++) {
       ArrayDeque<Storage> stack = stacks.get(sizeClass);
       for (int i = 0; i < unusedCounts[sizeClass]; i++) {
-        stack.removeLast();
+        pooledBytes -= stack.removeLast().buffer.capacity();
       }
       unusedCounts[sizeClass] = stack.size();
     }
