@@ -95,10 +95,10 @@ final class DegradationDetector {
     // The followed error is an inference. It is corrected for whether or not it is flagged, so an
     // error that is harmless by the market's standard is not worth the risk of a false flag.
     double slackNs = MIN_SLACK_NS + 2 * estimator.asymmetry.getDeviationNs();
-    double thresholdNs = Math.max(boundNs + slackNs, 1.5 * maxDeviationNs);
+    double thresholdNs =
+        Math.max(boundNs + slackNs + estimator.getPathChangeNs(), 1.5 * maxDeviationNs);
     return estimator.asymmetry.isSettled()
-        && Math.abs(estimator.getFollowedErrorNs() + jitterNs)
-            > thresholdNs + estimator.getPathChangeNs();
+        && Math.abs(estimator.getFollowedErrorNs() + jitterNs) > thresholdNs;
   }
 
   private void testDeviation(OffsetEstimator estimator, long nowNs) {

@@ -1,0 +1,47 @@
+# Declared bounds
+
+## Problem
+
+With a true report, the bound must hold for every one of 100 million orders, and still be at most 1.5
+times the report at the median.
+
+## Options
+
+1. **The reported interval cut by the causal bracket,** as first designed. The bracket confines the
+   probe's reading, not an order's stamp. Using it needs a limit on jitter, and a learned limit is
+   beaten by a clock with rare outliers at the edge of its report. It is also wider than a typical
+   report, so it would rarely cut anything. Not built.
+2. **Reported bound + |correction|.** True time is within the report of the stamp, so it is within
+   this of the corrected time, whatever was learned and however wrong the ingress's own clock is.
+
+The second is used. With the leader's additions its ratio to the report, on the cluster, was 1.28 at
+p50 and 1.52 at p99 in `degrade.toml`, and 1.12 and 1.38 in `cycles.toml`. A firm that reports 2 ms
+gets 2 ms, even if the probes show better.
+
+## Clocks in doubt
+
+Without a usable report, the bound comes from causality.
+
+| Bracket | Result |
+|---|---|
+| Intersection of recent probes, widened at 1,000 ppm | Broken for over 50 ms by a 520 µs slew at chrony's default limit of 83,333 ppm, which left one end stale without contradicting it |
+| The latest probe alone | Held, but was 2 to 4 ms on a loaded cluster, because it includes the frame's queueing |
+| **Intersection, widened at 100,000 ppm** | Held in the same test; 1.5 to 2.7 ms on a cluster under twice that load, with the leader's additions |
+
+A jump in jitter from 3 to 125 µs broke the bound twice just after the flag, before the jitter model
+had grown. Three times the largest recent outlier is now added.
+
+## The step that broke the promise
+
+A `degrade.toml` run had 14 true-time violations at an undeclared step of -500 µs. The misreported
+orders are exempt, but the truthful orders before them in the same frame are not, and sorting handed
+those the early times. Two changes followed. The first frame's bound covers its probe's deviation,
+without waiting for a flag. And the ingress raises a stamp that is further out of sequence than jitter
+explains to the latest time before it, so that earlier orders keep their own times.
+
+## Strict mode
+
+`strict_reported_bounds` allows only corrections under which no causally possible error exceeds the
+report. In `simulate`, its accuracy equalled that of raw stamps on `peak.toml` (57.5% against 84.3%)
+and on `asymmetric.toml` (65.2% against 82.1%), because the paths are longer than the bounds. So it is
+off by default.

@@ -1,0 +1,83 @@
+# Estimating a gateway's clock offset
+
+## Problem
+
+Races are decided by offset errors of 1 to 2 µs. Probes pass through two polling loops that each
+serve about 100 sockets. In a recording of every probe of a `degrade.toml` run (600 gateways, about
+450 probes a second each, host load average 57 on 32 cores), one gateway's transit times were:
+
+| µs | Minimum | p1 | p10 | p50 | p90 |
+|---|---|---|---|---|---|
+| Uplink | 69 | 77 | 103 | 910 | 4,033 |
+| Downlink | 72 | 76 | 82 | 100 | 150 |
+
+The floors are sharp and nearly equal, but almost no probe is fast in both directions.
+
+## Options
+
+The recording was replayed through each estimator, with the true error beside each probe. The figure
+is the error over 21 s of 588 healthy gateways, net of the market-wide mean.
+
+| Estimator | RMS, µs | Worst gateway |
+|---|---|---|
+| Kalman filter on whole probes, weighted by round trip (the original design; not tuned) | 13.7 | 43.9 |
+| The probe with the shortest round trip of the last second | 8.6 | 16.4 |
+| Each direction's envelope, on the clock reading alone | 3.1 | 9.5 |
+| **Each direction's envelope, on a monotonic reading that is a free-running oscillator** | **1.6** | **4.3** |
+| The same, when the monotonic clock follows the disciplined clock's wander | 2.6 | 7.7 |
+
+The monotonic reading costs 8 bytes a frame. It takes jitter out of the envelopes, and it is the only
+way to learn a jitter of 2 µs, or its shape, under 900 µs of queueing. It is tracked like any remote
+clock, with its own origin and rate, so forging it gains nothing that forging the held time does not.
+
+The last row is the realistic one for Linux, where the daemon slews both clocks. The benchmark's
+default is the row above it.
+
+## The first version trusted its fit too early
+
+It fitted the widest band between the envelopes, and fixed the asymmetry baseline after 20 blocks of
+50 ms. It passed every synthetic test. On the recording, a cold JVM gave uplink minima of 0.5 to 14 ms
+for seconds, and a line through three such points had any slope up to the 1,000 ppm limit.
+
+| | First version | Each fit estimates its own error |
+|---|---|---|
+| Gateways flagged in warm-up | 4 | 0 |
+| Largest lasting bias, µs | 51.5 | 3.8 |
+| Samples (one per gateway and 50 ms) whose error plus 2σ left the reported bound | 8,245 | 316 |
+| Published deviation against the real one, µs | 10.2 against 3.8 | 2.9 against 1.5 |
+
+The error estimate comes from the spacing of the five lowest minima and the regression's leverage. It
+shrinks the correction, weights the baseline and widens the detector's threshold. It is deliberately
+high, so 0.45 of it is published; calibration error on the cluster went from 0.18 to 0.015.
+
+## Other failures
+
+- **A route change was taken for a ramp.** When the last fast uplink block reached the old end of the
+  window, a line tilted by 35 ppm fitted as wide a band as the true one. The previous rate now competes
+  with the band's, by how many minima each puts on the envelopes.
+- **A step of the monotonic clock was taken for a route change.** One envelope was from before the
+  step and one from after, so the round trip seemed to fall. A horizon is now rejected if its round
+  trip is well below that of any single block.
+- **Selecting the horizon by squared prediction error** was rejected before it was built: a short
+  horizon that follows one-sided queueing would win. The loss counts only predictions that put a
+  minimum below the path's delay, which queueing cannot cause.
+
+## What did not matter
+
+RMS error of gateways 100 to 599 on the same recording, against 1.48 µs at the time:
+
+| Change | µs |
+|---|---|
+| Coarse blocks twice as long | 1.47 |
+| Twice as many coarse blocks | 1.53 |
+| The lowest minimum alone as the floor | 1.50 |
+| Half the process noise in the reading filter | 1.49 |
+
+Extrapolating each floor downwards by 0.3 of its scatter, to offset deeper queueing, went from 1.59 to
+1.52 µs on a second recording and from 1.39 to 1.48 on the first. It was dropped.
+
+## Cost
+
+Fitting five horizons at each block cost 900 ns a probe, 68% of it in the fits. The search over all
+rates and the two slew horizons now run only while a clock is off its line: 350 ns a probe, with no
+allocation, on a shared host. The error also fell, from 1.48 to 1.41 µs.
