@@ -181,7 +181,7 @@ public final class TreeBenchmark {
     var watermark = new ReleasedWatermark();
     TreeNode replayNode = createNode(relay);
     replayAgents.add(
-        new RelayReplayAgent(replayNode, () -> registry, watermark, new DeliveryRecorder()));
+        new RelayReplayAgent(replayNode, 0, () -> registry, watermark, new DeliveryRecorder()));
     threads.startThread(replayNode.network(), IdlePolicy.BLOCKING, replayAgents.getLast());
     TreeNode node = createNode(relay);
     var worker = new RelayWorker(node, 0, () -> registry, watermark, new DeliveryRecorder());

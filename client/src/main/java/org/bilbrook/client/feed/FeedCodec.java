@@ -117,10 +117,6 @@ public final class FeedCodec {
     return encoder;
   }
 
-  public MessageHeaderEncoder getHeaderEncoder() {
-    return headerEncoder;
-  }
-
   /** Returns the buffer into which the next outbound message is encoded, at offset 0. */
   public MutableDirectBuffer getSendBuffer() {
     return sendBuffer;

@@ -3,15 +3,15 @@ package org.bilbrook.server.config;
 /**
  * Derives the TCP port of each service from a node's base port.
  *
- * <p>Every node has the admin, HTTP and replay ports. A replica has six more. An ingress or a relay
- * has {@link #PORTS_PER_WORKER} more for each worker.
+ * <p>Every node has the admin and HTTP ports. A replica has seven more. An ingress or a relay has
+ * {@link #PORTS_PER_WORKER} more for each worker.
  */
 public record NodePorts(int basePort) {
   /** Number of ports of a replica. */
   public static final int REPLICA_PORT_COUNT = 9;
 
   /** Number of consecutive ports of each ingress or relay worker. */
-  public static final int PORTS_PER_WORKER = 3;
+  public static final int PORTS_PER_WORKER = 4;
 
   private static final int FIRST_WORKER_OFFSET = 3;
 
@@ -62,7 +62,7 @@ public record NodePorts(int basePort) {
     return basePort + 7;
   }
 
-  /** Committed batches from a replica to relays, or from a relay to participants. */
+  /** Committed batches from a replica to relays. */
   public int getReplayPort() {
     return basePort + 2;
   }
@@ -75,6 +75,11 @@ public record NodePorts(int basePort) {
   /** The port after {@link #getFirmPort}, for a second kind of connection from firms. */
   public int getSecondFirmPort(int workerIndex) {
     return getFirmPort(workerIndex) + 1;
+  }
+
+  /** The port at which the replay thread of a relay worker accepts firms. */
+  public int getFirmReplayPort(int workerIndex) {
+    return getFirmPort(workerIndex) + 3;
   }
 
   /** The port at which a relay worker accepts child relays. */

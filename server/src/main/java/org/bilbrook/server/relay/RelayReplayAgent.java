@@ -10,7 +10,10 @@ import org.bilbrook.server.release.ReplayAccount;
 import org.bilbrook.server.release.ReplayServer;
 import org.bilbrook.server.release.TreeNode;
 
-/** The replay thread of a relay: serves firms up to the released watermark, at a limited rate. */
+/**
+ * The replay thread of a relay worker: serves firms up to the released watermark, at a limited
+ * rate.
+ */
 public final class RelayReplayAgent implements Agent {
   /** A firm may run this far ahead of its rate, which covers the thread's timer resolution. */
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -23,9 +26,10 @@ public final class RelayReplayAgent implements Agent {
   private final Int2ObjectHashMap<FirmAccount> accounts = new Int2ObjectHashMap<>();
   private final AtomicLong replayedBatchCount = new AtomicLong();
 
-  /** Listens on the relay's replay port, on the network of {@code node}. */
+  /** Listens on the replay port of worker {@code workerIndex}, on the network of {@code node}. */
   public RelayReplayAgent(
       TreeNode node,
+      int workerIndex,
       Supplier<FirmRegistry> registry,
       ReleasedWatermark watermark,
       DeliveryRecorder recorder) {
@@ -36,9 +40,9 @@ public final class RelayReplayAgent implements Agent {
     acceptor =
         new FirmAcceptor(
             node,
-            node.config().ports().getReplayPort(),
+            node.config().ports().getFirmReplayPort(workerIndex),
             registry,
-            2 * node.settings().maxConnectionsPerFirm() * node.config().threadCount(),
+            2 * node.settings().maxConnectionsPerFirm(),
             FirmAcceptor.OverflowPolicy.CLOSE_OLDEST,
             (connection, firm) ->
                 server.addSession(

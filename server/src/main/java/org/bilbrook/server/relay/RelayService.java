@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.server.release.ReleaseSettings;
 import org.bilbrook.server.release.TreeNode;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 
-/** Starts a relay: its workers, its replay thread and the writer of its delivery record. */
+/** Starts a relay: its workers, their replay threads and the writer of its delivery record. */
 public final class RelayService {
   private RelayService() {}
 
@@ -16,35 +17,45 @@ public final class RelayService {
   public static void start(NodeContext context) {
     int workerCount = context.getNode().threadCount();
     List<DeliveryRecorder> recorders = new ArrayList<>();
-    for (int i = 0; i <= workerCount; i++) {
+    for (int i = 0; i < 2 * workerCount; i++) {
       recorders.add(new DeliveryRecorder());
     }
+    startRecordWriter(
+        context, context.getSettings(ReleaseSettings.DEFAULTS).deliveryRecordBytes(), recorders);
     var watermark = new ReleasedWatermark();
-    TreeNode replayNode = TreeNode.create(context);
-    startRecordWriter(context, replayNode.settings().deliveryRecordBytes(), recorders);
-
-    var replay =
-        new RelayReplayAgent(replayNode, context.getFirmRegistry(), watermark, recorders.getLast());
-    context.startEventLoop("replay", replayNode.network(), IdlePolicy.BLOCKING, List.of(replay));
-    context
-        .getMetrics()
-        .addCounter(
-            "relay_replayed_batches", "Batches replayed to firms", replay::getReplayedBatchCount);
-
     List<RelayWorker> workers = new ArrayList<>();
     for (int i = 0; i < workerCount; i++) {
+      startReplay(context, i, watermark, recorders.get(workerCount + i));
       TreeNode node = TreeNode.create(context);
       var worker = new RelayWorker(node, i, context.getFirmRegistry(), watermark, recorders.get(i));
       context.startEventLoop("relay-" + i, node.network(), IdlePolicy.LOW_LATENCY, List.of(worker));
       addMetrics(context.getMetrics(), worker, "worker", String.valueOf(i));
+      context.addReadinessCheck(
+          "relay worker " + i + " follows a leader",
+          () -> worker.getStatus().term() > 0 && watermark.isCurrent(node.getMonotonicTimeNs()));
       workers.add(worker);
     }
     context.addStatus("relay", () -> workers.stream().map(RelayWorker::getStatus).toList());
-    context.addReadinessCheck(
-        "relay follows a leader",
-        () ->
-            watermark.isCurrent(replayNode.getMonotonicTimeNs())
-                && workers.stream().allMatch(worker -> worker.getStatus().term() > 0));
+  }
+
+  private static void startReplay(
+      NodeContext context,
+      int workerIndex,
+      ReleasedWatermark watermark,
+      DeliveryRecorder recorder) {
+    TreeNode node = TreeNode.create(context);
+    var replay =
+        new RelayReplayAgent(node, workerIndex, context.getFirmRegistry(), watermark, recorder);
+    context.startEventLoop(
+        "replay-" + workerIndex, node.network(), IdlePolicy.BLOCKING, List.of(replay));
+    context
+        .getMetrics()
+        .addCounter(
+            "relay_replayed_batches",
+            "Batches replayed to firms",
+            replay::getReplayedBatchCount,
+            "worker",
+            String.valueOf(workerIndex));
   }
 
   private static void startRecordWriter(

@@ -20,8 +20,8 @@ import org.bilbrook.transport.ConnectionHandler;
 
 /**
  * One live thread of a relay. It forwards ciphertext and keys to child relays at once, and to
- * participants it forwards ciphertext at once and keys at their release time. It never decrypts,
- * stores or retransmits: a participant fills any gap from the relay's replay thread.
+ * participants it forwards ciphertext at once and keys at their release time. It never decrypts or
+ * retransmits: a participant fills any gap from the worker's replay thread.
  */
 public final class RelayWorker implements Agent {
   private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -65,7 +65,9 @@ public final class RelayWorker implements Agent {
     this.watermark = watermark;
     this.recorder = recorder;
     NodePorts ports = node.config().ports();
-    fanout = new CiphertextFanout(node, ports.getSecondFirmPort(workerIndex));
+    fanout =
+        new CiphertextFanout(
+            node, ports.getSecondFirmPort(workerIndex), ports.getFirmReplayPort(workerIndex));
     children = new ChildRelays(node, ports.getPeerPort(workerIndex), fanout);
     parents = new ParentLinks(node, workerIndex, new Upstream());
     acceptor =

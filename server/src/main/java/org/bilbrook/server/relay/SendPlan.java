@@ -21,7 +21,7 @@ final class SendPlan {
 
   private int position;
 
-  /** Plans the key for the sessions that were sent its ciphertext. */
+  /** Plans the key for the sessions that get its ciphertext. */
   void prepare(PendingKey key, List<ParticipantSession> candidates) {
     if (entries.length < candidates.size()) {
       entries = new long[2 * candidates.size()];
@@ -29,7 +29,7 @@ final class SendPlan {
     sessions.clear();
     for (int i = 0; i < candidates.size(); i++) {
       ParticipantSession session = candidates.get(i);
-      if (session.getSubscription().hasReceived(key.ciphertextId)) {
+      if (session.getSubscription().isReceiving(key.ciphertextId)) {
         long offsetNs =
             drawOffsetNs(key.shuffleSeed, session.getFirmId(), key.sendWindowNs)
                 - session.fixCompensationNs();

@@ -1,5 +1,6 @@
 package org.bilbrook.server.release;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,10 +9,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableDirectByteBuffer;
 import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.AttachDecoder;
-import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -22,18 +21,16 @@ import org.bilbrook.transport.Security;
  * authenticated key connection.
  *
  * <p>It sends to one subscriber per call, so that the owner can put a due key first. A round covers
- * every ciphertext that was queued at its start, so a backlog costs no more writes than one batch.
+ * every ciphertext that was queued at its start. Subscribers that could not take their whole round
+ * get further turns between rounds.
  */
 public final class CiphertextFanout {
-  private static final int MAX_BACKLOG_BYTES = 32 << 20;
-  private static final int MAX_PARTICIPANT_QUEUE_BYTES = 1 << 20;
-  private static final int MAX_RELAY_QUEUE_BYTES = 8 << 20;
-  private static final int PREFIX_LENGTH = FeedCodec.HEADER_LENGTH + CiphertextEncoder.BLOCK_LENGTH;
-
   private final TreeNode node;
   private final int port;
+  private final int replayPort;
   private final FeedCodec codec = new FeedCodec();
-  private final CiphertextEncoder encoder = new CiphertextEncoder();
+  private final CiphertextRing ring = new CiphertextRing();
+  private final ArrayDeque<Subscription> behind = new ArrayDeque<>();
   private final LogonTimer logonTimer = new LogonTimer();
   private final Map<UUID, Subscription> subscriptionsByTicket = new HashMap<>();
   private final List<Subscription> relays = new ArrayList<>();
@@ -42,18 +39,16 @@ public final class CiphertextFanout {
   private final SendCost sendCost = new SendCost();
   private final Random orderRandom;
 
-  /** Messages, each after its 32-bit length. Direct memory, so that writes need no copy. */
-  private final ExpandableDirectByteBuffer backlog = new ExpandableDirectByteBuffer(256 << 10);
-
-  private int backlogLength;
-  private int roundLength;
+  private long roundStartPosition;
+  private long roundEndPosition;
   private int roundIndex;
   private long roundLastId;
   private long lastQueuedId;
   private long lastSentId;
 
-  /** Listens for data connections on {@code port}. */
-  public CiphertextFanout(TreeNode node, int port) {
+  /** Listens for data connections on {@code port}, and refers subscribers to {@code replayPort}. */
+  public CiphertextFanout(TreeNode node, int port, int replayPort) {
+    this.replayPort = replayPort;
     this.node = node;
     this.port = port;
     orderRandom = new Random(node.random().nextLong());
@@ -63,9 +58,7 @@ public final class CiphertextFanout {
   /** Issues a ticket, and sends it on {@code keyConnection} in a {@code LogonReply}. */
   public Subscription subscribe(Connection keyConnection, boolean isRelay) {
     var ticket = new UUID(node.random().nextLong(), node.random().nextLong());
-    var subscription =
-        new Subscription(
-            ticket, keyConnection, isRelay ? MAX_RELAY_QUEUE_BYTES : MAX_PARTICIPANT_QUEUE_BYTES);
+    var subscription = new Subscription(ticket, keyConnection);
     subscriptionsByTicket.put(ticket, subscription);
     (isRelay ? relays : participants).add(subscription);
     var reply =
@@ -73,7 +66,7 @@ public final class CiphertextFanout {
             .startMessage(new LogonReplyEncoder())
             .spreadTargetNs((int) node.settings().spreadTargetNs())
             .dataPort(port)
-            .replayPort(node.config().ports().getReplayPort());
+            .replayPort(replayPort);
     int ticketOffset = FeedCodec.HEADER_LENGTH + LogonReplyEncoder.ticketEncodingOffset();
     codec.getSendBuffer().putLong(ticketOffset, ticket.getMostSignificantBits());
     codec.getSendBuffer().putLong(ticketOffset + Long.BYTES, ticket.getLeastSignificantBits());
@@ -91,40 +84,34 @@ public final class CiphertextFanout {
 
   /** Copies a ciphertext, unless it is a duplicate or older than one that was already queued. */
   public void enqueue(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-    if (ciphertextId <= lastQueuedId || backlogLength + length > MAX_BACKLOG_BYTES) {
-      return;
+    if (ciphertextId > lastQueuedId
+        && ring.append(
+            ciphertextId, buffer, offset, length, node.getMonotonicTimeNs(), roundStartPosition)) {
+      lastQueuedId = ciphertextId;
     }
-    int messageOffset = backlogLength + Integer.BYTES;
-    backlog.putInt(backlogLength, PREFIX_LENGTH + length);
-    encoder
-        .wrapAndApplyHeader(backlog, messageOffset, codec.getHeaderEncoder())
-        .ciphertextId(ciphertextId);
-    backlog.putBytes(messageOffset + PREFIX_LENGTH, buffer, offset, length);
-    backlogLength = messageOffset + PREFIX_LENGTH + length;
-    lastQueuedId = ciphertextId;
   }
 
-  /** Sends to the next subscriber, and returns the work count. */
+  /**
+   * Sends to the next subscriber of the round, or to one that is behind; returns the work count.
+   */
   public int sendNext() {
-    if (backlogLength == 0) {
-      return 0;
+    if (roundStartPosition == ring.getEndPosition()) {
+      return sendToNextBehind();
     }
-    if (roundLength == 0) {
+    if (roundStartPosition == roundEndPosition) {
       startRound();
     }
     if (roundIndex < round.size()) {
       sendRoundTo(round.get(roundIndex++));
     }
     if (roundIndex == round.size()) {
-      backlogLength -= roundLength;
-      backlog.putBytes(0, backlog, roundLength, backlogLength);
-      roundLength = 0;
+      roundStartPosition = roundEndPosition;
       lastSentId = roundLastId;
     }
     return 1;
   }
 
-  /** Returns the identifier up to which every subscriber has been served. */
+  /** Returns the identifier up to which every subscriber has had its turn. */
   public long getLastSentId() {
     return lastSentId;
   }
@@ -147,25 +134,40 @@ public final class CiphertextFanout {
       round.add(i < relays.size() ? relays.get(i) : participants.get(i - relays.size()));
     }
     roundIndex = 0;
-    roundLength = backlogLength;
+    roundEndPosition = ring.getEndPosition();
     roundLastId = lastQueuedId;
   }
 
   private void sendRoundTo(Subscription subscription) {
     long startNs = node.getMonotonicTimeNs();
-    int sentCount = 0;
-    int offset = 0;
-    while (offset < roundLength) {
-      int length = backlog.getInt(offset);
-      offset += Integer.BYTES;
-      long ciphertextId = backlog.getLong(offset + FeedCodec.HEADER_LENGTH);
-      sentCount += subscription.send(ciphertextId, backlog, offset, length) ? 1 : 0;
-      offset += length;
+    int messageCount = subscription.sendTurn(ring, roundStartPosition, roundEndPosition, startNs);
+    if (messageCount == 1) {
+      sendCost.addSample(node.getMonotonicTimeNs() - startNs);
     }
-    if (sentCount > 0) {
-      subscription.flush();
-      sendCost.addSample((node.getMonotonicTimeNs() - startNs) / sentCount);
+    if (!subscription.isListedBehind && subscription.isBehind(roundEndPosition)) {
+      subscription.isListedBehind = true;
+      behind.addLast(subscription);
     }
+  }
+
+  private int sendToNextBehind() {
+    int messageCount = 0;
+    for (int i = behind.size(); i > 0 && messageCount == 0; i--) {
+      Subscription subscription = behind.removeFirst();
+      messageCount =
+          subscription.sendTurn(
+              ring, roundEndPosition, roundEndPosition, node.getMonotonicTimeNs());
+      subscription.isListedBehind = subscription.isBehind(roundEndPosition);
+      if (subscription.isListedBehind) {
+        behind.addLast(subscription);
+      }
+    }
+    if (behind.isEmpty()) {
+      ring.clear();
+      roundStartPosition = 0;
+      roundEndPosition = 0;
+    }
+    return messageCount;
   }
 
   private ConnectionHandler accept(Connection connection) {

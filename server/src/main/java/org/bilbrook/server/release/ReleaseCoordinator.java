@@ -46,7 +46,7 @@ final class ReleaseCoordinator {
     this.node = node;
     marketClock = node.marketClock();
     NodePorts ports = node.config().ports();
-    fanout = new CiphertextFanout(node, ports.getDistributionDataPort());
+    fanout = new CiphertextFanout(node, ports.getDistributionDataPort(), ports.getReplayPort());
     children = new ChildRelays(node, ports.getDistributionPort(), fanout);
     schedule = new ReleaseSchedule(node.settings());
     nextHeartbeatTimeNs = node.getMonotonicTimeNs();

@@ -16,8 +16,9 @@ package org.bilbrook.server.release;
  * @param hedgeParents makes a relay take ciphertext from both parents, so that the loss of one
  *     delays no batch. Turn it off to halve the traffic between levels. See journal/relay-tree.md.
  * @param maxConnectionsPerFirm how many feeds one firm may have open on one relay worker
- * @param replayRateBytes most bytes per second that one relay replays to one firm
- * @param replayCacheBytes memory in which a relay keeps batches that it has fetched for replay
+ * @param replayRateBytes most bytes per second that one relay worker replays to one firm
+ * @param replayCacheBytes memory in which a relay worker keeps batches that it has fetched for
+ *     replay
  * @param deliveryRecordBytes disk space for each relay's delivery record; 0 records nothing
  */
 public record ReleaseSettings(
@@ -41,7 +42,7 @@ public record ReleaseSettings(
           true,
           10,
           1L << 30,
-          64L << 20,
+          32L << 20,
           4L << 30);
 
   private static final long ONE_SECOND_NS = 1_000_000_000;

@@ -1,29 +1,37 @@
 package org.bilbrook.server.release;
 
 import java.util.UUID;
-import org.agrona.DirectBuffer;
+import java.util.concurrent.TimeUnit;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The data connection of one participant or child relay. Ciphertexts for which it has no room are
- * skipped, so a slow reader costs a bounded amount of memory and no time; it replays what it
- * missed.
+ * The data connection of one participant or child relay, and its position in the {@link
+ * CiphertextRing}. A reader that stalls briefly continues from the ring, which costs far less than
+ * replay. One that falls further behind is suspended until its socket has drained, and replays the
+ * gap. Either way it costs the sender no memory and blocks no write.
  */
 public final class Subscription {
   private static final long SUSPENDED = Long.MAX_VALUE;
+  private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Bounds both the time of one turn and what the connection queues beyond its socket. */
+  private static final int TURN_LENGTH = 128 << 10;
 
   final UUID ticket;
   final Connection keyConnection;
-  private final int maxQueuedBytes;
+
+  /** Whether the fanout lists this subscription as behind. */
+  boolean isListedBehind;
+
   private @Nullable Connection dataConnection;
   private boolean isRequested = true;
   private long firstCiphertextId = SUSPENDED;
+  private long position;
 
-  Subscription(UUID ticket, Connection keyConnection, int maxQueuedBytes) {
+  Subscription(UUID ticket, Connection keyConnection) {
     this.ticket = ticket;
     this.keyConnection = keyConnection;
-    this.maxQueuedBytes = maxQueuedBytes;
   }
 
   /** Suspends or resumes the stream at the subscriber's request. */
@@ -31,44 +39,56 @@ public final class Subscription {
     isRequested = requested;
   }
 
-  /** Returns whether the subscriber was sent every ciphertext from {@code ciphertextId} on. */
-  public boolean hasReceived(long ciphertextId) {
+  /** Returns whether the subscriber's unbroken stream began at or before {@code ciphertextId}. */
+  public boolean isReceiving(long ciphertextId) {
     return firstCiphertextId <= ciphertextId;
-  }
-
-  /** Returns whether the latest ciphertext was sent. */
-  public boolean isLive() {
-    return firstCiphertextId != SUSPENDED;
   }
 
   /** Returns whether the subscriber will be sent the next ciphertext. */
   public boolean isAccepting() {
     return isRequested
         && dataConnection != null
-        && dataConnection.getQueuedBytes() <= (isLive() ? maxQueuedBytes : 0);
-  }
-
-  /** Returns the bytes that the socket has not accepted yet. */
-  public int getQueuedBytes() {
-    return dataConnection == null ? 0 : dataConnection.getQueuedBytes();
+        && (firstCiphertextId != SUSPENDED || dataConnection.getQueuedBytes() == 0);
   }
 
   void attach(Connection connection) {
     dataConnection = connection;
   }
 
-  /** Queues one message, or suspends the stream and returns false. */
-  boolean send(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-    boolean isSent =
-        dataConnection != null && isAccepting() && dataConnection.send(buffer, offset, length);
-    firstCiphertextId = isSent ? Math.min(firstCiphertextId, ciphertextId) : SUSPENDED;
-    return isSent;
+  /**
+   * Writes messages before {@code endPosition} for one turn, and returns their number.
+   *
+   * @param startPosition where to start unless the subscription is listed as behind
+   */
+  int sendTurn(CiphertextRing ring, long startPosition, long endPosition, long nowNs) {
+    if (!isListedBehind || firstCiphertextId == SUSPENDED) {
+      position = startPosition;
+    }
+    Connection connection = dataConnection;
+    if (connection == null || !isAccepting() || hasFallenOut(ring, endPosition, nowNs)) {
+      firstCiphertextId = SUSPENDED;
+      return 0;
+    }
+    int messageCount = 0;
+    int turnLength = connection.getQueuedBytes();
+    while (position < endPosition && turnLength < TURN_LENGTH) {
+      long entry = ring.findEntry(position);
+      int length = ring.getMessageLength(entry);
+      connection.send(ring.getBuffer(), ring.getMessageOffset(entry), length);
+      firstCiphertextId = Math.min(firstCiphertextId, ring.getCiphertextId(entry));
+      position = ring.getEntryEnd(entry);
+      turnLength += length;
+      messageCount++;
+    }
+    if (messageCount > 0) {
+      connection.flush();
+    }
+    return messageCount;
   }
 
-  void flush() {
-    if (dataConnection != null) {
-      dataConnection.flush();
-    }
+  /** Returns whether the last turn left messages before {@code endPosition} to be sent. */
+  boolean isBehind(long endPosition) {
+    return firstCiphertextId != SUSPENDED && position < endPosition;
   }
 
   void close() {
@@ -76,5 +96,12 @@ public final class Subscription {
       dataConnection.close("key connection closed");
       dataConnection = null;
     }
+  }
+
+  private boolean hasFallenOut(CiphertextRing ring, long endPosition, long nowNs) {
+    return isListedBehind
+        && position < endPosition
+        && (ring.isOverwritten(position)
+            || nowNs - ring.getArrivalTimeNs(ring.findEntry(position)) > MAX_LAG_NS);
   }
 }

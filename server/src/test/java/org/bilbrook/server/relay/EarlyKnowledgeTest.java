@@ -114,7 +114,7 @@ class EarlyKnowledgeTest {
   @Test
   void replayOfNextBatchNeverPrecedesItsRelease() {
     for (String relay : List.of("relay-1", "relay-2")) {
-      Link replay = raw.connect(tree.cluster.getNode(relay).ports().getReplayPort());
+      Link replay = raw.connect(tree.cluster.getNode(relay).ports().getFirmReplayPort(0));
       replay.logOn().requestReplay(201, 0).isPollingReplay = true;
     }
 
@@ -128,8 +128,8 @@ class EarlyKnowledgeTest {
     tree.simulation.runFor(10 * MILLISECOND_NS);
     tree.log.appendBatch(tree.proposeBatch());
 
-    Link byNumber = raw.connect(relayPorts.getReplayPort()).logOn().requestReplay(201, 0);
-    Link bySequence = raw.connect(relayPorts.getReplayPort()).logOn().requestReplay(0, 802);
+    Link byNumber = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(201, 0);
+    Link bySequence = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(0, 802);
     tree.simulation.runFor(300 * MILLISECOND_NS);
 
     assertEquals(List.of(Status.OK), byNumber.statuses);
@@ -192,7 +192,7 @@ class EarlyKnowledgeTest {
 
   @Test
   void rejectsReplayWithoutLogonAndOtherVersions() {
-    Link anonymous = raw.connect(relayPorts.getReplayPort()).requestReplay(1, 0);
+    Link anonymous = raw.connect(relayPorts.getFirmReplayPort(0)).requestReplay(1, 0);
     Link newer = raw.connect(relayPorts.getFirmPort(0));
     newer.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 2, 0}), 0, 8);
 
@@ -208,7 +208,7 @@ class EarlyKnowledgeTest {
         List.of(
             raw.connect(relayPorts.getFirmPort(0)),
             raw.connect(relayPorts.getSecondFirmPort(0)),
-            raw.connect(relayPorts.getReplayPort()));
+            raw.connect(relayPorts.getFirmReplayPort(0)));
 
     tree.simulation.runFor(5 * SECOND_NS + 100 * MILLISECOND_NS);
 
@@ -219,7 +219,7 @@ class EarlyKnowledgeTest {
   void malformedMessagesHarmNoOtherFirm() {
     Random random = tree.simulation.getRandom();
     int[] ports = {
-      relayPorts.getFirmPort(0), relayPorts.getSecondFirmPort(0), relayPorts.getReplayPort()
+      relayPorts.getFirmPort(0), relayPorts.getSecondFirmPort(0), relayPorts.getFirmReplayPort(0)
     };
     int[] blockLengths = {0, 16, 28, 61};
 

@@ -105,11 +105,13 @@ final class SimulatedTree {
   void startRelay(String name) {
     NodeConfig relay = cluster.getNode(name);
     var watermark = new ReleasedWatermark();
-    List<DeliveryRecorder> recorders = new ArrayList<>(List.of(new DeliveryRecorder()));
-    TreeNode replayNode = createNode(relay);
-    ((SimulatedNetwork) replayNode.network())
-        .addAgent(new RelayReplayAgent(replayNode, () -> registry, watermark, recorders.get(0)));
+    List<DeliveryRecorder> recorders = new ArrayList<>();
     for (int i = relay.threadCount() - 1; i >= 0; i--) {
+      TreeNode replayNode = createNode(relay);
+      recorders.add(new DeliveryRecorder());
+      ((SimulatedNetwork) replayNode.network())
+          .addAgent(
+              new RelayReplayAgent(replayNode, i, () -> registry, watermark, recorders.getLast()));
       TreeNode node = createNode(relay);
       recorders.add(new DeliveryRecorder());
       var worker = new RelayWorker(node, i, () -> registry, watermark, recorders.getLast());
