@@ -41,7 +41,8 @@ class LogOperationsTest {
     replicas = cluster.getNodes(NodeRole.REPLICA);
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
 
-    runSuccessfully("firm", "add", configOption, "acme", "--output-directory", directory);
+    runSuccessfully(
+        "firm", "add", configOption, "acme", "--gateways=2", "--output-directory", directory);
     credentials = Credentials.load(directory.resolve("acme.credentials"));
   }
 
@@ -84,7 +85,7 @@ class LogOperationsTest {
 
   @Test
   void recoversDestroyedMajority() throws Exception {
-    List<String> expected = sendOrders(1);
+    List<String> expected = sendOrders(0, 1);
     LocalNode survivor = cluster.findLeader();
 
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
@@ -106,15 +107,15 @@ class LogOperationsTest {
     String output = runSuccessfully("log", "recover", configOption, "--accept-data-loss");
     assertTrue(output.contains("Recovery keeps the log of " + survivor.getName()), output);
     startNodes(others);
-    sendOrders(expected.size() + 1);
+    sendOrders(1, expected.size() + 1);
     try (var feed = new FeedRecorder(credentials)) {
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
   }
 
   /** Returns the acknowledged payloads, whose sequence numbers must start as given. */
-  private List<String> sendOrders(long expectedFirstSequence) throws Exception {
-    try (var sender = new OrderSender(credentials, 0)) {
+  private List<String> sendOrders(int gatewayId, long expectedFirstSequence) throws Exception {
+    try (var sender = new OrderSender(credentials, gatewayId)) {
       sender.awaitAcknowledgements(ORDER_COUNT);
       sender.finishSending();
       return OrderSender.mergeAcknowledgements(expectedFirstSequence, sender);
