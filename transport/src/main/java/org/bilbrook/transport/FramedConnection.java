@@ -300,7 +300,11 @@ abstract class FramedConnection implements Connection {
         - size;
   }
 
-  private void deliverInbound() {
+  /**
+   * Delivers the frames that waited while reading was suspended. It must precede each read, or a
+   * handler that suspends often would receive faster than it consumes, without limit.
+   */
+  final void deliverInbound() {
     if (!inbound.isEmpty()) {
       int head = inbound.getHead();
       inbound.remove(deliverFrames(inbound.getBuffer(), head, inbound.getTail()) - head);

@@ -206,6 +206,7 @@ final class NioConnection extends FramedConnection {
   }
 
   private void readSocket() throws IOException {
+    deliverInbound();
     for (int i = 0; i < MAX_READS_PER_POLL && key.isValid() && shouldRead(); i++) {
       ByteBuffer input = buffers.socketInput.clear();
       int length = channel.read(input);

@@ -74,6 +74,28 @@ class NioNetworkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void handlerThatSuspendsAfterEachMessageKeepsBackpressure(boolean isTls) {
+    Connection connection = connectPair(isTls);
+    Connection receiver = server.getConnection();
+    receiver.setHandler((source, buffer, offset, length, timeNs) -> source.setReadEnabled(false));
+    connection.setMaxQueuedBytes(1 << 20);
+    var message = new UnsafeBuffer(new byte[1000]);
+    long sentBytes = 0;
+
+    for (int cycle = 0; cycle < 1000; cycle++) {
+      while (connection.send(message, 0, message.capacity())) {
+        sentBytes += message.capacity();
+      }
+      receiver.setReadEnabled(true);
+      network.poll();
+    }
+
+    // One megabyte was consumed; the rest is the send queue and the kernel's socket buffers.
+    assertTrue(sentBytes < 48 << 20, "sentBytes is " + sentBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void rejectsSendsAtQueueLimitWhilePeerDoesNotRead(boolean isTls) {
     Connection connection = connectPair(isTls);
     server.getConnection().setReadEnabled(false);
