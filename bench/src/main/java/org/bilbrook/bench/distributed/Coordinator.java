@@ -171,7 +171,7 @@ public final class Coordinator {
       List<String> lines = new ArrayList<>();
       uploads.forEach(upload -> describeUpload(upload, lines));
       lines.add("Market time is known to " + formatMicroseconds(marketUncertaintyNs));
-      return new RunResult(checker.finish(), lines);
+      return new RunResult(scenario, checker.finish(), lines);
     }
   }
 

@@ -9,8 +9,6 @@ package org.bilbrook.bench.load;
  * @param isScheduleComplete whether the client has no further order to submit
  * @param outstandingCount a gateway's orders without an outcome
  * @param lastSequence the highest sequence number acknowledged or delivered, or 0
- * @param maxScheduleLagNs the longest time from an order's true time to its submission, after
- *     warm-up
  */
 public record ClientStatus(
     int index,
@@ -21,5 +19,4 @@ public record ClientStatus(
     long acknowledgedCount,
     long refusedCount,
     long outstandingCount,
-    long lastSequence,
-    long maxScheduleLagNs) {}
+    long lastSequence) {}

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.bench.check.DeliveryRecorder;
@@ -120,6 +122,15 @@ public final class LoadGenerator implements AutoCloseable {
     return new LoadStatus(collectStatuses(gatewayThreads), collectStatuses(participantThreads));
   }
 
+  /** Returns how long after they were due the gateways sent their frames, since warm-up. */
+  public Histogram getFrameLateness() throws InterruptedException {
+    Histogram total = ThreadContext.createLatenessHistogram();
+    for (LoadThread<?> thread : gatewayThreads) {
+      total.add(awaitReply(thread::requestLateness));
+    }
+    return total;
+  }
+
   /** Returns the first messages about clients that have ended by themselves. */
   public List<String> getClientErrors() {
     return List.copyOf(clientErrors);
@@ -180,21 +191,26 @@ public final class LoadGenerator implements AutoCloseable {
   private List<ClientStatus> collectStatuses(List<? extends LoadThread<?>> threads)
       throws InterruptedException {
     List<ClientStatus> statuses = new ArrayList<>();
-    try {
-      for (LoadThread<?> thread : threads) {
-        CompletableFuture<List<ClientStatus>> reply;
-        try {
-          reply = thread.requestStatuses();
-        } catch (RejectedExecutionException e) {
-          reply = CompletableFuture.failedFuture(threadFailure.handle((_, cause) -> cause).get());
-        }
-        CompletableFuture.anyOf(reply, threadFailure).get();
-        statuses.addAll(reply.get());
-      }
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("a load thread failed", e.getCause());
+    for (LoadThread<?> thread : threads) {
+      statuses.addAll(awaitReply(thread::requestStatuses));
     }
     statuses.sort(Comparator.comparingInt(ClientStatus::index));
     return statuses;
+  }
+
+  /** A thread that has failed rejects the request or never answers it. */
+  private <T> T awaitReply(Supplier<CompletableFuture<T>> request) throws InterruptedException {
+    try {
+      CompletableFuture<T> reply;
+      try {
+        reply = request.get();
+      } catch (RejectedExecutionException e) {
+        reply = new CompletableFuture<>();
+      }
+      CompletableFuture.anyOf(reply, threadFailure).get();
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a load thread failed", e.getCause());
+    }
   }
 }

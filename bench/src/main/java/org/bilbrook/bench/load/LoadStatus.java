@@ -49,9 +49,4 @@ public record LoadStatus(List<ClientStatus> gateways, List<ClientStatus> partici
     return sumGateways(status -> status.acknowledgedCount() + status.refusedCount())
         + participants.stream().mapToLong(ClientStatus::lastSequence).sum();
   }
-
-  /** Returns the longest time from an order's true time to its submission, after warm-up. */
-  public long getMaxScheduleLagNs() {
-    return gateways.stream().mapToLong(ClientStatus::maxScheduleLagNs).max().orElse(0);
-  }
 }

@@ -2,8 +2,8 @@ package org.bilbrook.bench.load;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.EventLoop;
@@ -51,9 +51,12 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   }
 
   CompletableFuture<List<ClientStatus>> requestStatuses() {
-    Supplier<List<ClientStatus>> reader =
-        () -> clients.stream().map(SimulatedClient::getStatus).toList();
-    return CompletableFuture.supplyAsync(reader, eventLoop);
+    return CompletableFuture.supplyAsync(
+        () -> clients.stream().map(SimulatedClient::getStatus).toList(), eventLoop);
+  }
+
+  CompletableFuture<Histogram> requestLateness() {
+    return CompletableFuture.supplyAsync(context::copyLateness, eventLoop);
   }
 
   @Override

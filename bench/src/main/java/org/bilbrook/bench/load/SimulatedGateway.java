@@ -44,7 +44,6 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   private long acknowledgedCount;
   private long refusedCount;
   private long lastSequence;
-  private long maxScheduleLagNs;
 
   /** {@code payloadBuffer} is scratch space that the gateways of one thread share. */
   SimulatedGateway(
@@ -92,7 +91,12 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
       submitArrivals(nowNs);
       deferredUntilNs = nowNs + deferralNs;
     }
-    return client.doWork(timeline.toMonotonicNs(nowNs));
+    long monotonicNs = timeline.toMonotonicNs(nowNs);
+    long latenessNs = monotonicNs - client.getNextDeadlineNs();
+    if (latenessNs >= 0 && !hasHadFault) {
+      context.recordLateness(nowNs, latenessNs);
+    }
+    return client.doWork(monotonicNs);
   }
 
   @Override
@@ -113,8 +117,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
         acknowledgedCount,
         refusedCount,
         client == null ? 0 : client.getOutstandingCount(),
-        lastSequence,
-        maxScheduleLagNs);
+        lastSequence);
   }
 
   @Override
@@ -218,9 +221,6 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   private void submitArrivals(long nowNs) {
     if (nextArrivalNs > nowNs) {
       return;
-    }
-    if (nextArrivalNs >= context.getMeasurementStartNs() && !hasHadFault) {
-      maxScheduleLagNs = Math.max(maxScheduleLagNs, nowNs - nextArrivalNs);
     }
     EmbeddedGatewayClient library = Objects.requireNonNull(client);
     GatewayRecorder target = getRecorder();

@@ -90,8 +90,7 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
         0,
         0,
         0,
-        Math.max(0, nextSequence - 1),
-        0);
+        Math.max(0, nextSequence - 1));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.bilbrook.bench.load;
 
 import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.bench.network.ClientTimeline;
 import org.bilbrook.bench.network.ImpairedNetwork;
@@ -10,6 +11,9 @@ import org.bilbrook.transport.Network;
 
 /** What all clients of one load thread share. Confined to that thread once it has started. */
 final class ThreadContext {
+  private static final long MAX_LATENESS_NS = 100_000_000_000L;
+
+  private final Histogram lateness = createLatenessHistogram();
   private final Workload workload;
   private final Network realNetwork;
   private final TimerQueue timerQueue;
@@ -25,6 +29,21 @@ final class ThreadContext {
     this.clientErrorHandler = clientErrorHandler;
     timerQueue = new TimerQueue(realNetwork.getClock());
     warmupNs = workload.getScenario().warmupNs();
+  }
+
+  static Histogram createLatenessHistogram() {
+    return new Histogram(MAX_LATENESS_NS, 2);
+  }
+
+  /** Records how long after it was due a gateway got its turn; warm-up is left out. */
+  void recordLateness(long nowNs, long latenessNs) {
+    if (nowNs >= measurementStartNs) {
+      lateness.recordValue(Math.min(latenessNs, MAX_LATENESS_NS));
+    }
+  }
+
+  Histogram copyLateness() {
+    return lateness.copy();
   }
 
   Workload getWorkload() {

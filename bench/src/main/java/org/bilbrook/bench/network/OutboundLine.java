@@ -57,7 +57,7 @@ final class OutboundLine {
   }
 
   @Nullable MutableDirectBuffer claim(int maxLength) {
-    long queuedBytes = heldMessages.getByteCount() + getRealQueuedBytes();
+    long queuedBytes = (long) heldMessages.getByteCount() + getRealQueuedBytes();
     if (queuedBytes > 0
         && queuedBytes + Connection.FRAME_HEADER_LENGTH + maxLength > maxQueuedBytes) {
       return null;

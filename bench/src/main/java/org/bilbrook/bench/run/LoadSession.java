@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.HdrHistogram.Histogram;
 import org.bilbrook.bench.fault.FaultInjector;
 import org.bilbrook.bench.fault.NodeControl;
 import org.bilbrook.bench.fault.NodeFaults;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSession {
   private static final long SECOND_NS = 1_000_000_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration LOGON_TIMEOUT = Duration.ofMinutes(2);
 
   /** Draining ends without success after this long without a new outcome or delivery. */
   private static final Duration DRAIN_IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -143,12 +144,17 @@ public final class LoadSession {
     if (cpuMonitor != null) {
       summaryLines.add(cpuMonitor.describe());
     }
-    if (!previous.gateways().isEmpty()) {
+    Histogram lateness = load.getFrameLateness();
+    if (lateness.getTotalCount() > 0) {
       summaryLines.add(
           String.format(
               Locale.ROOT,
-              "Load generator: submitted every order at most %.2f ms after its true time",
-              previous.getMaxScheduleLagNs() / 1e6));
+              "Load generator: %,.0f frames/s, late by p50 %.0f, p99 %.0f, p99.9 %.0f, max %.0f us",
+              lateness.getTotalCount() * 1e9 / scenario.durationNs(),
+              lateness.getValueAtPercentile(50) / 1e3,
+              lateness.getValueAtPercentile(99) / 1e3,
+              lateness.getValueAtPercentile(99.9) / 1e3,
+              lateness.getMaxValue() / 1e3));
     }
   }
 

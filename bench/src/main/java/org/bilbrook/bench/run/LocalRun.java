@@ -126,7 +126,7 @@ public final class LocalRun {
           load.startRecording(checker);
           session.runLoad(plan, LocalRun::isDrained);
         }
-        return new RunResult(checker.finish(), createSummaryLines(session));
+        return new RunResult(scenario, checker.finish(), createSummaryLines(session));
       }
     }
   }

@@ -11,7 +11,11 @@ import org.bilbrook.server.launch.LocalTopology;
 /** Divides a layout's workers among nodes, and chooses retention, as an operator would. */
 final class TopologyPlanner {
   private static final int MIN_NODE_COUNT = 2;
-  private static final int MAX_WORKERS_PER_NODE = 4;
+  private static final int MAX_INGRESS_WORKERS_PER_NODE = 4;
+
+  /** A relay's default heap and its one replay thread serve a few hundred participants. */
+  private static final int MAX_RELAY_WORKERS_PER_NODE = 2;
+
   private static final int REPLICA_COUNT = 3;
   private static final long MAX_RETENTION_BYTES = 6L << 30;
   private static final long MIN_RETENTION_BYTES = 1L << 30;
@@ -28,8 +32,11 @@ final class TopologyPlanner {
 
   TopologyPlanner(Scenario scenario, ThreadLayout layout, long freeDiskBytes) {
     this.scenario = scenario;
-    ingresses = divideWorkers(layout.ingressWorkerCount(), Target.ORDER_ENTRY_NODE);
-    relays = divideWorkers(layout.relayWorkerCount(), Target.FANOUT_NODE);
+    ingresses =
+        divideWorkers(
+            layout.ingressWorkerCount(), MAX_INGRESS_WORKERS_PER_NODE, Target.ORDER_ENTRY_NODE);
+    relays =
+        divideWorkers(layout.relayWorkerCount(), MAX_RELAY_WORKERS_PER_NODE, Target.FANOUT_NODE);
     long limitBytes =
         Math.clamp(
             (long) (freeDiskBytes * MAX_DISK_SHARE / REPLICA_COUNT),
@@ -68,7 +75,7 @@ final class TopologyPlanner {
    * Uses the fewest equal nodes that give exactly {@code workerCount} workers. There is one node
    * more than the faults on {@code target} hit, so that some clients stay healthy.
    */
-  private Tier divideWorkers(int workerCount, Target target) {
+  private Tier divideWorkers(int workerCount, int maxWorkersPerNode, Target target) {
     int[] counts =
         scenario.faults().stream()
             .filter(fault -> fault.target() == target)
@@ -78,7 +85,7 @@ final class TopologyPlanner {
     int largestCount = Arrays.stream(counts).max().orElse(0);
     int nodeCount =
         Math.max(
-            Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, MAX_WORKERS_PER_NODE)),
+            Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, maxWorkersPerNode)),
             1 + Math.max(largestCount, Math.min(victimCount, workerCount)));
     while (nodeCount < workerCount && workerCount % nodeCount != 0) {
       nodeCount++;

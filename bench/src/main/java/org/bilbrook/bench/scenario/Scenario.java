@@ -21,6 +21,16 @@ public record Scenario(
         name, newSeed, warmupNs, durationNs, load, clockGroups, clockEvents, participants, faults);
   }
 
+  /** Returns whether a fault destroys a majority of the three disks, which halts the market. */
+  public boolean destroysMajority() {
+    return faults.stream()
+        .filter(f -> f.kind() == Fault.Kind.WIPE_DISK || f.kind() == Fault.Kind.RESTORE_OLD_DISK)
+        .anyMatch(
+            fault ->
+                fault.target() == Fault.Target.ALL_REPLICAS
+                    || (fault.target() == Fault.Target.FOLLOWER && fault.count() > 1));
+  }
+
   /** An interval from which a value is drawn uniformly, once per client. */
   public record Range(double low, double high) {
     double draw(SeededRandom random) {
@@ -89,7 +99,7 @@ public record Scenario(
    * @param gatewayRanks the named gateways; if empty, {@code gatewayCount} are drawn from the seed
    */
   public record ClockEvent(
-      Kind kind,
+      ClockEvent.Kind kind,
       long startNs,
       long rampNs,
       double targetNs,
@@ -110,7 +120,7 @@ public record Scenario(
   public record Participants(int count, boolean useClockGroups) {}
 
   /** One {@code [[faults]]} table. */
-  public record Fault(Kind kind, Target target, long startNs, long durationNs, int count) {
+  public record Fault(Fault.Kind kind, Target target, long startNs, long durationNs, int count) {
     public long getEndNs() {
       return startNs + durationNs;
     }

@@ -63,7 +63,7 @@ class RecordingSetTest {
       gateways.onSubmitted(id, count, count + 1, 24, time, time - 7, -5, Long.MAX_VALUE, -1);
       gateways.onNotSubmitted(id, time);
       gateways.onAcknowledged(id, count, random.nextLong(), 9, time);
-      gateways.onRefused(id, count, RefusalReason.values()[count % 2].name(), time);
+      gateways.onRefused(id, count, RefusalReason.WINDOW_CLOSED.name(), time);
       gateways.onFlagChanged(id, count % 2 == 0, time);
       gateways.onAvailabilityChanged(id, count % 3 == 0, time);
       gateways.onRestarted(id, count, time);
