@@ -43,6 +43,7 @@ final class FrameSender {
   private long lingerNs;
   private long periodicDueNs;
   private long dueNs;
+ private long lastSendTimeNs;
 
   FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
     this.orders = orders;
@@ -62,6 +63,7 @@ final class FrameSender {
 
   /** Makes a frame due now, for a new session. */
   void startSession(long nowNs) {
+ lastSendTimeNs = nowNs;
     periodicDueNs = nowNs + random.nextLong(intervalNs);
     dueNs = nowNs;
   }
@@ -78,7 +80,10 @@ final class FrameSender {
 
   /** Starts the linger time of an order that has no unsent predecessor. */
   void startLinger() {
-    if (lingerNs < intervalNs) {
+    if (lingerNs <= 0) {
+ // A time that has passed, so that the caller's next duty cycle need not read a later one.
+ limitDueTime(lastSendTimeNs);
+ } else if (lingerNs < intervalNs) {
       limitDueTime(clock.nanoTime() + lingerNs);
     }
   }
@@ -125,7 +130,8 @@ final class FrameSender {
   }
 
   private void scheduleNextFrame(long nowNs, int sentLength, boolean isComplete) {
-    boolean wasPeriodic = nowNs - periodicDueNs >= 0;
+    lastSendTimeNs = nowNs;
+ boolean wasPeriodic = nowNs - periodicDueNs >= 0;
     if (wasPeriodic) {
       // After a late frame, skip a period that would follow it immediately.
       periodicDueNs += ((nowNs - periodicDueNs + intervalNs / 4) / intervalNs + 1) * intervalNs;

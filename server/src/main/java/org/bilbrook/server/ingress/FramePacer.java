@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses how often gateways send frames and get replies. A message costs a system call at each
- * end, so the intervals grow with the number of trading gateways, and are stretched further while
+ * end, so the intervals grow with the number of gateways, and are stretched further while
  * the worker is nearly saturated. See journal/frame-interval.md.
  */
 final class FramePacer {
@@ -20,9 +20,7 @@ final class FramePacer {
 
   static final long PUBLISHER_LINGER_NS = MICROSECONDS.toNanos(100);
 
-  /** A trading gateway gets a fresh timestamp this often, even without an outcome. */
-  private static final long MIN_TIMESTAMP_INTERVAL_NS = MILLISECONDS.toNanos(2);
-
+  private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
   private static final long TYPICAL_TRANSIT_NS = MICROSECONDS.toNanos(150);
   private static final int FRAMES_PER_REPLY = 4;
 
@@ -36,7 +34,8 @@ final class FramePacer {
 
   private final IngressSettings settings;
   private long frameIntervalNs;
-  private long replyIntervalNs;
+  private long framesPerReply;
+ private boolean isIdleModeEnabled;
   private double stretch = 1;
   private boolean isBusy;
   private long busyStartNs;
@@ -63,17 +62,18 @@ final class FramePacer {
   }
 
   /** Recomputes the intervals from the utilization since the last call. */
-  void updateIntervals(int tradingCount, long nowNs) {
+  void updateIntervals(int gatewayCount, int tradingCount, long nowNs) {
     double utilization = Math.min(1, (double) busyNs / Math.max(1, nowNs - periodStartNs));
     busyNs = 0;
     periodStartNs = nowNs;
     stretch =
         Math.clamp(
             stretch * (1 + STRETCH_GAIN * (utilization / TARGET_UTILIZATION - 1)), 1, MAX_STRETCH);
-    long budgetIntervalNs = (long) (stretch * tradingCount * 1e9 / settings.maxFramesPerSecond());
+    long budgetIntervalNs = (long) (stretch * gatewayCount * 1e9 / settings.maxFramesPerSecond());
     frameIntervalNs =
         Math.clamp(budgetIntervalNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
-    replyIntervalNs = Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS);
+    framesPerReply = Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS) / frameIntervalNs;
+ isIdleModeEnabled = budgetIntervalNs > settings.frameIntervalNs() && tradingCount < gatewayCount / (isIdleModeEnabled ? 2 : 3);
   }
 
   /** Returns the time between the frames of a trading gateway. */
@@ -86,7 +86,7 @@ final class FramePacer {
    * transit time, so a distant or noisy gateway sends up to twice as often to make up for it.
    */
   long selectFrameIntervalNs(GatewaySession session, long nowNs) {
-    if (!session.isTrading(nowNs) || session.isPublisher()) {
+    if (isIdle(session, nowNs) || session.isPublisher()) {
       return IDLE_FRAME_INTERVAL_NS;
     }
     return Math.clamp(
@@ -95,15 +95,30 @@ final class FramePacer {
         frameIntervalNs);
   }
 
-  /** Returns whether so few gateways trade that outcomes need not wait for a frame. */
-  boolean isForwardingImmediately() {
-    return replyIntervalNs <= frameIntervalNs / 2;
+  /**
+   * Returns whether {@code session} sends each order at once and few frames otherwise. A slot then
+   * waits a fixed allowance, which is longer than the wait for a watermark and can refuse an order
+   * after a stall, so this is used only while it saves most of the worker's frames.
+   */
+  boolean isIdle(GatewaySession session, long nowNs) {
+    return isIdleModeEnabled && !session.isTrading(nowNs);
   }
 
-  /** Returns whether a frame that arrives {@code elapsedNs} after the last reply is answered. */
-  boolean isReplyDue(long elapsedNs, boolean hasOutcomes) {
-    long intervalNs =
-        hasOutcomes ? replyIntervalNs : Math.max(replyIntervalNs, MIN_TIMESTAMP_INTERVAL_NS);
-    return elapsedNs >= intervalNs - frameIntervalNs / 2;
+  /** Returns whether there are so few gateways that outcomes need not wait for a frame. */
+  boolean isForwardingImmediately() {
+    return framesPerReply == 0;
+  }
+
+  /**
+   * Counts a frame and returns whether it is answered. Frames are counted instead of time, or a
+   * saturated gateway host, which sends fewer frames, would get a reply to each and fall further
+   * behind.
+   */
+  boolean countFrame(GatewaySession session, long nowNs) {
+    session.framesSinceReply++;
+    session.framesSinceOutcomes++;
+    return isIdle(session, nowNs)
+        || (session.unsentOutcomesLength > 0 && session.framesSinceOutcomes >= framesPerReply)
+        || session.framesSinceReply >= Math.max(framesPerReply, MIN_FRAMES_PER_TIMESTAMP);
   }
 }

@@ -70,10 +70,8 @@ final class FrameProcessor {
       admission.admitResults(session, frame, receiveTimeNs);
     }
 
-    if (hasStatusChanged
-        || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))
-        || pacer.isReplyDue(
-            receiveTimeNs - session.lastReplyTimeNs, session.unsentOutcomesLength > 0)) {
+    if (pacer.countFrame(session, receiveTimeNs) || hasStatusChanged || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))
+        ) {
       replies.sendReply(session, receiveTimeNs);
       monitor.recordReply();
     }
@@ -136,10 +134,11 @@ final class FrameProcessor {
         isAnnouncementUrgent(session, selectedNs)
             ? selectedNs
             : Math.max(selectedNs, session.announcedFrameIntervalNs);
-    session.window.advanceWatermark(
+    boolean isIdle = pacer.isIdle(session, receiveTimeNs);
+ // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
+ session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
-        intervalNs + toleranceNs,
-        session.isTrading(receiveTimeNs) ? 0 : pacer.getFrameIntervalNs() + toleranceNs);
+        intervalNs + toleranceNs + (isIdle ? 0 : intervalNs / 4), isIdle ? pacer.getFrameIntervalNs() + toleranceNs : 0);
     session.hasWatermark = true;
   }
 

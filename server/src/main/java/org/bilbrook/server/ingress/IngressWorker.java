@@ -181,7 +181,7 @@ public final class IngressWorker implements Agent {
     }
     if (nowNs - statusDueNs >= 0) {
       statusDueNs = nowNs + STATUS_INTERVAL_NS;
-      pacer.updateIntervals(tradingCount, nowNs);
+      pacer.updateIntervals(openSessions.size(), tradingCount, nowNs);
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,

@@ -50,7 +50,9 @@ final class ReplyWriter {
   /** Writes a status and the unsent outcomes. A gateway whose queue is full is disconnected. */
   void sendReply(GatewaySession session, long nowNs) {
     Connection connection = session.connection;
-    boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
+    session.framesSinceReply = 0;
+ if (session.unsentOutcomesLength > 0) { session.framesSinceOutcomes = 0; }
+ boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
     // The status goes first, so that the gateway has the timestamp before it runs its listener.
     MutableDirectBuffer status = connection.claim(STATUS_LENGTH);
     if (status != null) {
@@ -98,7 +100,7 @@ final class ReplyWriter {
 
   private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session, long nowNs) {
     long intervalNs = pacer.selectFrameIntervalNs(session, nowNs);
-    long lingerNs = session.isTrading(nowNs) ? intervalNs : 0;
+    long lingerNs = pacer.isIdle(session, nowNs) ? 0 : intervalNs;
     session.announcedFrameIntervalNs = intervalNs;
     statusEncoder
         .wrapAndApplyHeader(buffer, 0, headerEncoder)

@@ -24,14 +24,7 @@ class AdmissionLimitsTest {
       new OrderEntryFixture(
           1,
           1,
-          new IngressSettings(
-              SETTINGS.slotNs(),
-              SETTINGS.frameIntervalNs(),
-              SETTINGS.maxFramesPerSecond(),
-              SETTINGS.slackNs(),
-              SETTINGS.maxSharedStallNs(),
-              SETTINGS.silenceTimeoutNs(),
-              MAX_RETAINED_BYTES));
+          OrderEntryFixture.createSettings(SETTINGS.maxFramesPerSecond(), MAX_RETAINED_BYTES));
 
   @Test
   void rejectsWrongCredentials() {

@@ -34,7 +34,7 @@ class FramePacerTest {
       pacer.recordFrame(nowNs);
       pacer.recordCycleEnd(nowNs + Math.min(PERIOD_NS, frameCount * frameCostNs));
       nowNs += PERIOD_NS;
-      pacer.updateIntervals(gatewayCount, nowNs);
+      pacer.updateIntervals(gatewayCount, gatewayCount, nowNs);
     }
     return (double) pacer.getFrameIntervalNs();
   }

@@ -67,7 +67,11 @@ final class OrderEntryFixture {
     runUntil(() -> List.of(workers).stream().allMatch(worker -> worker.getStatus().isReady()));
   }
 
-  static InetSocketAddress createAddress(String host) {
+  static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) {
+ return new IngressSettings(SETTINGS.slotNs(), SETTINGS.frameIntervalNs(), maxFramesPerSecond, SETTINGS.slackNs(), SETTINGS.maxSharedStallNs(), SETTINGS.silenceTimeoutNs(), maxRetainedBytes);
+ }
+
+ static InetSocketAddress createAddress(String host) {
     return InetSocketAddress.createUnresolved(host, PORT);
   }
 

@@ -184,19 +184,26 @@ class WindowTest {
   }
 
   @Test
-  void acceptsOrderOfIdleGatewayThatSendsFewFrames() {
-    SimulatedGateway gateway = fixture.logOn(0);
-    fixture.runMilliseconds(1200);
-    long previousFrameCount = fixture.workers[0].getStatus().frameCount();
-    fixture.runMilliseconds(1000);
-    long frameCount = fixture.workers[0].getStatus().frameCount() - previousFrameCount;
-    assertTrue(frameCount > 40 && frameCount < 60, frameCount + " frames");
+  void acceptsOrdersOfIdleGatewaysAcrossSharedStall() {
+    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(4000, 1 << 24));
+    crowded.startTrading(12, 0);
+    crowded.runMilliseconds(1300);
+    long previousFrameCount = crowded.workers[0].getStatus().frameCount();
+    crowded.runMilliseconds(1000);
+    long frameCount = crowded.workers[0].getStatus().frameCount() - previousFrameCount;
+    assertTrue(frameCount > 12 * 40 && frameCount < 12 * 60, frameCount + " frames");
 
-    gateway.submitOrder(0);
-    fixture.drainAndVerify();
+    crowded.gateways.getFirst().submitOrder(0);
+    crowded.runMilliseconds(6);
+    assertEquals(0, crowded.gateways.getFirst().client.getOutstandingCount());
+    crowded.gateways.forEach(gateway -> gateway.network.setPaused(true));
+    crowded.runMilliseconds(3);
+    crowded.gateways.getLast().submitOrder(0);
+    crowded.runMilliseconds(15);
+    crowded.gateways.forEach(gateway -> gateway.network.setPaused(false));
+    crowded.drainAndVerify();
 
-    assertEquals(Map.of(), gateway.refusals);
-    assertTrue(gateway.maxLatencyNs < 4 * MILLISECOND_NS);
+    assertEquals(0, crowded.countRefusals());
   }
 
   @Test
