@@ -43,7 +43,7 @@ final class FrameSender {
   private long lingerNs;
   private long periodicDueNs;
   private long dueNs;
- private long lastSendTimeNs;
+  private long lastSendTimeNs;
 
   FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
     this.orders = orders;
@@ -63,7 +63,7 @@ final class FrameSender {
 
   /** Makes a frame due now, for a new session. */
   void startSession(long nowNs) {
- lastSendTimeNs = nowNs;
+    lastSendTimeNs = nowNs;
     periodicDueNs = nowNs + random.nextLong(intervalNs);
     dueNs = nowNs;
   }
@@ -81,9 +81,9 @@ final class FrameSender {
   /** Starts the linger time of an order that has no unsent predecessor. */
   void startLinger() {
     if (lingerNs <= 0) {
- // A time that has passed, so that the caller's next duty cycle need not read a later one.
- limitDueTime(lastSendTimeNs);
- } else if (lingerNs < intervalNs) {
+      // A time that has passed, so that the caller's next duty cycle need not read a later one.
+      limitDueTime(lastSendTimeNs);
+    } else if (lingerNs < intervalNs) {
       limitDueTime(clock.nanoTime() + lingerNs);
     }
   }
@@ -131,7 +131,7 @@ final class FrameSender {
 
   private void scheduleNextFrame(long nowNs, int sentLength, boolean isComplete) {
     lastSendTimeNs = nowNs;
- boolean wasPeriodic = nowNs - periodicDueNs >= 0;
+    boolean wasPeriodic = nowNs - periodicDueNs >= 0;
     if (wasPeriodic) {
       // After a late frame, skip a period that would follow it immediately.
       periodicDueNs += ((nowNs - periodicDueNs + intervalNs / 4) / intervalNs + 1) * intervalNs;

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses how often gateways send frames and get replies. A message costs a system call at each
- * end, so the intervals grow with the number of gateways, and are stretched further while
- * the worker is nearly saturated. See journal/frame-interval.md.
+ * end, so the intervals grow with the number of gateways, and are stretched further while the
+ * worker is nearly saturated. See journal/frame-interval.md.
  */
 final class FramePacer {
   /** Interval of an idle gateway's frames, which keep its clock model current. */
@@ -35,7 +35,7 @@ final class FramePacer {
   private final IngressSettings settings;
   private long frameIntervalNs;
   private long framesPerReply;
- private boolean isIdleModeEnabled;
+  private boolean isIdleModeEnabled;
   private double stretch = 1;
   private boolean isBusy;
   private long busyStartNs;
@@ -72,8 +72,11 @@ final class FramePacer {
     long budgetIntervalNs = (long) (stretch * gatewayCount * 1e9 / settings.maxFramesPerSecond());
     frameIntervalNs =
         Math.clamp(budgetIntervalNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
-    framesPerReply = Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS) / frameIntervalNs;
- isIdleModeEnabled = budgetIntervalNs > settings.frameIntervalNs() && tradingCount < gatewayCount / (isIdleModeEnabled ? 2 : 3);
+    framesPerReply =
+        Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS) / frameIntervalNs;
+    isIdleModeEnabled =
+        budgetIntervalNs > settings.frameIntervalNs()
+            && tradingCount < gatewayCount / (isIdleModeEnabled ? 2 : 3);
   }
 
   /** Returns the time between the frames of a trading gateway. */

@@ -70,8 +70,9 @@ final class FrameProcessor {
       admission.admitResults(session, frame, receiveTimeNs);
     }
 
-    if (pacer.countFrame(session, receiveTimeNs) || hasStatusChanged || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))
-        ) {
+    if (pacer.countFrame(session, receiveTimeNs)
+        || hasStatusChanged
+        || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))) {
       replies.sendReply(session, receiveTimeNs);
       monitor.recordReply();
     }
@@ -135,10 +136,11 @@ final class FrameProcessor {
             ? selectedNs
             : Math.max(selectedNs, session.announcedFrameIntervalNs);
     boolean isIdle = pacer.isIdle(session, receiveTimeNs);
- // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
- session.window.advanceWatermark(
+    // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
+    session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
-        intervalNs + toleranceNs + (isIdle ? 0 : intervalNs / 4), isIdle ? pacer.getFrameIntervalNs() + toleranceNs : 0);
+        intervalNs + toleranceNs + (isIdle ? 0 : intervalNs / 4),
+        isIdle ? pacer.getFrameIntervalNs() + toleranceNs : 0);
     session.hasWatermark = true;
   }
 

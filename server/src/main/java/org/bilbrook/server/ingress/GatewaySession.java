@@ -54,8 +54,8 @@ final class GatewaySession {
   final ExpandableArrayBuffer unsentOutcomes = new ExpandableArrayBuffer();
   int unsentOutcomesLength;
   long lastReplyTimeNs;
- long framesSinceReply;
- long framesSinceOutcomes;
+  long framesSinceReply;
+  long framesSinceOutcomes;
   long announcedFrameIntervalNs;
 
   /** The first order whose outcome has not been forwarded. */

@@ -51,8 +51,10 @@ final class ReplyWriter {
   void sendReply(GatewaySession session, long nowNs) {
     Connection connection = session.connection;
     session.framesSinceReply = 0;
- if (session.unsentOutcomesLength > 0) { session.framesSinceOutcomes = 0; }
- boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
+    if (session.unsentOutcomesLength > 0) {
+      session.framesSinceOutcomes = 0;
+    }
+    boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
     // The status goes first, so that the gateway has the timestamp before it runs its listener.
     MutableDirectBuffer status = connection.claim(STATUS_LENGTH);
     if (status != null) {

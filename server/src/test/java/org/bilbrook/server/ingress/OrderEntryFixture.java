@@ -68,10 +68,17 @@ final class OrderEntryFixture {
   }
 
   static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) {
- return new IngressSettings(SETTINGS.slotNs(), SETTINGS.frameIntervalNs(), maxFramesPerSecond, SETTINGS.slackNs(), SETTINGS.maxSharedStallNs(), SETTINGS.silenceTimeoutNs(), maxRetainedBytes);
- }
+    return new IngressSettings(
+        SETTINGS.slotNs(),
+        SETTINGS.frameIntervalNs(),
+        maxFramesPerSecond,
+        SETTINGS.slackNs(),
+        SETTINGS.maxSharedStallNs(),
+        SETTINGS.silenceTimeoutNs(),
+        maxRetainedBytes);
+  }
 
- static InetSocketAddress createAddress(String host) {
+  static InetSocketAddress createAddress(String host) {
     return InetSocketAddress.createUnresolved(host, PORT);
   }
 
