@@ -36,7 +36,7 @@ public final class ClusterInitializer {
       #   role            replica (3 or 5 of them), ingress or relay
       #   host            address at which nodes and firms reach the node
       #   bind            address on which the node listens; default: host
-      #   base_port       first of the node's ports: 9 for a replica, otherwise 3 + 3 x threads
+      #   base_port       first of the node's ports: 9 for a replica, otherwise 3 + 4 x threads
       #   zone            nodes that can fail together; backups are chosen from other zones
       #   threads         workers of an ingress or a relay
       #   parents         a relay's parent relays, preferred first; default: the replicas
