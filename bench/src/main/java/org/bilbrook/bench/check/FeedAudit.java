@@ -150,6 +150,11 @@ final class FeedAudit {
     return nextSequence;
   }
 
+  /** After {@link #processBatch} returned false: whether it lacks an order, or else a delivery. */
+  boolean isWaitingForOrder() {
+    return isBatchStarted;
+  }
+
   long getLastOrderTimeNs() {
     return lastOrderTimeNs;
   }

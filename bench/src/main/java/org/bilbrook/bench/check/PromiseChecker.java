@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
-  private static final long LOOKAHEAD_NS = 20_000_000;
+  private static final long LOOKAHEAD_STEP_NS = 500_000;
+  private static final long MAX_LOOKAHEAD_NS = 60_000_000_000L;
+  private static final int MAX_STALLED_CYCLES = 50;
   private static final long IDLE_PARK_NS = 2_000_000;
 
   private final List<GatewayEventQueue> gatewayQueues = new CopyOnWriteArrayList<>();
@@ -99,20 +101,17 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   }
 
   private void runJoin() {
+    int stalledCycleCount = 0;
     while (!isStopped) {
-      processBacklog();
       boolean wasInputComplete = isInputComplete;
-      boolean isDrained = drainEvents();
-      // Waiting for missing events ends with the input, or before the feed's producer would block.
-      boolean isFinal =
-          isDrained
-              && (wasInputComplete || feedQueue.isHalfFull() || audits.deliveries().isOverloaded());
-      while (feedQueue.hasBatch() && processBatch(isFinal)) {
-        isFinal &= wasInputComplete;
+      stalledCycleCount = followFeed() ? 0 : stalledCycleCount + 1;
+      boolean isDrained = true;
+      if (wasInputComplete || stalledCycleCount > MAX_STALLED_CYCLES || feedQueue.isHalfFull()) {
+        isDrained = processStalledFeed(wasInputComplete);
       }
-      if (isDrained && wasInputComplete) {
+      if (isDrained && wasInputComplete && !feedQueue.hasBatch()) {
         break;
-      } else if (isDrained && !feedQueue.isHalfFull()) {
+      } else if (isDrained && !wasInputComplete && !feedQueue.isHalfFull()) {
         LockSupport.parkNanos(IDLE_PARK_NS);
       }
     }
@@ -120,30 +119,55 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   }
 
   /**
-   * Reads gateway events only slightly ahead of the feed, so that a checker that has fallen behind
-   * still joins orders while they are in the cache, and catches up.
+   * Processes the batches whose events are recorded, and returns whether there was one. Gateway
+   * events are read only as far as a batch needs them, so that its orders are still in the cache.
    */
-  private void processBacklog() {
-    do {
-      long maxTimeNs = audits.feed().getLastOrderTimeNs() + LOOKAHEAD_NS;
-      for (GatewayEventQueue queue : gatewayQueues) {
-        queue.drainTo(audits.gateways(), Integer.MAX_VALUE, maxTimeNs);
+  private boolean followFeed() {
+    boolean hasProgressed = false;
+    long lookaheadNs = 0;
+    while (!isStopped && lookaheadNs < MAX_LOOKAHEAD_NS && feedQueue.hasBatch()) {
+      if (processBatch(false)) {
+        hasProgressed = true;
+        lookaheadNs = 0;
+      } else if (audits.feed().isWaitingForOrder()) {
+        lookaheadNs += LOOKAHEAD_STEP_NS + lookaheadNs / 4;
+        drainGateways(Integer.MAX_VALUE, audits.feed().getLastOrderTimeNs() + lookaheadNs);
+      } else if (drainDeliveries() == 0 || audits.deliveries().isOverloaded()) {
+        break;
       }
-    } while (!isStopped && feedQueue.hasBatch() && processBatch(false));
+    }
+    return hasProgressed;
   }
 
-  /** Returns true if every queue was emptied. */
-  private boolean drainEvents() {
-    boolean isDrained = true;
-    for (GatewayEventQueue queue : gatewayQueues) {
-      isDrained &=
-          queue.drainTo(audits.gateways(), MAX_EVENTS_PER_DRAIN, Long.MAX_VALUE)
-              < MAX_EVENTS_PER_DRAIN;
-    }
-    for (DeliveryEventQueue queue : deliveryQueues) {
-      isDrained &= queue.drainTo(audits.deliveries(), MAX_EVENTS_PER_DRAIN) < MAX_EVENTS_PER_DRAIN;
+  /** Reads events regardless of the feed, and returns true if none was left. */
+  private boolean processStalledFeed(boolean wasInputComplete) {
+    int eventCount = drainGateways(MAX_EVENTS_PER_DRAIN, Long.MAX_VALUE);
+    boolean isDrained = Math.max(eventCount, drainDeliveries()) < MAX_EVENTS_PER_DRAIN;
+    // Waiting for missing events ends with the input, or before the feed's producer would block.
+    if (isDrained
+        && feedQueue.hasBatch()
+        && (wasInputComplete || feedQueue.isHalfFull() || audits.deliveries().isOverloaded())) {
+      processBatch(true);
     }
     return isDrained;
+  }
+
+  /** Returns the largest number of events read from one queue. */
+  private int drainGateways(int maxEventCount, long maxTimeNs) {
+    int eventCount = 0;
+    for (GatewayEventQueue queue : gatewayQueues) {
+      eventCount = Math.max(eventCount, queue.drainTo(audits.gateways(), maxEventCount, maxTimeNs));
+    }
+    return eventCount;
+  }
+
+  /** Returns the largest number of events read from one queue. */
+  private int drainDeliveries() {
+    int eventCount = 0;
+    for (DeliveryEventQueue queue : deliveryQueues) {
+      eventCount = Math.max(eventCount, queue.drainTo(audits.deliveries(), MAX_EVENTS_PER_DRAIN));
+    }
+    return eventCount;
   }
 
   private boolean processBatch(boolean isFinal) {
