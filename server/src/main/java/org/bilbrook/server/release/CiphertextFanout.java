@@ -29,7 +29,7 @@ public final class CiphertextFanout {
   private final int port;
   private final int replayPort;
   private final FeedCodec codec = new FeedCodec();
-  private final CiphertextRing ring = new CiphertextRing();
+  private final CiphertextRing ring;
   private final ArrayDeque<Subscription> behind = new ArrayDeque<>();
   private final LogonTimer logonTimer = new LogonTimer();
   private final Map<UUID, Subscription> subscriptionsByTicket = new HashMap<>();
@@ -51,6 +51,8 @@ public final class CiphertextFanout {
     this.replayPort = replayPort;
     this.node = node;
     this.port = port;
+    long ringBytes = node.settings().backlogBytes() / node.config().threadCount();
+    ring = new CiphertextRing((int) Math.max(ReleaseSettings.MIN_BACKLOG_BYTES, ringBytes));
     orderRandom = new Random(node.random().nextLong());
     node.network().listen(node.config().getBindAddress(port), Security.PLAIN, this::accept);
   }

@@ -15,17 +15,20 @@ import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
  * the reader to the start of the buffer.
  */
 final class CiphertextRing {
-  /** A third of a second of the feed at 2 million orders a second. A power of two. */
-  static final int CAPACITY = 32 << 20;
-
   private static final int TIME_OFFSET = Integer.BYTES;
   private static final int MESSAGE_OFFSET = TIME_OFFSET + Long.BYTES;
   private static final int PREFIX_LENGTH = FeedCodec.HEADER_LENGTH + CiphertextEncoder.BLOCK_LENGTH;
 
-  private final UnsafeBuffer buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY));
+  private final int capacity;
+  private final UnsafeBuffer buffer;
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final CiphertextEncoder encoder = new CiphertextEncoder();
   private long endPosition;
+
+  CiphertextRing(int capacity) {
+    this.capacity = capacity;
+    buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(capacity));
+  }
 
   /** Appends a message, unless that would overwrite the entry at {@code keptPosition}. */
   boolean append(
@@ -36,11 +39,11 @@ final class CiphertextRing {
       long nowNs,
       long keptPosition) {
     int entryLength = MESSAGE_OFFSET + PREFIX_LENGTH + length;
-    int remainingLength = CAPACITY - getOffset(endPosition);
+    int remainingLength = capacity - getOffset(endPosition);
     // Every entry leaves room for the marker behind it.
     long position =
         endPosition + (entryLength + Integer.BYTES > remainingLength ? remainingLength : 0);
-    if (position + entryLength - keptPosition > CAPACITY) {
+    if (position + entryLength - keptPosition > capacity) {
       return false;
     }
     buffer.putInt(getOffset(endPosition), 0);
@@ -65,13 +68,13 @@ final class CiphertextRing {
   }
 
   boolean isOverwritten(long position) {
-    return endPosition - position > CAPACITY;
+    return endPosition - position > capacity;
   }
 
   /** Returns the position of the entry that follows the end of another at {@code position}. */
   long findEntry(long position) {
     int offset = getOffset(position);
-    return buffer.getInt(offset) == 0 ? position + CAPACITY - offset : position;
+    return buffer.getInt(offset) == 0 ? position + capacity - offset : position;
   }
 
   long getEntryEnd(long entryPosition) {
@@ -98,7 +101,7 @@ final class CiphertextRing {
     return buffer.getInt(getOffset(entryPosition));
   }
 
-  private static int getOffset(long position) {
-    return (int) position & (CAPACITY - 1);
+  private int getOffset(long position) {
+    return (int) (position % capacity);
   }
 }

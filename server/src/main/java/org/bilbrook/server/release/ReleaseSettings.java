@@ -16,6 +16,8 @@ package org.bilbrook.server.release;
  * @param hedgeParents makes a relay take ciphertext from both parents, so that the loss of one
  *     delays no batch. Turn it off to halve the traffic between levels. See journal/relay-tree.md.
  * @param maxConnectionsPerFirm how many feeds one firm may have open on one relay worker
+ * @param backlogBytes memory of a node, divided among its workers, from which a reader that is up
+ *     to a second behind continues without replay
  * @param replayRateBytes most bytes per second that one relay worker replays to one firm
  * @param replayCacheBytes memory in which a relay worker keeps batches that it has fetched for
  *     replay
@@ -29,6 +31,7 @@ public record ReleaseSettings(
     boolean trustedHold,
     boolean hedgeParents,
     int maxConnectionsPerFirm,
+    long backlogBytes,
     long replayRateBytes,
     long replayCacheBytes,
     long deliveryRecordBytes) {
@@ -41,9 +44,13 @@ public record ReleaseSettings(
           false,
           true,
           10,
+          128L << 20,
           1L << 30,
           32L << 20,
           4L << 30);
+
+  /** The least backlog of a worker, which holds a few batches of the largest size. */
+  static final long MIN_BACKLOG_BYTES = 8 << 20;
 
   private static final long ONE_SECOND_NS = 1_000_000_000;
 
@@ -54,6 +61,7 @@ public record ReleaseSettings(
     checkRange("max_release_delay", maxReleaseDelayNs, 2 * spreadTargetNs, ONE_SECOND_NS, "ns");
     checkRange("max_batch_interval", maxBatchIntervalNs, 0, ONE_SECOND_NS, "ns");
     checkRange("max_connections_per_firm", maxConnectionsPerFirm, 1, 1000, "connections");
+    checkRange("backlog_bytes", backlogBytes, MIN_BACKLOG_BYTES, 1 << 30, "bytes");
     checkRange("replay_rate_bytes", replayRateBytes, 1 << 20, 1L << 40, "bytes");
     checkRange("replay_cache_bytes", replayCacheBytes, 16 << 20, 1 << 30, "bytes");
     if (deliveryRecordBytes != 0) {

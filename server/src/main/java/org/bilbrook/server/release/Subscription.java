@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   private static final long SUSPENDED = Long.MAX_VALUE;
-  private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Bounds both the time of one turn and what the connection queues beyond its socket. */
   private static final int TURN_LENGTH = 128 << 10;

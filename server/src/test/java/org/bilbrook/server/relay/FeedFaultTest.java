@@ -206,7 +206,7 @@ class FeedFaultTest {
     tree.assertPromisesHold();
     assertTrue(paused.getDelivery(201).isLate());
     boolean hasReplayed = paused.deliveries.stream().anyMatch(d -> d.releaseTimeNs() == 0);
-    assertEquals(pauseMs > 500, hasReplayed);
+    assertEquals(pauseMs > 1000, hasReplayed);
     assertEquals(0, paused.countLateAfter(tree.log.getLastBatchNumber() - 100));
     assertEquals(0, tree.participants.get(2).countLateAfter(0));
   }

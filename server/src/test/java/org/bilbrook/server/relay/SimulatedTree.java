@@ -76,7 +76,10 @@ final class SimulatedTree {
     simulation = new Simulation(seed);
     simulation.setTickNs(100_000);
     try (var ports = new PortAllocator()) {
-      cluster = topology.initializeCluster(directory, ports);
+      cluster =
+          topology
+              .withSetting("release.backlog_bytes", "\"8MiB\"")
+              .initializeCluster(directory, ports);
     }
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
     var certificates = new CertificateStore(cluster);

@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CiphertextRingTest {
-  private final CiphertextRing ring = new CiphertextRing();
+  private final CiphertextRing ring = new CiphertextRing(30_000_001);
   private final UnsafeBuffer source = new UnsafeBuffer(new byte[2 << 20]);
 
   @Test
