@@ -65,4 +65,11 @@ the full feed can use the same lines. If a JDK renames those methods, the option
 ## Not built: a throw-away cluster in each node
 
 It would compile everything, but the one training JVM above already needed three minutes of CPU, and a benchmark starts
-a dozen nodes. The leader's merge code is therefore still cold at a replica's first leadership.
+a dozen nodes.
+
+## The merge
+
+A follower never merges, so a failover put the full load and its backlog on cold code. On synthetic orders, a new JVM
+needed 1,400 to 1,900 ns an order for its first 600,000 orders and 120 to 300 afterwards (generation included, on a
+loaded machine); the peak rate allows 500. Each replica now merges those 600,000 synthetic orders on its model thread
+when it starts, which takes about a second of one core. Its effect on a failover was not measured by itself.

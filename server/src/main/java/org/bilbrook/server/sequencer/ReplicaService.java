@@ -21,6 +21,9 @@ import org.bilbrook.transport.Security;
 
 /** Starts a replica: its log, its release service and the sequencer's thread. */
 public final class ReplicaService {
+  /** A smaller host cannot take a load that needs the warm-up, and its start would be slower. */
+  private static final int MIN_WARM_UP_CORE_COUNT = 8;
+
   private record Status(boolean leader, long committedSequence, boolean halted, long evictions) {}
 
   private ReplicaService() {}
@@ -31,6 +34,9 @@ public final class ReplicaService {
     ExecutorService modelExecutor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
+    if (Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORE_COUNT) {
+      modelExecutor.execute(MergeWarmUp::run);
+    }
     var sequencer =
         new Sequencer(
             new Sequencer.Services(
