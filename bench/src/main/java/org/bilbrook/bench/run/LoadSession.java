@@ -135,7 +135,7 @@ public final class LoadSession {
       if (cpuMonitor != null) {
         cpuMonitor.sample();
       }
-      printProgress(previous, status, timeNs - previousNs, timeNs <= 0);
+      printProgress(previous, status, timeNs - previousNs, timeNs <= 0 ? " (warm-up)" : "");
       collectProblems();
       injector.isFinished();
       previous = status;
@@ -161,10 +161,18 @@ public final class LoadSession {
   private void drain(DrainTarget target) throws InterruptedException {
     LoadStatus status = load.getStatus();
     long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+    LoadStatus printedStatus = status;
+    long printTimeNs = clock.nanoTime();
     while (!target.isDrained(status)) {
       Thread.sleep(POLL_INTERVAL);
       LoadStatus previous = status;
       status = load.getStatus();
+      long elapsedNs = clock.nanoTime() - printTimeNs;
+      if (elapsedNs >= SECOND_NS) {
+        printProgress(printedStatus, status, elapsedNs, " (draining)");
+        printedStatus = status;
+        printTimeNs += elapsedNs;
+      }
       if (status.getProgressCount() != previous.getProgressCount()) {
         deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
       } else if (System.nanoTime() - deadlineNs > 0) {
@@ -197,8 +205,7 @@ public final class LoadSession {
     }
   }
 
-  private void printProgress(
-      LoadStatus previous, LoadStatus status, long elapsedNs, boolean isWarmup) {
+  private void printProgress(LoadStatus previous, LoadStatus status, long elapsedNs, String phase) {
     long acknowledgedCount =
         status.sumGateways(ClientStatus::acknowledgedCount)
             - previous.sumGateways(ClientStatus::acknowledgedCount);
@@ -210,7 +217,7 @@ public final class LoadSession {
             status.sumGateways(ClientStatus::refusedCount),
             status.sumGateways(ClientStatus::outstandingCount),
             describeReadiness(status),
-            isWarmup ? " (warm-up)" : ""));
+            phase));
   }
 
   private static String describeReadiness(LoadStatus status) {

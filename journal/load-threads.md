@@ -1,0 +1,73 @@
+# The load generator's threads
+
+## Problem
+
+On one machine the load generator shares the cores with the service, and its delays are part of the measured latency.
+The service waits for the slowest of 600 gateways, so a stall of any one load thread reaches every order.
+
+All figures are from the 32-core development machine while other jobs kept its load average between 30 and 90, mostly
+in single runs. They show where time goes, and are not results.
+
+## The schedule
+
+A global schedule would need a merge across gateways. Independent Poisson processes sum to a Poisson process, so each
+gateway has its own cursor and seeded stream instead. The orders are then the same however gateways are divided among
+threads or machines.
+
+## Where a gateway thread's time goes
+
+`perf` at the peak rate, 8 threads, as a share of their samples:
+
+| | Every client visited, each order submitted when due | Due times in one array, orders submitted in groups |
+|---|---|---|
+| The duty cycle's own loop | 17.4% | 7.5% |
+| Schedule, clock, payload, recording and the library's `submit` | 5.6% or more | 4.3% or more |
+
+The kernel takes half of the samples, and TLS much of the rest. A frame costs about 10 µs with its share of replies.
+
+- Visiting 75 client objects between system calls missed the cache each time. The loop now scans one array of due times,
+  and a network event clears its client's entry. Both columns include idle polling.
+- Submitting an order as soon as it is due touches a different gateway's buffers each time. Only the first order of a
+  frame can affect when the frame leaves, so the others now wait for the frame or for a group of 64. The wrong guess was
+  that this would bring an order to tens of nanoseconds: 4.3% of 8 cores is 170 ns. Most gateways send only a few orders
+  per frame, so each frame still starts with cold memory.
+
+## A cold load generator
+
+In the first second of `fanout.toml` a cold load generator ran so late that the service refused 27,318 orders, and in
+`peak.toml` 315,000 to 479,000.
+
+| Option | Verdict |
+|---|---|
+| Send extra orders to the cluster before warm-up | Also warms the service and teaches it the clocks, which hides its cold start. Rejected |
+| Call the hot methods with synthetic data | Misses TLS, the client library's states and the real call sites' profiles. Not tried |
+| **Run a 3 s version of the scenario against a separate cluster** | First-second refusals: 1 in `fanout.toml`; 1,908 and 22,075 in `peak.toml`. Adds about 5 s to a run |
+
+The service now gets the full rate from its first millisecond, which exposed an unbounded inbound queue on the leader.
+
+## Garbage collection
+
+The JDK's TLS allocates about 500 MB/s in the load generator at the peak rate. With a 3 GiB heap, ZGC collected every 2 s,
+for 0.2 to 0.3 s, with three safepoints of 0.2 to 3.3 ms each. Most of a safepoint was reaching and leaving it on busy
+cores, not the 15 to 140 µs of work. Large hosts therefore get a 10 GiB heap.
+
+## Thread counts
+
+`ThreadLayout` first gives each tier what its throughput needs, at 75% utilization, and keeps 8 cores for replicas, the
+checker and background threads. The first version shrank all tiers in proportion to what they could use. That left
+`fanout.toml` one gateway thread for 600 gateways, because 1,000 participants can use any number of threads.
+
+- **Participants of one relay worker share a thread,** which reads each key while the worker sends the next.
+- **Participants that a fault names share a separate thread.** Their replay and TLS handshakes would otherwise delay
+  healthy participants, which would not happen on separate machines.
+- **At most two workers per relay.** With 1,000 participants, two relays of three or four workers collapsed into replay in
+  all three runs, with the relays' collectors using 1.5 to 2 cores. Five relays of two workers did not, in two runs. The
+  collapsed runs also differed in their thread counts, so this is an indication only.
+- **Pinning was not tried.** Pinning only the load threads keeps nothing off their cores, and pinning the service's
+  threads would be a setting that the benchmark must not make.
+
+## Two cores
+
+Per-thread accounting of `smoke.toml` on two cores showed C2 compilers using 0.65 to 0.8 cores for the whole run.
+Stopping at C1 was worse, because only C2 has the AES-GCM intrinsics, and participants fell behind. A lower priority for
+the compiler threads was also worse: 99.99% of orders were refused. [Small hosts](small-hosts.md) has what worked.
