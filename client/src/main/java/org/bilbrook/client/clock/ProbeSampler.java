@@ -48,15 +48,20 @@ public final class ProbeSampler {
         boundNs < 0 || previousBoundNs < 0 ? Probe.NO_BOUND : Math.max(boundNs, previousBoundNs);
     previousBoundNs = boundNs;
     // The monotonic clock is read first, so that a stall cannot overstate the held time. A stall
-    // would still look like jitter, so the pair is read again.
-    long monotonicNs;
-    long readingNs;
-    int attemptCount = 0;
-    do {
-      monotonicNs = monotonicClock.nanoTime();
-      readingNs = source.getTimeNs();
-    } while (monotonicClock.nanoTime() - monotonicNs > MAX_READ_NS
-        && ++attemptCount < MAX_ATTEMPT_COUNT);
+    // would still look like jitter, so the pair is read again and the fastest attempt is kept.
+    long monotonicNs = 0;
+    long readingNs = 0;
+    long minDurationNs = Long.MAX_VALUE;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && minDurationNs > MAX_READ_NS; attempt++) {
+      long startNs = monotonicClock.nanoTime();
+      long timeNs = source.getTimeNs();
+      long durationNs = monotonicClock.nanoTime() - startNs;
+      if (durationNs < minDurationNs) {
+        minDurationNs = durationNs;
+        monotonicNs = startNs;
+        readingNs = timeNs;
+      }
+    }
     long heldNs = echoNs == Probe.NO_ECHO ? 0 : monotonicNs - echoReceiveTimeNs;
     return probe.set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount());
   }

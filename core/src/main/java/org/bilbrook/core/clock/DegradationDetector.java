@@ -89,6 +89,7 @@ final class DegradationDetector {
       return true;
     }
     if (estimator.jitter.getSampleCount() >= MIN_JITTER_SAMPLE_COUNT
+        && Math.abs(jitterNs) > boundNs
         && estimator.jitter.getRecentDeviationNs() > Math.max(boundNs, maxDeviationNs / 2)) {
       return true;
     }

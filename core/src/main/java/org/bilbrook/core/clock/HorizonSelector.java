@@ -18,6 +18,7 @@ final class HorizonSelector {
   private static final double OSCILLATOR_RATE_DEVIATION = 60e-6;
   private static final double SLEW_RATE_DEVIATION = 500e-6;
   private static final double MIN_CONTRADICTION_NS = 10_000;
+  private static final double MAX_CONGESTION_NS = 15_000;
   private static final double LOSS_SCALE_NS = 2_000;
   private static final double LOSS_GAIN = 1.0 / 32;
   private static final double LOSS_RATIO = 0.7;
@@ -110,7 +111,7 @@ final class HorizonSelector {
       fits[FAST_SLEW].fitLine(history, Math.min(fineCount, 5), nowNs);
     }
     if (isScored) {
-      selectHorizon(delayNs - MIN_CONTRADICTION_NS - queueingNs);
+      selectHorizon(delayNs - MIN_CONTRADICTION_NS - queueingNs, delayNs + MAX_CONGESTION_NS);
     }
     congestionNs =
         Math.max(
@@ -183,13 +184,15 @@ final class HorizonSelector {
 
   /**
    * A horizon whose round trip is well below that of any single block spans a change of the clock:
-   * one envelope is from before it and one from after.
+   * one envelope is from before it and one from after. One whose round trip is well above has seen
+   * only congestion.
    */
-  private void selectHorizon(double minHalfRoundTripNs) {
+  private void selectHorizon(double minHalfRoundTripNs, double maxHalfRoundTripNs) {
     horizon = LONG_TERM;
     for (int index = 1; index < horizonCount; index++) {
       boolean isBetter =
           fits[index].getHalfRoundTripNs() >= minHalfRoundTripNs
+              && fits[index].getHalfRoundTripNs() <= maxHalfRoundTripNs
               && losses[index] < LOSS_RATIO * losses[horizon] - LOSS_MARGIN;
       if (isBetter || getFit().getHalfRoundTripNs() < minHalfRoundTripNs) {
         horizon = index;

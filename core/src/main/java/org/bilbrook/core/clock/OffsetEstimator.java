@@ -22,6 +22,8 @@ final class OffsetEstimator {
   /** The link's deviation errs on the high side, for safety. Published probabilities must not. */
   private static final double TYPICAL_NOISE_SHARE = 0.45;
 
+  private static final double WARM_SAMPLE_COUNT = 32;
+
   final JitterModel jitter = new JitterModel();
   final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
@@ -140,7 +142,13 @@ final class OffsetEstimator {
     double unexplainedNs = Math.max(0, Math.abs(shiftNs) - doubtNs - 3 * noiseNs);
     double clockVariance = Numbers.square(WANDER_DEVIATION_NS) + Numbers.square(unexplainedNs);
     double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs + doubtNs * doubtNs);
-    return getFollowedErrorNs() - (1 - clockShare) * shiftNs;
+    double errorNs = getFollowedErrorNs() - (1 - clockShare) * shiftNs;
+    // The first few readings can understate the jitter, and with it the noise, by any factor.
+    double coldShare =
+        Double.isInfinite(boundNs)
+            ? 0
+            : Math.max(0, 1 - jitter.getSampleCount() / WARM_SAMPLE_COUNT);
+    return errorNs - coldShare * Numbers.clampMagnitude(errorNs, boundNs);
   }
 
   /** Returns how much of a shift in the followed error may be due to the path or to noise. */

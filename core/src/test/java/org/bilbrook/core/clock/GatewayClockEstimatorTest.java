@@ -98,6 +98,23 @@ class GatewayClockEstimatorTest {
     assertEquals(0, gateway.violationCount);
   }
 
+  /** Wander selects a short horizon, which the backlog then fills entirely. */
+  @Test
+  void backlogDoesNotFlagWanderingDisciplinedClock() {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.isMonotonicDisciplined = true;
+      gateway.offsetUs = timeS -> 10 + 8 * Math.sin(timeS) + 3 * Math.sin(3.1 * timeS);
+      gateway.uplinkUs =
+          timeS -> timeS > 10 && timeS < 14 ? 20_000 + 15_000 * Math.sin(2 * timeS) : 60;
+      runWarmUp(gateway);
+      gateway.runUntil(25);
+
+      assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses, "seed " + seed);
+      assertTrue(gateway.maxResidualUs < 60, "residual " + gateway.maxResidualUs);
+    }
+  }
+
   @Test
   void healthyBoundIsReportPlusCorrection() {
     SimulatedGateway gateway = createGateway(5);
