@@ -2,7 +2,6 @@ package org.bilbrook.bench.load;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,25 +53,34 @@ public final class ThreadAssignment {
   }
 
   /**
-   * Gives every thread equally many participants, of as few relay workers as possible, so that it
-   * reads each key while the worker sends the next. Participants that a fault names get a thread of
-   * their own: on separate machines, their replay and TLS handshakes would not delay the others.
+   * Gives every thread about equally many participants, of as few relay workers as possible, so
+   * that it reads each key while the worker sends the next. Participants that a fault names get a
+   * thread of their own: on separate machines, their replay and TLS handshakes would not delay the
+   * others.
    */
   static List<List<Integer>> assignParticipants(
       Map<Integer, Credentials> participants, Set<Integer> namedByFault, int threadCount) {
-    List<Integer> indexesByWorker =
-        new TreeMap<>(participants)
-            .entrySet().stream()
-                .filter(entry -> !namedByFault.contains(entry.getKey()))
-                .sorted(
-                    Comparator.comparing(entry -> entry.getValue().relays().getFirst().toString()))
-                .map(Map.Entry::getKey)
-                .toList();
+    Map<String, List<Integer>> indexesByWorker = new TreeMap<>();
+    new TreeMap<>(participants)
+        .forEach(
+            (index, credentials) -> {
+              if (!namedByFault.contains(index)) {
+                String worker = credentials.relays().getFirst().toString();
+                indexesByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(index);
+              }
+            });
+    // Each worker has an equal share of the threads, however many participants it has left, so that
+    // with equal counts no healthy participant waits behind the reconnections of a dead relay's.
     List<List<Integer>> threads = createLists(threadCount);
-    for (int position = 0; position < indexesByWorker.size(); position++) {
-      threads
-          .get(position * threadCount / indexesByWorker.size())
-          .add(indexesByWorker.get(position));
+    int workerIndex = 0;
+    for (List<Integer> indexes : indexesByWorker.values()) {
+      for (int position = 0; position < indexes.size(); position++) {
+        long scaledPosition = ((long) workerIndex * indexes.size() + position) * threadCount;
+        threads
+            .get((int) (scaledPosition / indexes.size() / indexesByWorker.size()))
+            .add(indexes.get(position));
+      }
+      workerIndex++;
     }
     threads.add(participants.keySet().stream().filter(namedByFault::contains).sorted().toList());
     threads.removeIf(List::isEmpty);
