@@ -1,0 +1,66 @@
+"""The batch format of the feed."""
+
+import struct
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from bilbrook.wire import ServiceError
+
+_FORMAT_VERSION = 1
+_HEADER = struct.Struct("<iiiiqqqqq")
+_RECORD = struct.Struct("<HHii")
+_NONCE = bytes(12)
+
+
+@dataclass(frozen=True)
+class Record:
+    """An order, or a publisher's result, whose time and bound have no meaning."""
+
+    sequence: int
+    gateway_id: int
+    is_result: bool
+    corrected_time_ns: int
+    declared_bound_ns: int
+    payload: bytes
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Consecutive records of the total order. `encoded_model` is empty unless the model changes."""
+
+    batch_number: int
+    model_version: int
+    encoded_model: bytes
+    records: tuple[Record, ...]
+
+
+def decrypt_batch(key: bytes, ciphertext: bytes) -> bytes:
+    """Raises cryptography.exceptions.InvalidTag if the ciphertext is not authentic."""
+    return AESGCM(key).decrypt(_NONCE, ciphertext, None)
+
+
+def decode_batch(encoded: bytes) -> Batch:
+    version, order_count, result_count, model_length, *fields = _HEADER.unpack_from(encoded)
+    if version != _FORMAT_VERSION:
+        raise ServiceError(f"a batch has format version {version}, expected {_FORMAT_VERSION}")
+    batch_number, first_sequence, model_version, base_time_ns, _tie_seed = fields
+    records_offset = _HEADER.size + model_length
+    offset = records_offset + (order_count + result_count) * _RECORD.size
+    records = []
+    for index, (gateway_id, length, time_offset_ns, bound_ns) in enumerate(
+        _RECORD.iter_unpack(encoded[records_offset:offset])
+    ):
+        records.append(
+            Record(
+                sequence=first_sequence + index,
+                gateway_id=gateway_id,
+                is_result=index >= order_count,
+                corrected_time_ns=base_time_ns + time_offset_ns,
+                declared_bound_ns=bound_ns,
+                payload=encoded[offset : offset + length],
+            )
+        )
+        offset += length
+    model = encoded[_HEADER.size : records_offset]
+    return Batch(batch_number, model_version, model, tuple(records))

@@ -1,0 +1,112 @@
+"""The messages of the gateway protocol."""
+
+import struct
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+
+from bilbrook.wire import PROBE_FORMAT, encode_message, encode_text
+
+SCHEMA_ID = 2
+LOGON, FRAME, LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT = 1, 2, 10, 11, 12, 13
+LAST_FATAL_DISCONNECT_CODE = 4
+MAX_PAYLOAD_LENGTH = 1024
+
+_FRAME = struct.Struct(f"<qqq{PROBE_FORMAT}HH")
+_ORDER = struct.Struct("<iH")
+_OUTCOME_BLOCK = struct.Struct("<HHiqqqi")
+_MAX_RECORDS_LENGTH = 32_768 - 8 - _FRAME.size
+_MAX_TIME_OFFSET_NS = 2**31 - 1
+
+
+class RefusalReason(IntEnum):
+    WINDOW_CLOSED = 1
+    CLOCK_OUT_OF_RANGE = 2
+    RATE_LIMITED = 3
+    OVERLOADED = 4
+    HALTED = 5
+
+
+@dataclass(frozen=True)
+class Acknowledgement:
+    """The order is saved on a majority at `sequence`, for good."""
+
+    gateway_sequence: int
+    sequence: int
+    declared_bound_ns: int
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """The order will never be in the feed."""
+
+    gateway_sequence: int
+    reason: RefusalReason
+
+
+Outcome = Acknowledgement | Refusal
+
+
+@dataclass(frozen=True)
+class Order:
+    stamp_ns: int
+    payload: bytes
+
+
+def encode_logon(
+    firm: str,
+    token: str,
+    gateway_id: int,
+    instance_id: int,
+    attempt: int,
+    *,
+    is_reconnect: bool,
+    is_publisher: bool,
+) -> bytes:
+    block = struct.pack("<qqH??", instance_id, attempt, gateway_id, is_reconnect, is_publisher)
+    return encode_message(SCHEMA_ID, LOGON, block, encode_text(firm) + encode_text(token))
+
+
+def encode_frames(
+    first_sequence: int,
+    confirmed_sequence: int,
+    base_time_ns: int,
+    probe: tuple[int, ...],
+    orders: Sequence[Order],
+) -> bytes:
+    """Returns as many frames as `orders` need, of which only the last is a watermark."""
+    frames = bytearray()
+    records = bytearray()
+    count = 0
+
+    def finish_frame(is_watermark: bool) -> bytes:
+        block = _FRAME.pack(
+            first_sequence, confirmed_sequence, base_time_ns, *probe, count, is_watermark
+        )
+        return encode_message(SCHEMA_ID, FRAME, block, bytes(records))
+
+    for order in orders:
+        if (
+            abs(order.stamp_ns - base_time_ns) > _MAX_TIME_OFFSET_NS
+            or len(records) + _ORDER.size + len(order.payload) > _MAX_RECORDS_LENGTH
+        ):
+            frames += finish_frame(is_watermark=False)
+            first_sequence += count
+            base_time_ns, count = order.stamp_ns, 0
+            records.clear()
+        records += _ORDER.pack(order.stamp_ns - base_time_ns, len(order.payload)) + order.payload
+        count += 1
+    return bytes(frames + finish_frame(is_watermark=True))
+
+
+def decode_outcomes(blocks: bytes) -> Iterator[Outcome]:
+    offset = 0
+    while offset < len(blocks):
+        _, reason, count, first, _, base, bound_ns = _OUTCOME_BLOCK.unpack_from(blocks, offset)
+        offset += _OUTCOME_BLOCK.size
+        if reason:
+            yield from (Refusal(first + i, RefusalReason(reason)) for i in range(count))
+        else:
+            for i, index in enumerate(struct.unpack_from(f"<{count}H", blocks, offset)):
+                yield Acknowledgement(first + i, base + index, bound_ns)
+            offset += 2 * count

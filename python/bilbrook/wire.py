@@ -1,0 +1,121 @@
+"""Framing, message headers and clock probes, which both protocols share."""
+
+import asyncio
+import ssl
+import struct
+import time
+from dataclasses import dataclass
+from typing import Any
+
+SCHEMA_VERSION = 1
+NO_ECHO = -(2**63)
+PROBE_FORMAT = "qqqqqi"
+CONNECT_TIMEOUT_S = 5.0
+
+# The failures after which a client tries another endpoint.
+CONNECTION_ERRORS = (OSError, EOFError)
+
+_LENGTH = struct.Struct("<I")
+_HEADER = struct.Struct("<HHHH")
+_TEXT_LENGTH = struct.Struct("<H")
+_MAX_MESSAGE_LENGTH = 4 << 20
+
+
+class ServiceError(Exception):
+    """A failure that a retry cannot cure, such as revoked credentials."""
+
+
+@dataclass(frozen=True)
+class Message:
+    """A message without its header: the fixed fields, and the variable data after them."""
+
+    template_id: int
+    block: bytes
+    data: bytes
+    receive_time_ns: int
+
+    def unpack_fields(self, field_format: str) -> tuple[Any, ...]:
+        return struct.unpack_from("<" + field_format, self.block)
+
+    def decode_text(self) -> str:
+        (length,) = _TEXT_LENGTH.unpack_from(self.data)
+        return self.data[_TEXT_LENGTH.size : _TEXT_LENGTH.size + length].decode(errors="replace")
+
+
+def encode_text(text: str) -> bytes:
+    encoded = text.encode()
+    return _TEXT_LENGTH.pack(len(encoded)) + encoded
+
+
+def encode_message(schema_id: int, template_id: int, block: bytes, data: bytes = b"") -> bytes:
+    """Returns a message with its length prefix."""
+    message = _HEADER.pack(len(block), template_id, schema_id, SCHEMA_VERSION) + block + data
+    return _LENGTH.pack(len(message)) + message
+
+
+def decode_message(schema_id: int, message: bytes) -> Message:
+    """Splits a message that has no length prefix."""
+    block_length, template_id, actual_schema_id, version = _HEADER.unpack_from(message)
+    if (actual_schema_id, version) != (schema_id, SCHEMA_VERSION):
+        raise ServiceError(
+            f"a message has schema {actual_schema_id} version {version},"
+            f" expected schema {schema_id} version {SCHEMA_VERSION}"
+        )
+    data_offset = _HEADER.size + block_length
+    block = message[_HEADER.size : data_offset]
+    return Message(template_id, block, message[data_offset:], time.monotonic_ns())
+
+
+class Prober:
+    """Produces the clock probes of one connection."""
+
+    def __init__(self, reported_bound_ns: int | None) -> None:
+        self._reported_bound_ns = -1 if reported_bound_ns is None else reported_bound_ns
+        self._echo_ns = NO_ECHO
+        self._echo_receive_time_ns = 0
+
+    def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
+        self._echo_ns = market_time_ns
+        self._echo_receive_time_ns = receive_time_ns
+
+    def sample_probe(self) -> tuple[int, ...]:
+        """Returns the fields of PROBE_FORMAT; the first is the clock reading."""
+        monotonic_ns = time.monotonic_ns()
+        reading_ns = time.time_ns()
+        held_ns = 0 if self._echo_ns == NO_ECHO else monotonic_ns - self._echo_receive_time_ns
+        return reading_ns, monotonic_ns, self._echo_ns, held_ns, self._reported_bound_ns, 0
+
+
+class Connection:
+    """A stream of the messages of one schema. Asyncio sets TCP_NODELAY."""
+
+    def __init__(
+        self, schema_id: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._schema_id = schema_id
+        self._reader = reader
+        self._writer = writer
+
+    @staticmethod
+    async def open(
+        schema_id: int, host: str, port: int, tls: tuple[ssl.SSLContext, str] | None
+    ) -> "Connection":
+        """Connects; `tls` is the context and the expected node name, or None for plain TCP."""
+        context, node = tls or (None, None)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            streams = await asyncio.open_connection(host, port, ssl=context, server_hostname=node)
+        return Connection(schema_id, *streams)
+
+    def send(self, framed_message: bytes) -> None:
+        if not self._writer.is_closing():
+            self._writer.write(framed_message)
+
+    async def receive(self, timeout_s: float | None) -> Message:
+        async with asyncio.timeout(timeout_s):
+            (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
+            if not _HEADER.size <= length <= _MAX_MESSAGE_LENGTH:
+                raise ConnectionError(f"message length {length} is out of range")
+            return decode_message(self._schema_id, await self._reader.readexactly(length))
+
+    def close(self) -> None:
+        self._writer.transport.abort()

@@ -1,0 +1,138 @@
+"""Runs the client against a real local cluster."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import re
+import signal
+import subprocess
+import sys
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
+
+import pytest
+
+from bilbrook import Acknowledgement, Credentials, Gateway, Outcome, ServiceError, read_feed
+
+PROJECT_DIRECTORY = Path(__file__).parents[2]
+TEST_TIMEOUT_S = 120
+
+
+@dataclasses.dataclass(frozen=True)
+class Cluster:
+    credentials_file: Path
+    credentials: Credentials
+    process_ids: dict[str, int]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    directory = tmp_path_factory.mktemp("python") / "cluster"
+    command = [PROJECT_DIRECTORY / "bin/bilbrook", "local", "--directory", directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            output = ""
+            for line in process.stdout:
+                output += line
+                if "is ready" in line:
+                    break
+            process_ids = {name: int(pid) for name, pid in re.findall(r"(\S+) +pid (\d+)", output)}
+            file = directory / "demo.credentials"
+            yield Cluster(file, Credentials.load(file), process_ids)
+        finally:
+            process.terminate()
+
+
+def run_test(coroutine: Coroutine[None, None, None]) -> None:
+    asyncio.run(asyncio.wait_for(coroutine, TEST_TIMEOUT_S))
+
+
+async def submit_until_acknowledged(gateway: Gateway, payload: bytes) -> Acknowledgement:
+    while not isinstance(outcome := await gateway.submit(payload), Acknowledgement):
+        await asyncio.sleep(0.01)
+    return outcome
+
+
+async def collect_payloads(credentials: Credentials, first: int, end: bytes) -> dict[int, bytes]:
+    payloads = {}
+    async with contextlib.aclosing(read_feed(credentials, first)) as feed:
+        async for delivery in feed:
+            for record in delivery.batch.records:
+                assert record.sequence not in payloads
+                payloads[record.sequence] = record.payload
+                if record.payload == end:
+                    return payloads
+    raise AssertionError("the feed ended")
+
+
+def test_documented_example_runs(cluster: Cluster) -> None:
+    page = (PROJECT_DIRECTORY / "docs/python-client.md").read_text()
+    example = re.findall("```python\n(.*?)```", page, re.DOTALL)[0]
+
+    output = subprocess.check_output(
+        [sys.executable, "-c", example, cluster.credentials_file],
+        cwd=PROJECT_DIRECTORY / "python",
+        text=True,
+        timeout=TEST_TIMEOUT_S,
+    )
+
+    assert "b'buy 5 MW'" in output
+
+
+def test_receives_live_batch_on_time(cluster: Cluster) -> None:
+    async def check() -> None:
+        async def submit_orders(gateway: Gateway) -> None:
+            while True:
+                await gateway.submit(b"live")
+                await asyncio.sleep(0.005)
+
+        async with Gateway(cluster.credentials, 0) as gateway:
+            submitter = asyncio.create_task(submit_orders(gateway))
+            async with contextlib.aclosing(read_feed(cluster.credentials)) as feed:
+                delivery = await anext(item async for item in feed if not item.is_late)
+            submitter.cancel()
+        assert delivery.batch.records[0].payload == b"live"
+
+    run_test(check())
+
+
+def test_reports_wrong_token_and_position_beyond_end(cluster: Cluster) -> None:
+    async def check() -> None:
+        wrong = dataclasses.replace(cluster.credentials, token="wrong")
+        with pytest.raises(ServiceError, match="token"):
+            await Gateway(wrong, 0).__aenter__()
+        with pytest.raises(ServiceError):
+            await anext(read_feed(wrong))
+        with pytest.raises(ServiceError, match="1000000000"):
+            await anext(read_feed(cluster.credentials, 10**9))
+
+    run_test(check())
+
+
+def test_feed_holds_exactly_the_acknowledged_orders_across_node_failures(cluster: Cluster) -> None:
+    credentials = cluster.credentials
+
+    async def check() -> None:
+        async with Gateway(credentials, 1) as gateway:
+            first = (await submit_until_acknowledged(gateway, b"start")).sequence
+            reader = asyncio.create_task(collect_payloads(credentials, first, b"end"))
+            futures: dict[bytes, asyncio.Future[Outcome]] = {}
+            for index in range(600):
+                if index == 300:
+                    for endpoint in (credentials.ingresses[0], credentials.relays[0]):
+                        os.kill(cluster.process_ids[endpoint.node], signal.SIGKILL)
+                payload = b"%d " % index * (index % 200 + 1)
+                futures[payload] = gateway.submit(payload)
+                await asyncio.sleep(0.002)
+            last = (await submit_until_acknowledged(gateway, b"end")).sequence
+        expected = {first: b"start", last: b"end"} | {
+            outcome.sequence: payload
+            for payload, future in futures.items()
+            if isinstance(outcome := future.result(), Acknowledgement)
+        }
+        assert len(expected) > 2
+        assert await reader == expected
+        assert await collect_payloads(credentials, first, b"end") == expected
+
+    run_test(check())

@@ -1,0 +1,56 @@
+"""Checks the client against the test vectors of the protocol documents."""
+
+import re
+from pathlib import Path
+
+from bilbrook import Acknowledgement, Record, Refusal, RefusalReason, relay_session
+from bilbrook import gateway_messages as messages
+from bilbrook.batch import decode_batch, decrypt_batch
+from bilbrook.wire import decode_message
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+
+
+def read_vector(protocol: str, name: str) -> bytes:
+    text = (DOCS_DIRECTORY / f"protocol-{protocol}.md").read_text()
+    return bytes.fromhex(re.findall(f"```hex {name}\n(.*?)```", text, re.DOTALL)[0])
+
+
+def test_encodes_logons() -> None:
+    logon = messages.encode_logon("acme", "t0", 7, 258, 1, is_reconnect=False, is_publisher=False)
+
+    assert logon == read_vector("gateway", "Logon")
+    assert relay_session.encode_logon("acme", "t0") == read_vector("feed", "Logon")
+
+
+def test_encodes_frame() -> None:
+    probe = (1100, 50, 900, 20, -1, 0)
+
+    frame = messages.encode_frames(1, 0, 1000, probe, [messages.Order(1005, b"hi")])
+
+    assert frame == read_vector("gateway", "Frame")
+
+
+def test_decodes_outcomes() -> None:
+    message = decode_message(messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:])
+
+    assert list(messages.decode_outcomes(message.data)) == [
+        Acknowledgement(1, 100, 40_000),
+        Acknowledgement(2, 103, 40_000),
+        Refusal(3, RefusalReason.WINDOW_CLOSED),
+    ]
+
+
+def test_decrypts_and_decodes_batch() -> None:
+    ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:])
+    key_message = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Key")[4:])
+
+    batch_number, key = relay_session.decode_key(key_message)
+    plaintext = decrypt_batch(key.key, ciphertext.data)
+
+    assert (batch_number, key.ciphertext_id, key.is_late) == (5, 77, True)
+    assert plaintext == read_vector("feed", "Batch")
+    assert decode_batch(plaintext).records == (
+        Record(100, 7, False, 1005, 40_000, b"hi"),
+        Record(101, 9, True, 1000, 0, b"ok"),
+    )
