@@ -51,7 +51,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
   private static final long FIRST_CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
   private static final long RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(1000);
-  private static final long DEFAULT_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  private static final long RECOVERY_TIME_NS = MILLISECONDS.toNanos(10_000);
+ private static final long DEFAULT_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(1);
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
 
   private final GatewaySettings settings;
@@ -71,6 +72,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private int ingressIndex;
   private boolean isKeepingIngress;
   private long logonAttempt;
+ private long logonTimeNs;
   private long nextOutcomeSequence;
   private long linkDueNs;
   private int handledFailureCount;
@@ -249,8 +251,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       isKeepingIngress = false;
       return;
     }
-    // After losing a session on a backup, the preferred worker is likely to have recovered.
-    boolean isLeavingBackup = state == GatewayState.LOGGED_ON && ingressIndex > 0;
+    // After a long session on a backup, the preferred worker is likely to have recovered.
+    boolean isLeavingBackup = state == GatewayState.LOGGED_ON && ingressIndex > 0 && clock.nanoTime() - logonTimeNs > RECOVERY_TIME_NS;
     ingressIndex = isLeavingBackup ? 0 : (ingressIndex + 1) % settings.ingresses().size();
     Endpoint endpoint = getIngress();
     link.setEndpoint(getAddress(endpoint), settings.security().apply(endpoint));
@@ -302,7 +304,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       return;
     }
     orders.rewindTo(nextSequence);
-    sender.startSession(receiveTimeNs);
+    logonTimeNs = receiveTimeNs;
+ sender.startSession(receiveTimeNs);
     state = GatewayState.LOGGED_ON;
     if (isFirstLogon) {
       listener.onLoggedOn(nextSequence);

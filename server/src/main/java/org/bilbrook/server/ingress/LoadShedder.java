@@ -10,8 +10,7 @@ import java.util.List;
  * limit is max-min fair, so the heaviest senders are refused first.
  *
  * <p>The admitted share falls with the backlog's memory, and with its age while the leader makes
- * progress. Age does not count during a failover or the catch-up after it, which therefore refuse
- * nothing. See journal/overload.md.
+ * progress. Age does not count during an outage, and counts only from 2 s on in the catch-up after it, so a failover refuses nothing. See journal/overload.md.
  */
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
@@ -19,7 +18,10 @@ final class LoadShedder {
   /** Below the shedding age, so that an outage is recognized before it would shed. */
   private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
-  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
+  /** A leader so overloaded that it looks like a series of outages must still get relief. */
+ private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
+
+ private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
 
   private final FragmentQueue fragments;
   private final long maxRetainedBytes;
@@ -93,10 +95,12 @@ final class LoadShedder {
       lastOutageTimeNs = nowNs;
     }
     double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
-    if (ageNs <= MIN_SHEDDING_AGE_NS || nowNs - lastOutageTimeNs < CATCH_UP_NS) {
+    boolean isCatchingUp = nowNs - lastOutageTimeNs < CATCH_UP_NS;
+    long permittedAgeNs = isCatchingUp ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
+    if (ageNs <= permittedAgeNs || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
       return memoryShare;
     }
     // The age responds late and overshoots, so this share never reaches 0 and light senders pass.
-    return Math.min(memoryShare, Math.pow((double) MIN_SHEDDING_AGE_NS / ageNs, 3));
+    return Math.min(memoryShare, Math.pow((double) permittedAgeNs / ageNs, 3));
   }
 }
