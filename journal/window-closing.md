@@ -40,6 +40,9 @@ stalls. Rare waits cost nothing at p99.
   shared stall. Two colluding firms can stall the market for 2% of the time.
 - The charge accumulates for each gateway. A limit computed from the current n would fail at the end
   of a shared stall: n falls to 1 while the frames arrive, and the last gateway would be dropped.
+- A firm's credit is charged by the largest n of the last 10 ms. On an oversubscribed machine at peak
+  load, a few gateways were repeatedly late alone, ran out of credit, and had up to 1.1% of their
+  orders refused. The guess is that they were the last to recover from each shared stall.
 - Lateness is judged at the time of the previous duty cycle, since a poll has drained everything that
   arrived before it. A stall of the ingress itself therefore refuses nobody.
 
@@ -48,6 +51,13 @@ stalls. Rare waits cost nothing at p99.
 A gateway without an order for 250 ms sends a frame only every 20 ms, and sends its next order at
 once. A slot waits a fixed allowance for it. Its overdue frames still count as lateness, so a shared
 stall is detected from them, and the allowance is extended by `slack` after such a stall.
+
+## A wrong guess: BBR
+
+The test machine's default congestion control is BBR, which paces writes and periodically shrinks the
+window to four segments. That looked like the reason why single gateways were late. In 10,590 socket
+samples under peak load, one had a window of four. With Reno selected for every socket, gateways
+among the same few were late alone. The change was dropped.
 
 ## What remains
 

@@ -52,7 +52,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private static final long FIRST_CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
   private static final long RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(1000);
   private static final long RECOVERY_TIME_NS = MILLISECONDS.toNanos(10_000);
- private static final long DEFAULT_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  private static final long DEFAULT_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(1);
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
 
   private final GatewaySettings settings;
@@ -72,7 +72,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private int ingressIndex;
   private boolean isKeepingIngress;
   private long logonAttempt;
- private long logonTimeNs;
+  private long logonTimeNs;
   private long nextOutcomeSequence;
   private long linkDueNs;
   private int handledFailureCount;
@@ -252,7 +252,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       return;
     }
     // After a long session on a backup, the preferred worker is likely to have recovered.
-    boolean isLeavingBackup = state == GatewayState.LOGGED_ON && ingressIndex > 0 && clock.nanoTime() - logonTimeNs > RECOVERY_TIME_NS;
+    boolean isLeavingBackup =
+        state == GatewayState.LOGGED_ON
+            && ingressIndex > 0
+            && clock.nanoTime() - logonTimeNs > RECOVERY_TIME_NS;
     ingressIndex = isLeavingBackup ? 0 : (ingressIndex + 1) % settings.ingresses().size();
     Endpoint endpoint = getIngress();
     link.setEndpoint(getAddress(endpoint), settings.security().apply(endpoint));
@@ -305,7 +308,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
     orders.rewindTo(nextSequence);
     logonTimeNs = receiveTimeNs;
- sender.startSession(receiveTimeNs);
+    sender.startSession(receiveTimeNs);
     state = GatewayState.LOGGED_ON;
     if (isFirstLogon) {
       listener.onLoggedOn(nextSequence);

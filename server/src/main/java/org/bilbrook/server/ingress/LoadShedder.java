@@ -10,7 +10,8 @@ import java.util.List;
  * limit is max-min fair, so the heaviest senders are refused first.
  *
  * <p>The admitted share falls with the backlog's memory, and with its age while the leader makes
- * progress. Age does not count during an outage, and counts only from 2 s on in the catch-up after it, so a failover refuses nothing. See journal/overload.md.
+ * progress. Age does not count during an outage, and counts only from 2 s on in the catch-up after
+ * it, so a failover refuses nothing. See journal/overload.md.
  */
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
@@ -19,9 +20,9 @@ final class LoadShedder {
   private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
   /** A leader so overloaded that it looks like a series of outages must still get relief. */
- private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
+  private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
 
- private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
+  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
 
   private final FragmentQueue fragments;
   private final long maxRetainedBytes;

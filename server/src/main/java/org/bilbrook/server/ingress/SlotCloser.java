@@ -40,6 +40,8 @@ final class SlotCloser {
   private long scanNumber;
   private long previousDrainTimeNs;
   private long graceEndNs;
+  private long peakFirmCount;
+  private long peakEndNs;
 
   SlotCloser(IngressSettings settings, long maxWindowNs, IngressMonitor monitor) {
     this.monitor = monitor;
@@ -107,6 +109,11 @@ final class SlotCloser {
   /** Returns the lowest watermark among the late gateways that are still awaited. */
   private long chargeLateWindows(long drainTimeNs) {
     long lateFirmCount = countLateFirms();
+    // Some gateway is the last to recover from a shared stall, which must not use up its credit.
+    if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
+      peakFirmCount = lateFirmCount;
+      peakEndNs = drainTimeNs + 2 * maxWindowNs;
+    }
     if (lateFirmCount > 1) {
       // Idle gateways may be in the same stall, and their orders may arrive last.
       graceEndNs = drainTimeNs + settings.slackNs();
@@ -116,8 +123,8 @@ final class SlotCloser {
       GatewayWindow window = lateWindows.get(index);
       long latenessNs = drainTimeNs - window.dueNs;
       long waitedNs = Math.min(latenessNs, drainTimeNs - previousDrainTimeNs);
-      long chargeNs = Math.ceilDiv(waitedNs, lateFirmCount * lateFirmCount);
-      window.stallChargeNs += chargeNs;
+      long chargeNs = Math.ceilDiv(waitedNs, peakFirmCount * peakFirmCount);
+      window.stallChargeNs += Math.ceilDiv(waitedNs, lateFirmCount * lateFirmCount);
       window.isAwaited =
           window.firmCredit.creditNs.takeTokens(chargeNs, drainTimeNs) == chargeNs
               && window.stallChargeNs <= maxWindowNs

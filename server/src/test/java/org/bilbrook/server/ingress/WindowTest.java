@@ -159,6 +159,21 @@ class WindowTest {
   }
 
   @Test
+  void doesNotChargeLastGatewayToRecoverFromSharedStalls() {
+    fixture.startTrading(8, 2000);
+    List<SimulatedGateway> last = fixture.gateways.subList(0, 1);
+    for (int count = 0; count < 30; count++) {
+      last.getFirst().network.setPaused(true);
+      pauseHosts(fixture.gateways.subList(1, 8), 5);
+      pauseHosts(last, 2);
+      fixture.runMilliseconds(15);
+    }
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
   void refusesNothingAfterItsOwnStall() {
     fixture.startTrading(2, 5000);
     fixture.workerNetworks[0].setPaused(true);

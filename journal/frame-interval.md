@@ -1,0 +1,69 @@
+# How often gateways send frames
+
+## Problem
+
+An order waits for its gateway's next frame, and a slot waits for the last gateway's frame. The
+window stage therefore takes about one frame interval, plus one slot, plus the transit time. Every
+frame and reply costs a system call and a TLS record at each end, so 600 gateways at 1 ms cost more
+than ten cores.
+
+All figures are from single runs of 10 to 12 s on a 32-vCPU virtual machine that was compiling and
+testing at the same time (load average 35 to 100). Medians are informative; tails mostly show that
+noise. "Window" is the age of a slot's start when one worker closes it.
+
+## What a frame costs
+
+A profile of a saturated worker at `peak.toml` gave about 9 µs for each frame, including its quarter
+of a reply: 60% kernel, 21% TLS, 5% clock estimator, 5% ingress logic and 3% transport. The first
+guess was 6 µs. Only fewer messages can save much.
+
+## The interval at peak
+
+| Rule | Interval | Frames a second | Window p50 of the workers |
+|---|---|---|---|
+| 100,000 frames a second for each of 5 workers | 1.25 ms | 481,000 | 2.9 to 7.7 ms |
+| **The same, stretched until a worker is 70% busy** | up to 2.1 ms | 389,000 | 2.2 to 2.8 ms |
+| 40,000 frames a second for each of 6 workers | 2.5 ms | 250,000 | 4.3 to 4.6 ms |
+
+The shortest interval was the slowest. A saturated worker takes milliseconds for one pass over its
+sockets, and a watermark is then up to two passes old. The right interval depends on the hardware
+and its neighbours, so the worker measures its own busy time and adjusts every 100 ms. In the last
+row the leader was overloaded for another reason, which may have added to the window.
+
+Other choices, which were reasoned and not measured alone:
+
+- **Random, fixed phases.** Aligning all frames to the slot boundary would hide the slot's length.
+  But they would arrive as one burst that lasts 70% of the interval, which is longer than the slot,
+  and every probe would wait in a queue.
+- **A distant or noisy gateway sends more often,** by its excess transit time, so that it does not
+  set the window for everyone.
+- **Replies follow frames,** every fourth at peak. That spreads them evenly with no timer.
+- **A frame above 1,024 bytes is followed by a short one,** and long outcomes are written after their
+  timestamp. Otherwise the time to encrypt and copy them would look like path asymmetry, for exactly
+  the busiest gateways.
+
+## Idle gateways
+
+`quiet.toml`: 600 gateways on one load thread and two workers, 300 orders a second.
+
+| Rule | Frames and replies a second | Window p50 | Healthy orders refused |
+|---|---|---|---|
+| Idle gateways send at once; slots wait 2.1 ms for them | 42,000 and 36,000 | 2.9 ms | 1.5% |
+| All gateways send periodically | 41,000 and 40,000 (200,000 frames requested) | 19 ms | 0 |
+@@QUIET
+
+The allowance of 2.1 ms was shorter than a busy host's delays. Periodic frames refuse nothing, but
+one thread cannot send them. That run also showed a feedback loop: replies were paced by time, so a
+host that fell behind got a reply to every frame and fell further behind. They are now paced by
+frame count.
+
+Idle mode is used only on a crowded worker where most gateways are idle. Its allowance is the
+interval that periodic frames would need there, plus `slack`, so it is never much slower than they
+would be. At peak, one idle gateway does not impose that allowance on the market.
+
+## A cold start
+
+A new session held every open slot until its first frame. While 600 gateways logged on to cold
+processes, these waits overlapped, no slot closed for 200 ms, and the leader evicted workers. Their
+gateways then moved and stayed away: one worker ended with 300 gateways and a 3 ms interval. A new
+session now holds only the slots from its logon on, and an evicted worker's gateways return to it.
