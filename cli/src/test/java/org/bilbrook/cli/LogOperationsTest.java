@@ -85,7 +85,7 @@ class LogOperationsTest {
 
   @Test
   void recoversDestroyedMajority() throws Exception {
-    List<String> expected = sendOrders(0, 1);
+    List<String> expected = OrderSender.sendOrders(credentials, 0, 1, ORDER_COUNT);
     LocalNode survivor = cluster.findLeader();
 
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
@@ -107,18 +107,9 @@ class LogOperationsTest {
     String output = runSuccessfully("log", "recover", configOption, "--accept-data-loss");
     assertTrue(output.contains("Recovery keeps the log of " + survivor.getName()), output);
     startNodes(others);
-    sendOrders(1, expected.size() + 1);
+    OrderSender.sendOrders(credentials, 1, expected.size() + 1, ORDER_COUNT);
     try (var feed = new FeedRecorder(credentials)) {
       assertEquals(expected, feed.awaitPayloads(expected.size()));
-    }
-  }
-
-  /** Returns the acknowledged payloads, whose sequence numbers must start as given. */
-  private List<String> sendOrders(int gatewayId, long expectedFirstSequence) throws Exception {
-    try (var sender = new OrderSender(credentials, gatewayId)) {
-      sender.awaitAcknowledgements(ORDER_COUNT);
-      sender.finishSending();
-      return OrderSender.mergeAcknowledgements(expectedFirstSequence, sender);
     }
   }
 

@@ -36,6 +36,17 @@ final class OrderSender implements GatewayListener, AutoCloseable {
     var _ = scheduler.scheduleWithFixedDelay(this::submitOrder, 0, 1, TimeUnit.MILLISECONDS);
   }
 
+  /** Has at least {@code count} orders acknowledged, and returns their payloads in sequence. */
+  static List<String> sendOrders(
+      Credentials credentials, int gatewayId, long expectedFirstSequence, int count)
+      throws Exception {
+    try (var sender = new OrderSender(credentials, gatewayId)) {
+      sender.awaitAcknowledgements(count);
+      sender.finishSending();
+      return mergeAcknowledgements(expectedFirstSequence, sender);
+    }
+  }
+
   /** Returns the payloads of all senders in sequence, and checks that no number is skipped. */
   static List<String> mergeAcknowledgements(long firstSequence, OrderSender... senders) {
     NavigableMap<Long, String> merged = new ConcurrentSkipListMap<>();

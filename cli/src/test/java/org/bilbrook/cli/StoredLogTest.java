@@ -1,0 +1,146 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.IoUtil;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.log.replica.LogDirectory;
+import org.bilbrook.server.log.storage.FileDisk;
+import org.bilbrook.server.log.storage.LogFiles;
+import org.bilbrook.server.log.storage.LogLoader;
+import org.bilbrook.server.log.storage.LogTail;
+import org.bilbrook.server.log.storage.LogWriter;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Every release must start on the logs that earlier releases wrote. A release that changes a stored
+ * format adds its own log, and lists it below:
+ *
+ * <pre>
+ * mvn -Dquick -pl cli -am package -Dtest='StoredLogTest#writeFixture' -DfixtureVersion=VERSION
+ * </pre>
+ */
+class StoredLogTest {
+  private static final Path FIXTURES = Path.of("src/test/logs");
+  private static final String PAYLOADS_NAME = "payloads.txt";
+  private static final int ORDER_COUNT = 100;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private LocalCluster cluster;
+  private String configOption;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory, LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1));
+    configOption = "--config=" + cluster.getConfig().getFile();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void startsOnLogOfRelease(String version) throws Exception {
+    Path fixture = FIXTURES.resolve(version);
+    runSuccessfully("verify", fixture);
+    cluster.getNodes().forEach(LocalNode::kill);
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      IoUtil.delete(replica.getDataDirectory().toFile(), false);
+      runSuccessfully("log", "restore", configOption, replica.getName(), fixture);
+    }
+    startNodes();
+
+    assertTrue(runSuccessfully("firm", "list", configOption).contains("acme"));
+    List<String> expected = Files.readAllLines(fixture.resolve(PAYLOADS_NAME));
+    try (var feed = new FeedRecorder(addFirm("reader"))) {
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  /** Writes a log with a complete segment, a snapshot, and entries after the snapshot. */
+  @Test
+  @EnabledIfSystemProperty(named = "fixtureVersion", matches = ".+")
+  void writeFixture() throws Exception {
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+    Credentials credentials = addFirm("acme");
+    List<String> payloads = new ArrayList<>(OrderSender.sendOrders(credentials, 0, 1, ORDER_COUNT));
+    LocalNode leader = cluster.findLeader();
+    // The leader dies last, so that no later term supersedes its log.
+    cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(LocalNode::kill);
+    leader.kill();
+    endSegment(LogDirectory.getPath(leader.getConfig()));
+    startNodes();
+    payloads.addAll(OrderSender.sendOrders(credentials, 1, payloads.size() + 1, ORDER_COUNT));
+    addFirm("later"); // Its entry records that all orders are committed.
+
+    Path fixture = FIXTURES.resolve(System.getProperty("fixtureVersion"));
+    IoUtil.delete(fixture.toFile(), false);
+    LogDirectory.createBackup(LogDirectory.getPath(cluster.findLeader().getConfig()), fixture);
+    assertTrue(Files.exists(fixture.resolve("odd.snapshot")));
+    Files.delete(fixture.resolve("lock"));
+    Files.write(fixture.resolve(PAYLOADS_NAME), payloads);
+    for (long number : LogFiles.selectSegmentNumbers(new FileDisk(fixture).listNames())) {
+      removeTrailingZeros(fixture.resolve(LogFiles.getSegmentName(number)));
+    }
+  }
+
+  private Credentials addFirm(String name) throws IOException {
+    runSuccessfully(
+        "firm", "add", name, configOption, "--gateways=2", "--output-directory=" + directory);
+    return Credentials.load(directory.resolve(name + ".credentials"));
+  }
+
+  private void startNodes() throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      node.start();
+    }
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+  }
+
+  private static void endSegment(Path logDirectory) {
+    var disk = new FileDisk(logDirectory);
+    var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0);
+    var writer = new LogWriter(disk, tail, LogLoader.recover(disk, tail), () -> {});
+    tail.setWritableTerm(tail.getVersion().lastTerm());
+    tail.appendMarker(true);
+    while (writer.hasPendingWrites()) {
+      writer.doWork();
+    }
+    writer.onClose();
+  }
+
+  /** A segment reads as zeros beyond the end of its file. */
+  private static void removeTrailingZeros(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int length = content.length;
+    while (content[length - 1] == 0) {
+      length--;
+    }
+    Files.write(file, Arrays.copyOf(content, length));
+  }
+}
