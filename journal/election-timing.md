@@ -14,10 +14,26 @@ misses the first target, and a shorter one misses the second.
   so a tie is broken by log and then by name. A replica yields to another only once per timeout;
   otherwise one that can send but not receive would hold everyone back.
 - **A replica's clock skips its own stalls:** it advances at most 20 ms per duty cycle.
-- **The timeout is four times the longest recent gap** between the leader's messages, between 200 ms
-  and 1 s. Gaps that reached the timeout are left out, so that one fault does not slow the reaction
+- **The timeout is four times the longest recent gap** between the leader's messages or the
+  replica's own duty cycles, between 200 ms and 1 s. Gaps that reached the timeout are left out, so that one fault does not slow the reaction
   to the next.
 - **A leader that resigns closes its connections,** and stands last.
 
 ## Measured
 
+Outage as gateways see it, one run each of `faults.toml`, in milliseconds:
+
+| | Kill | Partition | Pause | Full restart |
+|---|---|---|---|---|
+| 300,000 orders a second, 8 cores | 210 | 383 | 265 | 3480 |
+| 2 million, 32 cores shared with other work (load average 60) | 327 | 421 | 286 | 2960 |
+
+In the first run the sequencer led 32 ms after the second follower saw the connection close. The
+rest passes before that, while the kernel tears down the killed process, and after it.
+
+`smoke.toml` pinned to two cores at first needed 5, 3 and 2 terms, all while the processes were
+starting. Some leaders resigned because their application had "stalled" when its thread had not
+started yet, and others were starved for longer than the timeout. Three changes, made together:
+a replica stands only once its application polls, its own stalls lengthen its timeout, and a new
+cluster starts with the longest timeout. Three runs then needed one term each. A restarted replica
+does not get the long timeout, because it would slow the reaction to a fault that follows.

@@ -41,6 +41,9 @@ model.
 | 5 | 2 | 2 | 2 | 3,131,856 | 0 |
 | 5 | 2 | 1 | 3 | 2,473,628 | 0 |
 | 5 | 3 | 1 | 2 | 11,579,227 | 0 |
+| 5 | 3 | 2 | 1 | 2,822,058 | 0 |
+| 5 | 2 | 3 | 2 | 20,665,568 | 0 |
+| 5 | 2 | 2 | 3 | 57,342,229 | 0 |
 
 Each weakening has a counterexample with a single restart:
 

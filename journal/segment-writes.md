@@ -57,3 +57,26 @@ Filling gains about 0.2 ms at the median and nothing certain at p99. We have no 
 first run; that machine had such runs with either version. Polling gains 0.3 ms for half a core on
 each replica. At 500 MB/s on each of three replicas, two runs had p50 1.8 and 1.6 ms, and p99 263
 and 6.5 ms: one disk holds that rate, with little to spare.
+
+## Under the full load
+
+With 2 million orders a second on the whole machine, and other work besides (load average 51 to 65),
+a commit took 1.5 to 2.1 ms at the median. Timestamps inside the leader, over four intervals of 4 s:
+
+| From the append, microseconds | p50 | p90 | p99 |
+|---|---|---|---|
+| The writer starts | 37 to 83 | 1407 to 1951 | 4159 to 4767 |
+| One write, 160 to 360 KB (its own duration) | 509 to 831 | 1791 to 2527 | 5119 to 5439 |
+| Sent to the first follower | 186 to 234 | 655 to 1423 | 2735 to 3951 |
+| Sent to the second | 299 to 429 | 955 to 1663 | 3007 to 4415 |
+| Committed | 1511 to 2127 | 4223 to 4447 | 7199 to 8575 |
+
+Batches were four times the size of the benchmark's, and every step has a tail of one scheduler
+slice: threads wait for a core. So the writer now asks for a 0.1 ms slice (`sched_setattr`), which
+lets it preempt when it wakes. With six busy loops on the 8-core machine, 1,000 entries a second of
+100 KB, alternating:
+
+| Microseconds | p50 | p99 |
+|---|---|---|
+| Default slice | 2983, 3491, 1204 | 24079, 20911, 38559 |
+| Short slice | 1571, 1524, 903 | 18143, 20639, 19279 |

@@ -54,6 +54,8 @@ class ElectionTest {
     cluster.simulation.isolate(second.getName());
     cluster.runForMs(3000);
     cluster.simulation.heal();
+    // Two followers without a leader at the same time would rightly elect one.
+    cluster.awaitConvergence();
     cluster.simulation.resetConnections(first.getName());
 
     cluster.verifyCompleteHistory();
@@ -164,6 +166,17 @@ class ElectionTest {
 
     cluster.verifyCompleteHistory();
     assertTrue(cluster.getApplication(first).isLeader());
+  }
+
+  @Test
+  void replicaDoesNotStandBeforeItsApplicationRuns() {
+    var starting = new SimulatedLogCluster(1, 3, SETTINGS);
+    starting.replicas.forEach(starting::start);
+    starting.replicas.stream().limit(2).forEach(r -> starting.setApplicationStalled(r, true));
+
+    starting.awaitCommits(10);
+    assertEquals(starting.replicas.getLast(), starting.findLeader());
+    assertEquals(1, starting.getStatus(starting.findLeader()).term());
   }
 
   @Test

@@ -42,13 +42,13 @@ class RetentionTest {
   @Test
   void deletesByAge() {
     SimulatedLogCluster cluster =
-        startCluster(3, new LogSettings(200, 1000, 0, toNanos(5000), 0, "", 1 << 20));
+        startCluster(3, new LogSettings(200, 1000, 0, toNanos(10_000), 0, "", 1 << 20));
     SimulatedReplica leader = cluster.findLeader();
     cluster.runForMs(3000);
     long youngPosition = cluster.getStatus(leader).lastIndex();
     assertEquals(0, cluster.getStatus(leader).firstIndex());
 
-    cluster.runForMs(4900);
+    cluster.runForMs(9900);
 
     long firstIndex = cluster.getStatus(leader).firstIndex();
     assertTrue(firstIndex > youngPosition / 2 && firstIndex <= youngPosition);

@@ -39,11 +39,15 @@ final class SimulatedLogCluster {
     }
   }
 
-  /** Returns a cluster that has a leader and some history. */
+  /** Returns a cluster that has a leader and some history, and is past its initial long timeout. */
   static SimulatedLogCluster startCluster(int replicaCount, LogSettings settings) {
     var cluster = new SimulatedLogCluster(1, replicaCount, settings);
     cluster.replicas.forEach(cluster::start);
     cluster.awaitCommits(100);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(6000);
+    cluster.setProposalIntervalMs(4);
+    cluster.awaitCommits(5);
     return cluster;
   }
 

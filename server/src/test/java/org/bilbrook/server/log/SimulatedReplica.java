@@ -64,7 +64,7 @@ public final class SimulatedReplica {
             .toList();
     membership = new LogMembership(name, members, Security.PLAIN, _ -> Security.PLAIN);
     disk = createEmptyDisk();
-    new Metadata(0, true).store(disk);
+    Metadata.CREATED.store(disk);
   }
 
   /** Loads the disk and starts the log. */

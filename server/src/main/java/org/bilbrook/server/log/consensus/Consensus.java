@@ -13,6 +13,7 @@ import org.bilbrook.server.log.LogStatus;
 import org.bilbrook.server.log.storage.LogDelivery;
 import org.bilbrook.server.log.storage.LogTail;
 import org.bilbrook.server.log.storage.LogWriter;
+import org.bilbrook.server.log.storage.Metadata;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,8 @@ public final class Consensus implements Agent {
     tail = storage.tail();
     stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.diskTimeoutMs());
     long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.electionTimeoutMs());
-    clock = new ConsensusClock(network.getClock(), electionTimeoutNs);
+    boolean isNewCluster = storage.writer().getDurableMetadata().equals(Metadata.CREATED);
+    clock = new ConsensusClock(network.getClock(), electionTimeoutNs, isNewCluster);
     var peers = new ArrayList<Peer>();
     membership.getPeers().forEach(member -> peers.add(new Peer(member.name(), peers.size())));
     context =
@@ -153,7 +155,8 @@ public final class Consensus implements Agent {
     diskStall.update(nowNs, writer.hasPendingWrites(), writer.getWriteCount());
     deliveryStall.update(nowNs, deliveredPosition < tail.getCommitPosition(), deliveredPosition);
     long stallNs = Math.max(diskStall.getStallNs(), deliveryStall.getStallNs());
-    workCount += recovery.doWork() + election.doWork(stallNs < clock.getBaseTimeoutNs() / 2);
+    boolean isHealthy = storage.delivery().isPolled() && stallNs < clock.getBaseTimeoutNs() / 2;
+    workCount += recovery.doWork() + election.doWork(isHealthy);
     if (nowNs >= nextStatusNs) {
       nextStatusNs = nowNs + clock.getHeartbeatIntervalNs();
       for (Peer peer : context.peers()) {

@@ -8,7 +8,8 @@ import org.agrona.concurrent.NanoClock;
  *
  * <p>The time advances by at most one heartbeat interval per duty cycle, so a replica that was
  * itself paused or descheduled does not blame its peers for the silence. The election timeout grows
- * after the leader's messages have been late, so an overloaded host causes no series of elections.
+ * after the leader's messages or its own duty cycles have been late, so an overloaded host causes
+ * no series of elections.
  */
 final class ConsensusClock {
   private static final int HEARTBEATS_PER_TIMEOUT = 10;
@@ -23,7 +24,9 @@ final class ConsensusClock {
   private long recentGapNs;
   private long lastDecayNs;
 
-  ConsensusClock(NanoClock clock, long baseTimeoutNs) {
+  /** A new cluster starts with the longest timeout, because all of its processes are still cold. */
+  ConsensusClock(NanoClock clock, long baseTimeoutNs, boolean isNewCluster) {
+    recentGapNs = isNewCluster ? MAX_TIMEOUT_FACTOR * baseTimeoutNs / TIMEOUT_PER_GAP : 0;
     this.clock = clock;
     this.baseTimeoutNs = baseTimeoutNs;
     lastReadingNs = clock.nanoTime();
@@ -32,6 +35,7 @@ final class ConsensusClock {
   void advance() {
     long readingNs = clock.nanoTime();
     nowNs += Math.min(readingNs - lastReadingNs, getHeartbeatIntervalNs());
+    recordGap(readingNs - lastReadingNs);
     lastReadingNs = readingNs;
     if (nowNs - lastDecayNs >= GAP_HALF_LIFE_NS) {
       lastDecayNs = nowNs;
@@ -57,7 +61,7 @@ final class ConsensusClock {
         TIMEOUT_PER_GAP * recentGapNs, baseTimeoutNs, MAX_TIMEOUT_FACTOR * baseTimeoutNs);
   }
 
-  /** Records the interval between two messages of one leader. */
+  /** Records the interval between two messages of one leader, or two duty cycles. */
   void recordGap(long gapNs) {
     // A gap that reached the timeout was a failure, not a slow leader.
     if (gapNs > recentGapNs && gapNs < getElectionTimeoutNs()) {

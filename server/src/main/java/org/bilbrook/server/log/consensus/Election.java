@@ -65,14 +65,9 @@ final class Election {
       pendingGrantee = null;
       postponeAttempt(clock.getElectionTimeoutNs() / 2);
     }
-    if (follower.pollLeaderDisconnected()) {
-      nextAttemptNs = clock.getNowNs();
-    }
-    if (leader.isActive()) {
-      // A leader that resigns lets the others stand first.
-      nextAttemptNs = clock.getNowNs() + clock.getBaseTimeoutNs() / 2;
-    }
     if (hasLiveLeader()) {
+      // A follower stands as soon as it loses the leader; a leader that resigns lets others first.
+      nextAttemptNs = clock.getNowNs() + (leader.isActive() ? clock.getBaseTimeoutNs() / 2 : 0);
       isPreVoting = false;
       isCandidate = false;
       return 0;

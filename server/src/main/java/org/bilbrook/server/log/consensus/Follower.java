@@ -37,7 +37,6 @@ final class Follower {
   private long lastReplyNs;
   private long confirmedPosition;
   private long announcedLimit;
-  private boolean isLeaderDisconnected;
 
   Follower(ConsensusContext context, LogDelivery delivery) {
     this.context = context;
@@ -50,13 +49,6 @@ final class Follower {
   /** Returns the leader if it is connected and was heard within the election timeout. */
   @Nullable Peer getLiveLeader() {
     return clock.getNowNs() - lastMessageNs < clock.getElectionTimeoutNs() ? leader : null;
-  }
-
-  /** Returns, once, whether the leader's connection has closed. */
-  boolean pollLeaderDisconnected() {
-    boolean wasDisconnected = isLeaderDisconnected;
-    isLeaderDisconnected = false;
-    return wasDisconnected;
   }
 
   void forgetLeader() {
@@ -89,7 +81,6 @@ final class Follower {
     if (closed.equals(connection)) {
       LOGGER.info("The leader's connection closed in term {}: {}", state.getTerm(), reason);
       forgetLeader();
-      isLeaderDisconnected = true;
     }
   }
 

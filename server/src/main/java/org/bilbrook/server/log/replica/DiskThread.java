@@ -15,6 +15,7 @@ final class DiskThread implements AutoCloseable {
   private final Thread thread;
   private final long maxParkNs;
   private final ErrorHandler errorHandler;
+  private Runnable startAction = () -> {};
   private Agent[] agents = {};
   private volatile boolean isRunning = true;
 
@@ -25,7 +26,9 @@ final class DiskThread implements AutoCloseable {
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runAgents);
   }
 
-  void start(List<Agent> agentList) {
+  /** Starts the thread, which runs {@code action} once and then the agents. */
+  void start(Runnable action, List<Agent> agentList) {
+    startAction = action;
     agents = agentList.toArray(Agent[]::new);
     thread.start();
   }
@@ -48,6 +51,7 @@ final class DiskThread implements AutoCloseable {
 
   private void runAgents() {
     try {
+      startAction.run();
       while (isRunning) {
         int workCount = 0;
         for (Agent agent : agents) {

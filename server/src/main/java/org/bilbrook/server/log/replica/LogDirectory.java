@@ -48,7 +48,7 @@ public final class LogDirectory {
           directory + " already holds a log, so the cluster cannot be created again");
     }
     SegmentAllocator.createFirstSegment(disk, LogFiles.SEGMENT_LENGTH);
-    new Metadata(0, true).store(disk);
+    Metadata.CREATED.store(disk);
   }
 
   /**

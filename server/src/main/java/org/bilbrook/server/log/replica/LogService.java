@@ -75,8 +75,8 @@ public final class LogService implements AutoCloseable {
           directory,
           replica.getStatus().lastIndex(),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
-      writerThread.start(List.of(replica.getWriter()));
-      maintenanceThread.start(replica.getMaintenanceAgents());
+      writerThread.start(TimeSlice::requestShortSlice, List.of(replica.getWriter()));
+      maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);
       resources.push(maintenanceThread);
       resources.push(

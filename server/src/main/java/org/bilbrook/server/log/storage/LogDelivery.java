@@ -14,6 +14,7 @@ public final class LogDelivery {
   private final RecordView view;
 
   private volatile long deliveredPosition;
+  private volatile boolean isPolled;
   private long deliveredSegmentNumber;
   private long deliveredTerm;
   private long announcedTerm;
@@ -29,6 +30,11 @@ public final class LogDelivery {
     return deliveredPosition;
   }
 
+  /** Returns whether the application has started to poll. Thread-safe. */
+  public boolean isPolled() {
+    return isPolled;
+  }
+
   /** Replaces the tail's records with a leader's snapshot, between two polls. */
   public synchronized void installSnapshot(Snapshot snapshot) {
     tail.installSnapshot(snapshot);
@@ -36,6 +42,9 @@ public final class LogDelivery {
 
   /** Delivers a bounded number of events, and returns how many. */
   public int poll(LogListener listener) {
+    if (!isPolled) {
+      isPolled = true;
+    }
     return deliveredPosition < tail.getCommitPosition() || hasLostLeadership()
         ? deliverEvents(listener)
         : 0;

@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
  * @param isIntact false from the detection of a wiped or damaged disk until it has caught up
  */
 public record Metadata(long term, boolean isIntact) {
+  /** The state of a replica of a new cluster. */
+  public static final Metadata CREATED = new Metadata(0, true);
+
   /** The state of a directory whose metadata file is missing or damaged. */
   public static final Metadata WIPED = new Metadata(0, false);
 
