@@ -50,7 +50,7 @@ Other choices, which were reasoned and not measured alone:
 |---|---|---|---|
 | Idle gateways send at once; slots wait 2.1 ms for them | 42,000 and 36,000 | 2.9 ms | 1.5% |
 | All gateways send periodically | 41,000 and 40,000 (200,000 frames requested) | 19 ms | 0 |
-@@QUIET
+| **Idle gateways send at once; slots wait 4.1 ms for them** | 34,000 and 29,000 | 4.9 ms | 0 |
 
 The allowance of 2.1 ms was shorter than a busy host's delays. Periodic frames refuse nothing, but
 one thread cannot send them. That run also showed a feedback loop: replies were paced by time, so a

@@ -35,6 +35,9 @@ fragment is waiting.
   all of it.
 - The share becomes a max-min fair byte limit for each gateway in each 10 ms period, so the heaviest
   are refused first.
-- A refusal must be logged too, and takes 56 bytes. With the buffer full, refusals are only counted,
-  and become one run for each gateway when there is room. The ingress keeps reading, so watermarks,
+- While the backlog is older than 50 ms, frame intervals are five times as long. The leader's work
+  depends on runs as well as orders. In four runs at peak on an oversubscribed machine it fell behind
+  and never caught up, although most orders were refused: each refused frame was still a run.
+- A refusal must be logged too, and its run takes 56 bytes. Refusals for overload are therefore
+  counted, and become one run for each gateway every 10 ms, or when the buffer has room again. The ingress keeps reading, so watermarks,
   probes and liveness continue. Only publishers, which are never refused, get backpressure.

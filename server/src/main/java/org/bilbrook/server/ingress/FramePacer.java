@@ -32,6 +32,11 @@ final class FramePacer {
 
   private static final double STRETCH_GAIN = 0.3;
 
+  /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
+  private static final long MAX_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+
+  private static final double BACKLOG_STRETCH = 5;
+
   private final IngressSettings settings;
   private long frameIntervalNs;
   private long framesPerReply;
@@ -62,14 +67,15 @@ final class FramePacer {
   }
 
   /** Recomputes the intervals from the utilization since the last call. */
-  void updateIntervals(int gatewayCount, int tradingCount, long nowNs) {
+  void updateIntervals(int gatewayCount, int tradingCount, long backlogAgeNs, long nowNs) {
     double utilization = Math.min(1, (double) busyNs / Math.max(1, nowNs - periodStartNs));
     busyNs = 0;
     periodStartNs = nowNs;
     stretch =
         Math.clamp(
             stretch * (1 + STRETCH_GAIN * (utilization / TARGET_UTILIZATION - 1)), 1, MAX_STRETCH);
-    long budgetIntervalNs = (long) (stretch * gatewayCount * 1e9 / settings.maxFramesPerSecond());
+    double factor = backlogAgeNs > MAX_BACKLOG_AGE_NS ? BACKLOG_STRETCH : stretch;
+    long budgetIntervalNs = (long) (factor * gatewayCount * 1e9 / settings.maxFramesPerSecond());
     frameIntervalNs =
         Math.clamp(budgetIntervalNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
     framesPerReply =

@@ -27,7 +27,9 @@ final class GatewaySession {
   /** Market time below which the leader requires this session's orders to be refused. */
   long closedThroughNs;
 
-  /** Orders refused while nothing could be retained; they end at {@link #nextGatewaySequence}. */
+  /**
+   * Orders refused for overload that are in no run yet; they end at {@link #nextGatewaySequence}.
+   */
   int deferredRefusalCount;
 
   /** Length of the orders offered in the current period of {@link LoadShedder}. */

@@ -181,7 +181,8 @@ public final class IngressWorker implements Agent {
     }
     if (nowNs - statusDueNs >= 0) {
       statusDueNs = nowNs + STATUS_INTERVAL_NS;
-      pacer.updateIntervals(openSessions.size(), tradingCount, nowNs);
+      pacer.updateIntervals(
+          openSessions.size(), tradingCount, fragments.getBacklogAgeNs(nowNs), nowNs);
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,

@@ -54,7 +54,9 @@ final class OrderAdmission {
   /** Decides the orders of {@code frame}, whose probe the session's estimator already has. */
   void admitOrders(GatewaySession session, Frame frame, long receiveTimeNs, long marketTimeNs) {
     nowNs = receiveTimeNs;
-    if (shedder.isFull()) {
+    // Each run costs the leader work and memory, so consecutive refusals for overload share one.
+    if (shedder.isFull()
+        || !shedder.admitBytes(session, frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH)) {
       session.deferredRefusalCount = Math.addExact(session.deferredRefusalCount, frame.orderCount);
       session.nextGatewaySequence += frame.orderCount;
       return;
@@ -64,10 +66,7 @@ final class OrderAdmission {
       refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
-    if (!shedder.admitBytes(session, frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH)) {
-      refuseOrders(session, frame.orderCount, RefusalReason.OVERLOADED);
-      return;
-    }
+
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
     latestTimeNs = marketTimeNs + maxWindowNs;
@@ -89,7 +88,7 @@ final class OrderAdmission {
     refuseOrders(session, frame.orderCount - permittedCount, RefusalReason.RATE_LIMITED);
   }
 
-  /** Appends the refusals that were only counted while nothing could be retained. */
+  /** Appends the refusals for overload that were only counted so far. */
   void flushDeferredRefusals(GatewaySession session, long timeNs) {
     int count = session.deferredRefusalCount;
     if (count > 0) {

@@ -27,6 +27,14 @@ class FramePacerTest {
     assertEquals(1.4e6, settleInterval(140, 1000), 0);
   }
 
+  @Test
+  void lengthensIntervalOnlyDuringBacklog() {
+    pacer.updateIntervals(100, 100, PERIOD_NS, PERIOD_NS);
+    assertEquals(5 * MILLISECOND_NS, pacer.getFrameIntervalNs());
+    pacer.updateIntervals(100, 100, 0, 2 * PERIOD_NS);
+    assertEquals(MILLISECOND_NS, pacer.getFrameIntervalNs());
+  }
+
   /** Returns the interval after 5 s in which each frame takes {@code frameCostNs}. */
   private double settleInterval(int gatewayCount, long frameCostNs) {
     for (int period = 0; period < 50; period++) {
@@ -34,7 +42,7 @@ class FramePacerTest {
       pacer.recordFrame(nowNs);
       pacer.recordCycleEnd(nowNs + Math.min(PERIOD_NS, frameCount * frameCostNs));
       nowNs += PERIOD_NS;
-      pacer.updateIntervals(gatewayCount, gatewayCount, nowNs);
+      pacer.updateIntervals(gatewayCount, gatewayCount, 0, nowNs);
     }
     return (double) pacer.getFrameIntervalNs();
   }

@@ -198,18 +198,20 @@ class WindowTest {
     assertEquals(0, fixture.countRefusals());
   }
 
+  /** A stall is detected from overdue idle frames, so it takes the gateways of a crowded worker. */
   @Test
   void acceptsOrdersOfIdleGatewaysAcrossSharedStall() {
-    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(4000, 1 << 24));
-    crowded.startTrading(12, 0);
+    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(20_000, 1 << 24));
+    crowded.startTrading(60, 0);
     crowded.runMilliseconds(1300);
     long previousFrameCount = crowded.workers[0].getStatus().frameCount();
     crowded.runMilliseconds(1000);
     long frameCount = crowded.workers[0].getStatus().frameCount() - previousFrameCount;
-    assertTrue(frameCount > 12 * 40 && frameCount < 12 * 60, frameCount + " frames");
+    assertTrue(frameCount > 60 * 40 && frameCount < 60 * 60, frameCount + " frames");
 
     crowded.gateways.getFirst().submitOrder(0);
-    crowded.runMilliseconds(6);
+    // The allowance of 4.2 ms and a slot, and then up to 3 ms until the frame that is answered.
+    crowded.runMilliseconds(9);
     assertEquals(0, crowded.gateways.getFirst().client.getOutstandingCount());
     crowded.gateways.forEach(gateway -> gateway.network.setPaused(true));
     crowded.runMilliseconds(3);
