@@ -134,7 +134,12 @@ public final class SimulatedNetwork implements Network {
   }
 
   @Nullable SimulatedListener findListener(InetSocketAddress address) {
-    return listeners.stream().filter(each -> each.matches(address)).findFirst().orElse(null);
+    for (SimulatedListener listener : listeners) {
+      if (listener.matches(address)) {
+        return listener;
+      }
+    }
+    return null;
   }
 
   void resetConnections(String peerHostPattern) {

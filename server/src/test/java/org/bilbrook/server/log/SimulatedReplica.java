@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
 import org.bilbrook.server.log.history.Retention;
 import org.bilbrook.server.log.replica.LogReplica;
 import org.bilbrook.server.log.storage.Metadata;
@@ -30,6 +31,7 @@ public final class SimulatedReplica {
   private final int segmentLength;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
 
+  private NanoClock monotonicClock;
   private MemoryDisk disk;
   private MemoryDisk exportDisk;
   private LogReplica replica;
@@ -53,6 +55,7 @@ public final class SimulatedReplica {
     this.settings = settings;
     this.segmentLength = segmentLength;
     random = simulation.getRandom();
+    monotonicClock = simulation.getClock();
     List<LogMembership.Member> members =
         replicaNames.stream()
             .map(
@@ -119,8 +122,13 @@ public final class SimulatedReplica {
 
   /** Creates a network on this host that pauses and crashes with the log. */
   public SimulatedNetwork createNetwork() {
-    networks.add(simulation.createNetwork(getName()));
+    networks.add(simulation.createNetwork(getName(), getName(), monotonicClock));
     return networks.getLast();
+  }
+
+  /** Sets the clock of the networks that are created from now on. */
+  public void setMonotonicClock(NanoClock monotonicClock) {
+    this.monotonicClock = monotonicClock;
   }
 
   public void setPaused(boolean isPaused) {

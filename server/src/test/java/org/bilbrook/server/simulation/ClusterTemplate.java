@@ -1,0 +1,29 @@
+package org.bilbrook.server.simulation;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.PortAllocator;
+import org.bilbrook.transport.TlsMaterial;
+
+/** The cluster file and certificates of one topology, which all runs share and none modifies. */
+record ClusterTemplate(
+    ClusterConfig config, TlsMaterial tlsMaterial, X509Certificate caCertificate) {
+  static ClusterTemplate create(Path directory, LocalTopology topology) throws IOException {
+    // The smallest buffers, because each start of a node allocates them.
+    topology
+        .withSetting("release.backlog_bytes", "\"8MiB\"")
+        .withSetting("release.replay_cache_bytes", "\"16MiB\"");
+    try (var ports = new PortAllocator()) {
+      ClusterConfig config = topology.initializeCluster(directory, ports);
+      var certificates = new CertificateStore(config);
+      return new ClusterTemplate(
+          config,
+          certificates.loadMaterial("relay-1"),
+          certificates.loadCertificate(CertificateStore.CA_NAME));
+    }
+  }
+}

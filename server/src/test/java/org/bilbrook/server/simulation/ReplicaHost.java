@@ -1,0 +1,146 @@
+package org.bilbrook.server.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.server.archive.BatchArchive;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.LogStatus;
+import org.bilbrook.server.log.MemoryDisk;
+import org.bilbrook.server.log.SimulatedReplica;
+import org.bilbrook.server.log.consensus.GateBypass;
+import org.bilbrook.server.log.replica.LogReplica;
+import org.bilbrook.server.release.QueuedBatchDistributor;
+import org.bilbrook.server.release.ReplayServer;
+import org.bilbrook.server.sequencer.Sequencer;
+import org.bilbrook.server.sequencer.SequencerSettings;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+
+/** A replica: the real log, sequencer, release thread and replay server. */
+final class ReplicaHost extends ServiceHost {
+  /** Small, so that a run takes several snapshots. It limits an entry to a quarter of this. */
+  private static final int SEGMENT_LENGTH = 128 * 1024;
+
+  private static final long RESERVED_SPACE_BYTES = 1L << 28;
+  private static final long DISK_CAPACITY_BYTES = 1L << 30;
+  private static final LogSettings LOG_SETTINGS =
+      new LogSettings(200, 1000, RESERVED_SPACE_BYTES, 0, 0, "", 16 << 20);
+
+  final SimulatedReplica log;
+  private final List<MemoryDisk> oldDisks = new ArrayList<>();
+  private Sequencer sequencer;
+  private boolean isDiskReplaced;
+
+  ReplicaHost(SimulatedCluster cluster, NodeConfig config, long maxClockErrorNs) {
+    super(cluster, config, maxClockErrorNs);
+    List<String> names =
+        cluster.config.getNodes(NodeRole.REPLICA).stream().map(NodeConfig::name).toList();
+    log = new SimulatedReplica(simulation, name, names, LOG_SETTINGS, SEGMENT_LENGTH);
+    log.setMonotonicClock(monotonicClock);
+    saveDiskCopy();
+  }
+
+  @Override
+  void start() {
+    super.start();
+    log.getDisk().schedulePowerLoss(0);
+    LogReplica replica = log.start();
+    if (cluster.bug == PlantedBug.NO_RECOVERY_GATE && isDiskReplaced) {
+      GateBypass.openGate(replica.getConsensus());
+    }
+    SimulatedNetwork replayNetwork = createNetwork();
+    replayNetwork.addAgent(
+        ReplayServer.createForReplica(
+            createTreeNode(replayNetwork), new BatchArchive(replica.openReader())));
+    SimulatedNetwork releaseNetwork = createNetwork();
+    var distributor = new QueuedBatchDistributor(createTreeNode(releaseNetwork));
+    releaseNetwork.addAgent(distributor.createReleaseAgent());
+    sequencer =
+        new Sequencer(
+            new Sequencer.Services(
+                SequencerSettings.DEFAULTS,
+                new ObservedLog(replica, cluster.checker, cluster.bug),
+                EarlyDistributor.plantBug(distributor, cluster.bug),
+                getMarketClock(),
+                monotonicClock,
+                Runnable::run,
+                createRandom()));
+    SimulatedNetwork network = createNetwork();
+    network.listen(
+        config.getBindAddress(config.ports().getSequencerPort()),
+        Security.PLAIN,
+        sequencer::acceptSource);
+    network.addAgent(sequencer);
+  }
+
+  @Override
+  void crash() {
+    log.crash();
+  }
+
+  @Override
+  void setPaused(boolean isPaused) {
+    log.setPaused(isPaused);
+  }
+
+  @Override
+  void repair() {
+    log.getDisk().schedulePowerLoss(0);
+    log.setDiskHung(false);
+    log.getDisk().setCapacityBytes(DISK_CAPACITY_BYTES);
+    super.repair();
+  }
+
+  @Override
+  SimulatedNetwork openNetwork() {
+    return log.createNetwork();
+  }
+
+  boolean isLeader() {
+    return isRunning() && sequencer.isLeader();
+  }
+
+  /** Leaves less than the reserved space, which halts the market if this replica leads. */
+  void fillDisk() {
+    log.getDisk().setCapacityBytes(RESERVED_SPACE_BYTES);
+  }
+
+  /** Returns false if this replica does not lead or {@code target} is not eligible. */
+  boolean transferLeadership(ServiceHost target) {
+    if (!isLeader() || log.isPaused()) {
+      return false;
+    }
+    try {
+      log.getLog().getConsensus().transferLeadership(target.name);
+      return true;
+    } catch (IllegalArgumentException notEligible) {
+      return false;
+    }
+  }
+
+  void saveDiskCopy() {
+    oldDisks.add(log.getDisk().createCopy());
+  }
+
+  /** Crashes the replica, and gives it an empty disk or an old copy. */
+  void replaceDisk() {
+    crash();
+    isDiskReplaced = true;
+    log.setDisk(
+        random.nextInt(3) == 0
+            ? log.createEmptyDisk()
+            : oldDisks.get(random.nextInt(oldDisks.size())).createCopy());
+  }
+
+  /** Returns whether the disk was replaced and the replica was not seen restored since. */
+  boolean checkDiskDamage() {
+    if (isDiskReplaced && isRunning()) {
+      LogStatus status = log.getLog().getStatus();
+      isDiskReplaced =
+          !status.restored() || !status.intact() || status.role() == LogStatus.Role.RECOVERING;
+    }
+    return isDiskReplaced;
+  }
+}

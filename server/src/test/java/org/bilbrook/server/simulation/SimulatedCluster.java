@@ -1,0 +1,163 @@
+package org.bilbrook.server.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.server.config.ClusterConfig;
+import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.ingress.IngressSettings;
+import org.bilbrook.server.release.ReleaseSettings;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.transport.Simulation;
+
+/** All nodes and clients of one run. Firm i has token {@code token-i} and owns gateway i. */
+final class SimulatedCluster {
+  private static final int GATEWAY_COUNT = 5;
+  private static final int PUBLISHER_ID = GATEWAY_COUNT - 1;
+  private static final int PARTICIPANT_COUNT = 3;
+
+  /** A majority of replicas keeps within this error, since their median defines market time. */
+  private static final long GOOD_CLOCK_ERROR_NS = 10_000;
+
+  private static final long[] BAD_CLOCK_ERRORS_NS = {500_000, 20_000_000, 40_000_000_000L};
+
+  final Simulation simulation;
+  final ClusterTemplate template;
+  final ClusterConfig config;
+  final PlantedBug bug;
+  final IngressSettings ingressSettings;
+  final ReleaseSettings releaseSettings;
+  final FirmRegistry registry;
+  final OrderLedger ledger;
+  final FeedChecker checker;
+  final List<SimulatedHost> hosts = new ArrayList<>();
+  final List<ServiceHost> services = new ArrayList<>();
+  final List<ReplicaHost> replicas = new ArrayList<>();
+  final List<GatewayHost> gateways = new ArrayList<>();
+  final List<ParticipantHost> participants = new ArrayList<>();
+  private long marketOffsetNs;
+
+  SimulatedCluster(Simulation simulation, ClusterTemplate template, PlantedBug bug) {
+    this.simulation = simulation;
+    this.template = template;
+    this.bug = bug;
+    config = template.config();
+    releaseSettings = config.getSettings(ReleaseSettings.DEFAULTS);
+    Random random = simulation.getRandom();
+    ingressSettings = IngressSettings.createDefaults(random.nextBoolean() ? 2 : 32);
+    registry =
+        new FirmRegistry(
+            1, IntStream.range(0, GATEWAY_COUNT).mapToObj(SimulatedCluster::createFirm).toList());
+    ledger = new OrderLedger(random);
+    checker =
+        new FeedChecker(
+            ledger, simulation::getTimeNs, this::getMarketTimeNs, releaseSettings.spreadTargetNs());
+    createServices(random);
+    for (int id = 0; id < GATEWAY_COUNT; id++) {
+      gateways.add(new GatewayHost(this, id, id == PUBLISHER_ID));
+    }
+    hosts.addAll(services);
+    hosts.addAll(gateways);
+    for (SimulatedHost host : hosts) {
+      host.stepClock();
+      host.start();
+    }
+    for (int index = 0; index < PARTICIPANT_COUNT; index++) {
+      addParticipant();
+    }
+  }
+
+  /** Starts a participant that reads the feed from sequence number 1. */
+  void addParticipant() {
+    var participant = new ParticipantHost(this, participants.size());
+    participants.add(participant);
+    hosts.add(participant);
+    participant.start();
+  }
+
+  Credentials createCredentials(int firmId) {
+    return new Credentials(
+        "firm-" + firmId,
+        "token-" + firmId,
+        template.caCertificate(),
+        List.of(firmId),
+        config.getIngressEndpoints(firmId),
+        config.getRelayEndpoints(firmId));
+  }
+
+  String describeState() {
+    var lines = new StringJoiner("\n");
+    lines.add("last committed sequence: " + checker.getLastSequence());
+    for (ServiceHost service : services) {
+      MarketClock clock = service.getMarketClock();
+      lines.add(
+          "%s: synchronized %b, market time error %d ns, bound %d ns"
+              .formatted(
+                  service,
+                  clock.isSynchronized(),
+                  clock.getTimeNs() - getTrueEpochTimeNs(),
+                  clock.getBoundNs()));
+    }
+    replicas.forEach(
+        it -> lines.add(it + ": " + (it.isRunning() ? it.log.getLog().getStatus() : "stopped")));
+    gateways.forEach(gateway -> lines.add(gateway.describeState()));
+    participants.forEach(participant -> lines.add(participant.describeState()));
+    return lines.toString();
+  }
+
+  private void createServices(Random random) {
+    int replicaCount = config.getNodes(NodeRole.REPLICA).size();
+    int firstBadIndex = random.nextInt(replicaCount);
+    long marketWideOffsetNs = random.nextInt(4) == 0 ? random.nextLong(-1_000_000, 1_000_000) : 0;
+    for (NodeConfig node : config.getNodes()) {
+      long badErrorNs = BAD_CLOCK_ERRORS_NS[random.nextInt(BAD_CLOCK_ERRORS_NS.length)];
+      if (node.role() == NodeRole.REPLICA) {
+        boolean isBad =
+            Math.floorMod(replicas.size() - firstBadIndex, replicaCount) < replicaCount / 2;
+        replicas.add(new ReplicaHost(this, node, isBad ? badErrorNs : GOOD_CLOCK_ERROR_NS));
+        replicas.getLast().setClockOffsetNs(marketWideOffsetNs);
+        services.add(replicas.getLast());
+      } else {
+        services.add(new ServiceHost(this, node, badErrorNs));
+      }
+    }
+  }
+
+  /** Returns the latest market time of any synchronized node, extrapolated while there is none. */
+  private long getMarketTimeNs() {
+    long latestNs = Long.MIN_VALUE;
+    for (ServiceHost service : services) {
+      if (service.isRunning() && service.getMarketClock().isSynchronized()) {
+        latestNs = Math.max(latestNs, service.getMarketClock().getTimeNs());
+      }
+    }
+    if (latestNs != Long.MIN_VALUE) {
+      marketOffsetNs = latestNs - getTrueEpochTimeNs();
+    }
+    return getTrueEpochTimeNs() + marketOffsetNs;
+  }
+
+  private long getTrueEpochTimeNs() {
+    return SimulatedHost.EPOCH_NS + simulation.getTimeNs();
+  }
+
+  private static Firm createFirm(int id) {
+    return new Firm(
+        id,
+        "firm-" + id,
+        FirmRegistry.hashToken("token-" + id),
+        Set.of(id == PUBLISHER_ID ? FirmRole.PUBLISHER : FirmRole.GATEWAY, FirmRole.PARTICIPANT),
+        List.of(id),
+        Firm.NO_RATE_LIMIT,
+        Firm.MEASURED_DELAY,
+        false);
+  }
+}

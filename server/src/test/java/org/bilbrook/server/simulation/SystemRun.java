@@ -1,0 +1,140 @@
+package org.bilbrook.server.simulation;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.bilbrook.transport.Simulation;
+
+/**
+ * One seeded run: trading under random faults, then repair, after which everything must resolve.
+ */
+final class SystemRun {
+  /**
+   * The result of a run.
+   *
+   * @param violations empty if every promise held
+   * @param report the faults and the final state
+   */
+  record Result(List<Violation> violations, int feedHash, long lastSequence, String report) {}
+
+  private static final long[] STEPS_NS = {50_000, 125_000, 250_000, 250_000, 250_000, 400_000};
+  private static final int[] SOCKET_BUFFER_LENGTHS = {1024, 8192, 256 * 1024};
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final long RECOVERY_TIMEOUT_NS = 20_000 * MILLISECOND_NS;
+  private static final int ROUND_COUNT = 3;
+
+  private final Simulation simulation;
+  private final Random random;
+  private final SimulatedCluster cluster;
+  private final FeedChecker checker;
+  private final FaultInjector faults;
+  private final long stepNs;
+
+  SystemRun(long seed, ClusterTemplate template, PlantedBug bug) {
+    // The first values of java.util.Random are correlated for consecutive seeds.
+    simulation = new Simulation(new SplittableRandom(seed).nextLong());
+    simulation.setTickNs(1);
+    random = simulation.getRandom();
+    stepNs = STEPS_NS[random.nextInt(STEPS_NS.length)];
+    simulation.setSocketBufferLength(
+        SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)]);
+    cluster = new SimulatedCluster(simulation, template, bug);
+    checker = cluster.checker;
+    faults = new FaultInjector(cluster, this::runFor);
+  }
+
+  Result run() {
+    String stackTrace = "";
+    try {
+      runScenario();
+    } catch (AssertionError | RuntimeException e) {
+      checker.reportViolation(Violation.Kind.EXCEPTION, e.toString());
+      var writer = new StringWriter();
+      e.printStackTrace(new PrintWriter(writer));
+      stackTrace = writer.toString();
+    }
+    return new Result(
+        checker.getViolations(),
+        checker.computeFeedHash(),
+        checker.getLastSequence(),
+        String.join("\n", faults.getTrace()) + "\n" + cluster.describeState() + "\n" + stackTrace);
+  }
+
+  private void runScenario() {
+    awaitTrading();
+    if (random.nextInt(4) == 0) {
+      // Lets the clock estimates converge, so that the faults meet narrow declared bounds.
+      runFor(4000 * MILLISECOND_NS);
+    }
+    for (int round = 0; round < ROUND_COUNT && checker.getViolations().isEmpty(); round++) {
+      for (int count = 1 + random.nextInt(6); count > 0; count--) {
+        faults.injectFault();
+        runForRandomDuration();
+        if (random.nextInt(4) == 0) {
+          faults.repairRandomHost();
+        }
+      }
+      faults.repairAll();
+      if (random.nextBoolean()) {
+        awaitTrading();
+      }
+      runForRandomDuration();
+    }
+    awaitTrading();
+    cluster.gateways.forEach(GatewayHost::stopSubmitting);
+    // This participant reads the whole history from the replicas' disks.
+    cluster.addParticipant();
+    waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
+    if (checker.getViolations().isEmpty()) {
+      checker.verifyHistory();
+    }
+  }
+
+  private void awaitTrading() {
+    long startNs = simulation.getTimeNs();
+    waitUntil(
+        "every gateway has a new order acknowledged and every participant a punctual batch",
+        () ->
+            cluster.gateways.stream().allMatch(it -> it.getLastAcknowledgedTrueTimeNs() > startNs)
+                && cluster.participants.stream()
+                    .allMatch(it -> it.getLastPunctualTrueTimeNs() > startNs));
+  }
+
+  private boolean isDrained() {
+    return cluster.gateways.stream().allMatch(GatewayHost::isDrained)
+        && cluster.participants.stream()
+            .allMatch(it -> it.getNextSequence() == checker.getLastSequence() + 1);
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNs = simulation.getTimeNs() + RECOVERY_TIMEOUT_NS;
+    while (checker.getViolations().isEmpty() && !condition.getAsBoolean()) {
+      runFor(5 * MILLISECOND_NS);
+      cluster.gateways.forEach(GatewayHost::repair);
+      if (simulation.getTimeNs() > deadlineNs) {
+        checker.reportViolation(Violation.Kind.NO_PROGRESS, "timeout until " + description);
+      }
+    }
+  }
+
+  /** Mixes durations within one commit, below the timeouts and beyond them. */
+  private void runForRandomDuration() {
+    long[] limitsMs = {3, 30, 30, 300, 700};
+    long limitMs = random.nextInt(150) == 0 ? 13_000 : limitsMs[random.nextInt(limitsMs.length)];
+    runFor(random.nextLong(limitMs * MILLISECOND_NS));
+  }
+
+  private void runFor(long durationNs) {
+    long endNs = simulation.getTimeNs() + durationNs;
+    while (simulation.getTimeNs() < endNs && checker.getViolations().isEmpty()) {
+      simulation.runStep();
+      simulation.advanceTime(stepNs);
+      if (!simulation.getHandlerErrors().isEmpty()) {
+        throw new AssertionError("a handler threw", simulation.getHandlerErrors().getFirst());
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.bilbrook.server.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.bilbrook.server.launch.LocalTopology;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The whole system under random faults. {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=1}
+ * replays a failure, and a larger count searches further.
+ */
+class SystemSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 100);
+  private static final int MAX_SEEDS_TO_CATCH_BUG = 300;
+
+  private static List<ClusterTemplate> templates;
+
+  @BeforeAll
+  static void createTemplates(@TempDir Path directory) throws IOException {
+    templates =
+        List.of(
+            ClusterTemplate.create(directory.resolve("three"), LocalTopology.createDefault()),
+            ClusterTemplate.create(
+                directory.resolve("five"),
+                LocalTopology.createDefault()
+                    .withReplicas(5)
+                    .withIngresses(3, 1)
+                    .withRootRelays(2)),
+            ClusterTemplate.create(
+                directory.resolve("threads"),
+                LocalTopology.createDefault().withIngresses(2, 2).withRelays(2, 2)));
+  }
+
+  @Test
+  void keepsPromisesUnderRandomFaults() {
+    List<String> failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+            .parallel()
+            .mapToObj(SystemSimulationTest::describeFailure)
+            .filter(failure -> !failure.isEmpty())
+            .toList();
+    assertTrue(
+        failures.isEmpty(),
+        () -> failures.size() + " seeds failed:\n" + String.join("\n", failures));
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    assertEquals(runSeed(7, PlantedBug.NONE), runSeed(7, PlantedBug.NONE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACKNOWLEDGE_BEFORE_COMMIT, ACKNOWLEDGED_BEFORE_COMMIT",
+    "ACKNOWLEDGE_BEFORE_RELEASE, REVEALED_BEFORE_RELEASE",
+    "KEY_BEFORE_COMMIT, DELIVERED_BEFORE_COMMIT",
+    "NO_DEDUPLICATION, DUPLICATE_ORDER",
+    "NO_RECOVERY_GATE, COMMITTED_ENTRY_CHANGED"
+  })
+  void catchesPlantedBug(PlantedBug bug, Violation.Kind expectedKind) {
+    assertTrue(
+        LongStream.range(0, MAX_SEEDS_TO_CATCH_BUG)
+            .anyMatch(
+                seed ->
+                    runSeed(seed, bug).violations().stream()
+                        .anyMatch(it -> it.kind() == expectedKind)));
+  }
+
+  private static SystemRun.Result runSeed(long seed, PlantedBug bug) {
+    return new SystemRun(seed, templates.get(Math.floorMod(seed, templates.size())), bug).run();
+  }
+
+  /** Returns an empty string if the seed passes. */
+  private static String describeFailure(long seed) {
+    SystemRun.Result result = runSeed(seed, PlantedBug.NONE);
+    return result.violations().isEmpty()
+        ? ""
+        : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s%n%s"
+            .formatted(seed, result.violations().getFirst(), result.report());
+  }
+}
