@@ -36,7 +36,7 @@ final class KeyReleaser {
   private long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long windowStartNs;
-  private long sentBatchNumber;
+  private long sentBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long sentWindowEndNs;
 
   KeyReleaser(

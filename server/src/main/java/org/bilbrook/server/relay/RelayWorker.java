@@ -231,8 +231,9 @@ public final class RelayWorker implements Agent {
     @Override
     public void onHeartbeat(long releasedBatchNumber, long receiveTimeNs) {
       leaderContactTimeNs = receiveTimeNs;
-      watermark.recordLeaderContact(receiveTimeNs);
+      // In this order, so that the replay thread never takes an old watermark for current.
       releaser.setLeaderWatermark(releasedBatchNumber);
+      watermark.recordLeaderContact(receiveTimeNs);
     }
   }
 }

@@ -36,6 +36,7 @@ final class ReleaseCoordinator {
   private long term = NOT_LEADING;
   private long lastCiphertextId;
   private long inheritedBatchNumber;
+  private boolean isHoldOffPending;
   private long publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private long nextHeartbeatTimeNs;
   private volatile long releasedBatchNumber;
@@ -52,18 +53,15 @@ final class ReleaseCoordinator {
     nextHeartbeatTimeNs = node.getMonotonicTimeNs();
   }
 
-  /**
-   * Every committed batch of an earlier term was proposed before now, so none has a release time
-   * later than {@code max_release_delay} from now.
-   */
   void onLeadershipGained(long newTerm, long lastCommittedBatchNumber) {
     onLeadershipLost();
     term = newTerm;
     lastCiphertextId = newTerm << COUNTER_BIT_COUNT;
     inheritedBatchNumber = lastCommittedBatchNumber;
-    long holdOffEndNs = marketClock.getTimeNs() + node.settings().maxReleaseDelayNs();
-    schedule.postponeUntil(holdOffEndNs);
-    addPendingRelease(holdOffEndNs + 2 * marketClock.getBoundNs(), lastCommittedBatchNumber);
+    isHoldOffPending = true;
+    if (marketClock.isSynchronized()) {
+      startHoldOff();
+    }
   }
 
   boolean isLeading() {
@@ -72,6 +70,7 @@ final class ReleaseCoordinator {
 
   void onLeadershipLost() {
     term = NOT_LEADING;
+    isHoldOffPending = false;
     publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
     proposals.clear();
   }
@@ -90,6 +89,8 @@ final class ReleaseCoordinator {
   }
 
   void onCommitted(long batchNumber) {
+    // The sequencer proposes only with a synchronized clock.
+    startHoldOff();
     long commitTimeNs = marketClock.getTimeNs();
     Proposal proposal = proposals.peekFirst();
     boolean hasKey = proposal != null && proposal.batchNumber == batchNumber;
@@ -105,6 +106,9 @@ final class ReleaseCoordinator {
   }
 
   int doWork() {
+    if (isHoldOffPending && marketClock.isSynchronized()) {
+      startHoldOff();
+    }
     int workCount = fanout.sendNext() + advanceWatermark();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextHeartbeatTimeNs >= 0) {
@@ -134,6 +138,20 @@ final class ReleaseCoordinator {
   /** Thread-safe. */
   ReleaseStatus getStatus() {
     return status;
+  }
+
+  /**
+   * Every committed batch of an earlier term was proposed before now, so none has a release time
+   * later than {@code max_release_delay} from now. A replica can be elected before it has market
+   * time, and its clock then shows the host's time, so the hold-off must not start earlier.
+   */
+  private void startHoldOff() {
+    if (isHoldOffPending) {
+      isHoldOffPending = false;
+      long endNs = marketClock.getTimeNs() + node.settings().maxReleaseDelayNs();
+      schedule.postponeUntil(endNs);
+      addPendingRelease(endNs + 2 * marketClock.getBoundNs(), inheritedBatchNumber);
+    }
   }
 
   private void sendKey(Proposal proposal, long commitTimeNs, long releaseTimeNs) {

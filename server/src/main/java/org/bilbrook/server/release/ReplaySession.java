@@ -44,6 +44,9 @@ final class ReplaySession implements ConnectionHandler {
   private @Nullable BatchLookup lookup;
   private boolean hasWaited;
 
+  /** As of the start of the lookup, since a leader can appear while it is in flight. */
+  private boolean wasWatermarkCurrent;
+
   /** {@code onRequest} runs when the session becomes active. */
   ReplaySession(
       Connection connection,
@@ -96,6 +99,7 @@ final class ReplaySession implements ConnectionHandler {
 
   private int locateSequence(long nowNs) {
     if (lookup == null) {
+      wasWatermarkCurrent = source.isCurrent();
       long watermark = source.getLastBatchNumber();
       if (watermark == FeedCodec.UNKNOWN_BATCH_NUMBER) {
         return endBeyondWatermark(nowNs);
@@ -113,7 +117,7 @@ final class ReplaySession implements ConnectionHandler {
     } else if (status != Status.BEYOND_END || source.getLastBatchNumber() == Long.MAX_VALUE) {
       endRequest(status, lookup.getReason());
     } else if (hasWaited) {
-      endRequest(source.isCurrent() ? status : Status.UNAVAILABLE, lookup.getReason());
+      endRequest(wasWatermarkCurrent ? status : Status.UNAVAILABLE, lookup.getReason());
     } else if (nowNs - waitEndTimeNs < 0) {
       return 0;
     } else {
@@ -185,10 +189,10 @@ final class ReplaySession implements ConnectionHandler {
     if (nowNs - waitEndTimeNs < 0) {
       return 0;
     }
-    long watermark = source.getLastBatchNumber();
     if (!source.isCurrent()) {
       return endRequest(Status.UNAVAILABLE, "the relay has no contact with a leader");
     }
+    long watermark = source.getLastBatchNumber();
     return nextBatchNumber == watermark + 1
         ? endRequest(Status.OK, "")
         : endRequest(
