@@ -29,6 +29,7 @@ public final class BilbrookCommand {
     BenchCommand.class,
     BenchCoordinatorCommand.class,
     BenchLoadCommand.class,
+    AcceptanceCommand.class,
     CompareCommand.class,
     ExplainCommand.class,
     SimulateCommand.class,

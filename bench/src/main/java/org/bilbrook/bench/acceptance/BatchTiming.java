@@ -1,0 +1,58 @@
+package org.bilbrook.bench.acceptance;
+
+/**
+ * What a batch's orders reveal about time. Each corrected time is market time within its declared
+ * bound, so the orders bracket the offset of market time from the recorder's clock.
+ */
+final class BatchTiming {
+  /** Market time slews by up to 100 ppm, and a node follows it by up to 300 ppm. */
+  private static final double MAX_SLEW = 400e-6;
+
+  private final long toleranceNs;
+  private long minOffsetNs = Long.MIN_VALUE;
+  private long maxOffsetNs = Long.MAX_VALUE;
+  private long firstTrueTimeNs = Long.MAX_VALUE;
+  private long lastTrueTimeNs = Long.MIN_VALUE;
+  private long firstAcknowledgementNs = Long.MAX_VALUE;
+
+  BatchTiming(long toleranceNs) {
+    this.toleranceNs = toleranceNs;
+  }
+
+  void addOrder(long trueTimeNs, long correctedTimeNs, long boundNs) {
+    minOffsetNs = Math.max(minOffsetNs, correctedTimeNs - trueTimeNs - boundNs);
+    maxOffsetNs = Math.min(maxOffsetNs, correctedTimeNs - trueTimeNs + boundNs);
+    firstTrueTimeNs = Math.min(firstTrueTimeNs, trueTimeNs);
+    lastTrueTimeNs = Math.max(lastTrueTimeNs, trueTimeNs);
+  }
+
+  void addAcknowledgement(long timeNs) {
+    firstAcknowledgementNs = Math.min(firstAcknowledgementNs, timeNs);
+  }
+
+  boolean hasOrders() {
+    return firstTrueTimeNs <= lastTrueTimeNs;
+  }
+
+  /** Returns the time of the first acknowledgement, or {@link Long#MAX_VALUE}. */
+  long getFirstAcknowledgementNs() {
+    return firstAcknowledgementNs;
+  }
+
+  /** Returns how far the orders' bounds are from admitting one offset; positive is a conflict. */
+  long getBoundConflictNs() {
+    return getEarliestMarketTimeNs(lastTrueTimeNs) - getLatestMarketTimeNs(lastTrueTimeNs);
+  }
+
+  long getEarliestMarketTimeNs(long timeNs) {
+    return timeNs + minOffsetNs - getUncertaintyNs(timeNs);
+  }
+
+  long getLatestMarketTimeNs(long timeNs) {
+    return timeNs + maxOffsetNs + getUncertaintyNs(timeNs);
+  }
+
+  private long getUncertaintyNs(long timeNs) {
+    return toleranceNs + (long) (MAX_SLEW * Math.abs(timeNs - firstTrueTimeNs));
+  }
+}

@@ -1,0 +1,104 @@
+package org.bilbrook.bench.acceptance;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.gateway.EmbeddedGatewayClient;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's gateways, which submit orders as independent Poisson processes. */
+final class GatewayLoop implements Callable<Long> {
+  /** One gateway and its mean order rate. */
+  record Source(GatewaySettings settings, double ordersPerSecond) {}
+
+  private static final int MAX_ORDERS_PER_CYCLE = 256;
+  private static final long IDLE_TIMEOUT_NS = 50_000;
+
+  /** Orders that are further behind schedule are skipped instead of sent in one burst. */
+  private static final long MAX_SCHEDULE_LAG_NS = 100_000_000;
+
+  private final RecordingContext context;
+  private final List<Source> sources;
+  private final RandomGenerator random;
+  private final double[] cumulativeRates;
+  private final List<RecordingGateway> gateways = new ArrayList<>();
+  private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Payloads.MAX_LENGTH]);
+  private long nextOrderNs;
+  private volatile RecordingContext.@Nullable Phase completedPhase;
+
+  GatewayLoop(RecordingContext context, List<Source> sources, RandomGenerator random) {
+    this.context = context;
+    this.sources = sources;
+    this.random = random;
+    cumulativeRates = sources.stream().mapToDouble(Source::ordersPerSecond).toArray();
+    Arrays.parallelPrefix(cumulativeRates, Double::sum);
+  }
+
+  /** Returns whether, in {@code phase}, all gateways were logged on with no outstanding order. */
+  boolean hasCompleted(RecordingContext.Phase phase) {
+    return completedPhase == phase;
+  }
+
+  /** Runs until the recording stops, and returns the highest acknowledged sequence number. */
+  @Override
+  public Long call() throws IOException {
+    try (var network = new NioNetwork()) {
+      try {
+        for (Source source : sources) {
+          gateways.add(new RecordingGateway(context, source.settings(), network));
+        }
+        while (context.getPhase() != RecordingContext.Phase.STOPPED) {
+          runCycle(network);
+        }
+      } finally {
+        CloseHelper.closeAll(gateways);
+      }
+    }
+    return gateways.stream().mapToLong(RecordingGateway::getLastSequence).max().orElse(0);
+  }
+
+  private void runCycle(Network network) {
+    RecordingContext.Phase phase = context.getPhase();
+    int workCount = network.poll();
+    long nowNs = System.nanoTime();
+    if (phase == RecordingContext.Phase.LOADING) {
+      workCount += submitDueOrders(nowNs);
+    } else {
+      nextOrderNs = nowNs;
+      if (gateways.stream().map(RecordingGateway::getClient).allMatch(GatewayLoop::isIdle)) {
+        completedPhase = phase;
+      }
+    }
+    for (RecordingGateway gateway : gateways) {
+      workCount += gateway.getClient().doWork(nowNs);
+    }
+    if (workCount == 0) {
+      network.awaitAndPoll(IDLE_TIMEOUT_NS);
+    }
+  }
+
+  private static boolean isIdle(EmbeddedGatewayClient client) {
+    return client.getState() == GatewayState.LOGGED_ON && client.getOutstandingCount() == 0;
+  }
+
+  private int submitDueOrders(long nowNs) {
+    double totalRate = cumulativeRates[cumulativeRates.length - 1];
+    nextOrderNs = Math.max(nextOrderNs, nowNs - MAX_SCHEDULE_LAG_NS);
+    int orderCount = 0;
+    for (; nextOrderNs <= nowNs && orderCount < MAX_ORDERS_PER_CYCLE; orderCount++) {
+      int index = Arrays.binarySearch(cumulativeRates, random.nextDouble(totalRate));
+      gateways.get(index < 0 ? -index - 1 : index).submitOrder(scratch);
+      nextOrderNs += Math.round(random.nextExponential() * 1e9 / totalRate);
+    }
+    return orderCount;
+  }
+}

@@ -1,0 +1,77 @@
+package org.bilbrook.bench.acceptance;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The index of a record directory, and the names of its other files. All recorded times are
+ * readings of the recorder's monotonic clock, which is the true time of the run.
+ *
+ * @param spreadTargetNs the cluster's {@code spread_target}
+ * @param clockToleranceNs how far an ingress's or the leader's clock may be from market time
+ * @param gatewayIds the gateways, including the publisher
+ * @param faults the injected faults, each starting with its kind
+ * @param errors failures of clients and nodes that no fault explains
+ */
+record Manifest(
+    int version,
+    long seed,
+    long spreadTargetNs,
+    long clockToleranceNs,
+    List<Integer> gatewayIds,
+    int publisherId,
+    int participantCount,
+    List<String> faults,
+    List<String> errors) {
+  static final int FORMAT_VERSION = 1;
+
+  /** Columns: true time. Row {@code i} is the order with gateway sequence {@code i + 1}. */
+  static final int ORDER_COLUMN_COUNT = 1;
+
+  /** Columns: gateway sequence, sequence number or negated refusal code, declared bound, time. */
+  static final int OUTCOME_COLUMN_COUNT = 4;
+
+  private static final String FILE_NAME = "manifest.json";
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  static Manifest readManifest(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    JsonNode tree = MAPPER.readTree(Files.readString(file));
+    checkVersion(file, tree.path("version").asInt());
+    return MAPPER.treeToValue(tree, Manifest.class);
+  }
+
+  static void checkVersion(Path file, long version) throws IOException {
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          file + " has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+  }
+
+  static Path getOrderFile(Path directory, int gatewayId) {
+    return directory.resolve("gateway-" + gatewayId + ".orders");
+  }
+
+  static Path getOutcomeFile(Path directory, int gatewayId) {
+    return directory.resolve("gateway-" + gatewayId + ".outcomes");
+  }
+
+  static Path getDeliveryFile(Path directory, int participantIndex) {
+    return directory.resolve("participant-" + participantIndex + ".deliveries");
+  }
+
+  /** The file holds the format version (i32), then each batch after its length (i32). */
+  static Path getReplayFile(Path directory) {
+    return directory.resolve("replay.batches");
+  }
+
+  void writeManifest(Path directory) throws IOException {
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(directory.resolve(FILE_NAME).toFile(), this);
+  }
+}

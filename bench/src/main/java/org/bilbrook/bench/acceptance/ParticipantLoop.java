@@ -1,0 +1,152 @@
+package org.bilbrook.bench.acceptance;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.agrona.CloseHelper;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.participant.BatchDecryptor;
+import org.bilbrook.client.participant.Delivery;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's participants, which read the feed from sequence number 1 and record each batch. */
+final class ParticipantLoop implements Callable<Long> {
+  private static final long IDLE_TIMEOUT_NS = 1_000_000;
+
+  private final RecordingContext context;
+  private final Map<Integer, Credentials> credentialsByIndex;
+  private final @Nullable RandomGenerator pauseRandom;
+  private final List<RecordingParticipant> participants = new CopyOnWriteArrayList<>();
+  private byte[] scratch = new byte[0];
+  private long lastBatchNumber;
+  private volatile boolean isStopped;
+
+  /** With {@code pauseRandom}, the thread stops reading for up to 2 s every few seconds. */
+  ParticipantLoop(
+      RecordingContext context,
+      Map<Integer, Credentials> credentialsByIndex,
+      @Nullable RandomGenerator pauseRandom) {
+    this.context = context;
+    this.credentialsByIndex = credentialsByIndex;
+    this.pauseRandom = pauseRandom;
+  }
+
+  /** Returns whether every participant is live and has every record through {@code sequence}. */
+  boolean hasReached(long sequence) {
+    return participants.size() == credentialsByIndex.size()
+        && participants.stream()
+            .allMatch(
+                participant ->
+                    participant.client.getState() == FeedState.LIVE
+                        && participant.client.getNextSequence() > sequence);
+  }
+
+  void stopLoop() {
+    isStopped = true;
+  }
+
+  /** Runs until stopped, and returns the highest delivered batch number. */
+  @Override
+  public Long call() throws IOException, InterruptedException {
+    try (var network = new NioNetwork()) {
+      try {
+        var decryptor = new BatchDecryptor();
+        for (var entry : credentialsByIndex.entrySet()) {
+          participants.add(
+              new RecordingParticipant(entry.getKey(), entry.getValue(), network, decryptor));
+        }
+        pollUntilStopped(network);
+      } finally {
+        CloseHelper.closeAll(participants);
+      }
+    }
+    return lastBatchNumber;
+  }
+
+  private void pollUntilStopped(Network network) throws InterruptedException {
+    long nextPauseNs = System.nanoTime();
+    while (!isStopped) {
+      int workCount = 0;
+      long nowNs = System.nanoTime();
+      for (RecordingParticipant participant : participants) {
+        workCount += participant.client.doWork(nowNs);
+      }
+      network.awaitAndPoll(workCount == 0 ? IDLE_TIMEOUT_NS : 0);
+      if (pauseRandom != null
+          && nowNs > nextPauseNs
+          && context.getPhase() == RecordingContext.Phase.LOADING) {
+        long pauseMs = pauseRandom.nextLong(10, 2000);
+        context.reportFault("pause_participant for " + pauseMs + " ms");
+        Thread.sleep(pauseMs);
+        nextPauseNs = System.nanoTime() + pauseRandom.nextLong(3_000_000_000L, 8_000_000_000L);
+      }
+    }
+  }
+
+  private final class RecordingParticipant implements FeedListener, Closeable {
+    private final int index;
+    private final RowWriter writer;
+    private final ParticipantClient client;
+
+    RecordingParticipant(
+        int index, Credentials credentials, Network network, BatchDecryptor decryptor)
+        throws IOException {
+      this.index = index;
+      writer =
+          context.createWriter(
+              Manifest.getDeliveryFile(context.getOptions().outputDirectory(), index),
+              DeliveryRow.COLUMN_COUNT);
+      client =
+          new ParticipantClient(
+              credentials,
+              ParticipantSettings.createDefault().withStartSequence(1),
+              network,
+              decryptor,
+              this);
+    }
+
+    @Override
+    public void onBatch(Delivery delivery) {
+      BatchView batch = delivery.getBatch();
+      int length = batch.getLength();
+      if (scratch.length < length) {
+        scratch = new byte[2 * length];
+      }
+      batch.getBuffer().getBytes(batch.getOffset(), scratch, 0, length);
+      new DeliveryRow(
+              batch.getBatchNumber(),
+              DeliveryRow.computeFingerprint(scratch, length),
+              delivery.isLate(),
+              delivery.getReleaseTimeNs(),
+              delivery.getDeliveryTimeNs(),
+              delivery.getPathCompensationNs(),
+              delivery.getRelayClockBoundNs())
+          .writeRow(writer);
+      lastBatchNumber = Math.max(lastBatchNumber, batch.getBatchNumber());
+    }
+
+    @Override
+    public void onError(FeedException error) {
+      context.reportError("participant " + index + " failed: " + error);
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (writer) {
+        client.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package org.bilbrook.bench.acceptance;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The parameters of one recording.
+ *
+ * @param outputDirectory must not hold an earlier record
+ * @param spreadTarget the cluster's {@code spread_target}
+ * @param clockTolerance how far an ingress's or the leader's clock may be from market time
+ */
+public record RecordOptions(
+    Path outputDirectory,
+    long seed,
+    int ordersPerSecond,
+    Duration duration,
+    int gatewayThreadCount,
+    Duration spreadTarget,
+    Duration clockTolerance) {
+  /** Validates the values. */
+  public RecordOptions {
+    if (ordersPerSecond < 1 || gatewayThreadCount < 1 || !duration.isPositive()) {
+      throw new IllegalArgumentException(
+          "the order rate, thread count and duration must be positive, but are %d, %d and %s"
+              .formatted(ordersPerSecond, gatewayThreadCount, duration));
+    }
+  }
+}

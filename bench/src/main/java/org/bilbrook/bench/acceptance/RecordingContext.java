@@ -1,0 +1,88 @@
+package org.bilbrook.bench.acceptance;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The state that the threads of one recording share. */
+final class RecordingContext {
+  enum Phase {
+    CONNECTING,
+    LOADING,
+    DRAINING,
+    STOPPED
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordingContext.class);
+
+  private final RecordOptions options;
+  private final Executor fileExecutor;
+  private final List<String> errors = new CopyOnWriteArrayList<>();
+  private final List<String> faults = new CopyOnWriteArrayList<>();
+  private volatile Phase phase = Phase.CONNECTING;
+
+  RecordingContext(RecordOptions options, Executor fileExecutor) {
+    this.options = options;
+    this.fileExecutor = fileExecutor;
+  }
+
+  RecordOptions getOptions() {
+    return options;
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  void setPhase(Phase value) {
+    LOGGER.info("phase {}", value);
+    phase = value;
+  }
+
+  RowWriter createWriter(Path file, int columnCount) throws IOException {
+    return new RowWriter(file, columnCount, fileExecutor);
+  }
+
+  void reportError(String message) {
+    LOGGER.error(message);
+    errors.add(message);
+  }
+
+  void reportFault(String description) {
+    LOGGER.info("fault {}", description);
+    faults.add(description + " at " + Instant.now());
+  }
+
+  Manifest createManifest(List<Integer> gatewayIds, int publisherId, int participantCount) {
+    return new Manifest(
+        Manifest.FORMAT_VERSION,
+        options.seed(),
+        options.spreadTarget().toNanos(),
+        options.clockTolerance().toNanos(),
+        gatewayIds,
+        publisherId,
+        participantCount,
+        List.copyOf(faults),
+        List.copyOf(errors));
+  }
+
+  /** Returns whether {@code condition} became true within {@code timeout}. */
+  static boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,176 @@
+package org.bilbrook.bench.acceptance;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.protocol.Model;
+import org.bilbrook.protocol.RefusalReason;
+
+/** A correct record of two batches, whose fields a test changes before it is written. */
+final class SyntheticRecord {
+  static final long SEED = 7;
+  static final int PUBLISHER_ID = 2;
+  static final long MARKET_OFFSET_NS = 1_800_000_000_000_000_000L;
+  static final long RELEASE_TIME_NS = 5_000_000;
+
+  /** An order with its outcomes and its record in the feed. */
+  static final class Order {
+    final int gatewayId;
+    final long gatewaySequence;
+    final List<Long> results = new ArrayList<>();
+    long trueTimeNs;
+    long correctedTimeNs;
+    long payloadSeed = SEED;
+    int boundNs = 20_000;
+    int acknowledgedBoundNs = 20_000;
+    long outcomeTimeNs = RELEASE_TIME_NS + 500_000;
+
+    Order(int gatewayId, long gatewaySequence, long timeNs, long result) {
+      this.gatewayId = gatewayId;
+      this.gatewaySequence = gatewaySequence;
+      trueTimeNs = timeNs;
+      correctedTimeNs = timeNs;
+      results.add(result);
+    }
+  }
+
+  final Order first = new Order(0, 1, 1_000_000, 1);
+  final Order second = new Order(1, 1, 1_010_000, 2);
+  final Order third = new Order(0, 2, 1_100_000, 3);
+  final Order refused = new Order(1, 2, 1_200_000, -RefusalReason.WINDOW_CLOSED.getCode());
+  final Order result = new Order(PUBLISHER_ID, 1, 1_300_000, 4);
+  final List<Order> firstBatch = new ArrayList<>(List.of(first, second));
+  final List<Order> secondBatch = new ArrayList<>(List.of(third, result));
+  final Map<Integer, GatewayModel> modelEntries = new TreeMap<>();
+  final List<String> errors = new ArrayList<>();
+  int thresholdPpm = 550_000;
+  long tieSeed;
+  long secondFirstSequence = 3;
+  long secondModelVersion = 1;
+
+  /** Changes participant 1's deliveries; participant 0's stay correct. */
+  Consumer<List<DeliveryRow>> deliveryChange = _ -> {};
+
+  /** Returns an entry whose residual is uniform over 32 microseconds around {@code meanNs}. */
+  static GatewayModel createUniformEntry(int meanNs) {
+    return new GatewayModel(
+        0, 0, 0, IntStream.rangeClosed(-16, 16).map(knot -> meanNs + 1000 * knot).toArray());
+  }
+
+  void writeRecord(Path directory) throws IOException {
+    new Manifest(
+            Manifest.FORMAT_VERSION,
+            SEED,
+            2_000_000,
+            0,
+            List.of(0, 1, PUBLISHER_ID),
+            PUBLISHER_ID,
+            2,
+            List.of(),
+            errors)
+        .writeManifest(directory);
+    writeGateway(directory, List.of(first, third));
+    writeGateway(directory, List.of(second, refused));
+    writeGateway(directory, List.of(result));
+    byte[] model = new Model(thresholdPpm, createUniformEntry(0), modelEntries).encode();
+    List<DeliveryRow> rows = new ArrayList<>();
+    try (var output =
+        new DataOutputStream(Files.newOutputStream(Manifest.getReplayFile(directory)))) {
+      output.writeInt(Manifest.FORMAT_VERSION);
+      for (byte[] batch :
+          List.of(
+              encodeBatch(1, 1, 1, model, firstBatch),
+              encodeBatch(2, secondFirstSequence, secondModelVersion, new byte[0], secondBatch))) {
+        output.writeInt(batch.length);
+        output.write(batch);
+        rows.add(
+            new DeliveryRow(
+                rows.size() + 1,
+                DeliveryRow.computeFingerprint(batch, batch.length),
+                false,
+                MARKET_OFFSET_NS + RELEASE_TIME_NS,
+                RELEASE_TIME_NS + 100_000,
+                0,
+                0));
+      }
+    }
+    writeDeliveries(directory, 0, rows);
+    deliveryChange.accept(rows);
+    writeDeliveries(directory, 1, rows);
+  }
+
+  private byte[] encodeBatch(
+      long batchNumber, long firstSequence, long modelVersion, byte[] model, List<Order> orders) {
+    var buffer = new ExpandableArrayBuffer();
+    int resultCount = orders.contains(result) ? 1 : 0;
+    BatchWriter writer =
+        new BatchWriter()
+            .startBatch(
+                buffer,
+                0,
+                batchNumber,
+                firstSequence,
+                modelVersion,
+                model,
+                MARKET_OFFSET_NS,
+                tieSeed,
+                orders.size() - resultCount,
+                resultCount);
+    var payload = new UnsafeBuffer(new byte[Payloads.MAX_LENGTH]);
+    for (Order order : orders) {
+      int length =
+          Payloads.writePayload(payload, order.payloadSeed, order.gatewayId, order.gatewaySequence);
+      writer.addRecord(
+          order.gatewayId,
+          MARKET_OFFSET_NS + order.correctedTimeNs,
+          order.boundNs,
+          payload,
+          0,
+          length);
+    }
+    return Arrays.copyOf(buffer.byteArray(), writer.getLength());
+  }
+
+  private static void writeGateway(Path directory, List<Order> orders) throws IOException {
+    int gatewayId = orders.getFirst().gatewayId;
+    try (var times =
+            new RowWriter(
+                Manifest.getOrderFile(directory, gatewayId),
+                Manifest.ORDER_COLUMN_COUNT,
+                Runnable::run);
+        var outcomes =
+            new RowWriter(
+                Manifest.getOutcomeFile(directory, gatewayId),
+                Manifest.OUTCOME_COLUMN_COUNT,
+                Runnable::run)) {
+      for (Order order : orders) {
+        times.appendValue(order.trueTimeNs);
+        for (long value : order.results) {
+          outcomes.appendValue(order.gatewaySequence).appendValue(value);
+          outcomes.appendValue(order.acknowledgedBoundNs).appendValue(order.outcomeTimeNs);
+        }
+      }
+    }
+  }
+
+  private static void writeDeliveries(Path directory, int index, List<DeliveryRow> rows)
+      throws IOException {
+    try (var writer =
+        new RowWriter(
+            Manifest.getDeliveryFile(directory, index), DeliveryRow.COLUMN_COUNT, Runnable::run)) {
+      rows.forEach(row -> row.writeRow(writer));
+    }
+  }
+}
