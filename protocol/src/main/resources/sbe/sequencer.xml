@@ -64,6 +64,12 @@
     <field name="boundNs" id="10" type="int32"/>
     <field name="recordsLength" id="11" type="int32"/>
   </sbe:message>
+  <sbe:message name="Confirmations" id="7" description="While fragments are backlogged. The confirmations in their runs are then as old as the backlog, and every replica would hold, and copy into each snapshot, all outcomes since">
+    <group name="gateways" id="1">
+      <field name="gatewayId" id="2" type="uint16"/>
+      <field name="confirmedGatewaySequence" id="3" type="int64"/>
+    </group>
+  </sbe:message>
 
   <!-- Replica to source -->
   <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">

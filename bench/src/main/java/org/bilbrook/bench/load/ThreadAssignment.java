@@ -12,11 +12,11 @@ import org.bilbrook.client.Credentials;
 /** Divides clients among load threads. No result has an empty list. */
 public final class ThreadAssignment {
   /** Measured cost of one frame with its share of replies; see journal/load-threads.md. */
-  private static final double FRAME_COST_NS = 9_000;
+  private static final double FRAME_COST_NS = 13_000;
 
   private static final double ORDER_COST_NS = 90;
   private static final double IDLE_FRAMES_PER_SECOND = 50;
-  private static final double MAX_FRAMES_PER_SECOND = 1_000;
+  private static final double MAX_FRAMES_PER_SECOND = 500;
 
   private ThreadAssignment() {}
 

@@ -18,6 +18,12 @@ public record ThreadLayout(
   /** The replicas' sequencer and log threads, the checker, and all background threads. */
   private static final int FIXED_THREAD_COUNT = 8;
 
+  /**
+   * Of the cores beyond this, a quarter stays free for the JIT, the collectors and threads that
+   * sleep and wake. With every core polling, those wait for milliseconds.
+   */
+  private static final int SMALL_HOST_CORE_COUNT = 12;
+
   private static final int MAX_THREAD_COUNT = 1024;
   private static final int MIN_NODE_COUNT = 2;
   private static final double MAX_UTILIZATION = 0.75;
@@ -25,7 +31,7 @@ public record ThreadLayout(
   /** Spare cores lower the utilization to this, which also leaves room for losing an ingress. */
   private static final double MIN_UTILIZATION = 0.4;
 
-  private static final double INGRESS_FRAME_COST_NS = 6_000;
+  private static final double INGRESS_FRAME_COST_NS = 10_000;
   private static final double INGRESS_ORDER_COST_NS = 20;
   private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
   private static final int MAX_SMALL_RELAY_COUNT = 4;
@@ -60,7 +66,8 @@ public record ThreadLayout(
         participantCount
             * scenario.load().getFeedBytesPerSecond()
             / FEED_BYTES_PER_SECOND_PER_THREAD;
-    int availableCount = coreCount - FIXED_THREAD_COUNT;
+    int availableCount =
+        coreCount - FIXED_THREAD_COUNT - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
     // Rounding up three tiers takes about this many further cores.
     int roundingCount = 2;
     double threadsPerCore =

@@ -31,6 +31,7 @@ public final class IngressWorker implements Agent {
   private static final long SCAN_INTERVAL_NS = MICROSECONDS.toNanos(15);
   private static final long LINK_INTERVAL_NS = MILLISECONDS.toNanos(1);
   private static final long MAX_FRAGMENT_INTERVAL_NS = MILLISECONDS.toNanos(5);
+  private static final long MAX_CONFIRMATION_DELAY_NS = MILLISECONDS.toNanos(30);
   private static final long MAINTENANCE_INTERVAL_NS = MILLISECONDS.toNanos(10);
   private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
@@ -173,6 +174,9 @@ public final class IngressWorker implements Agent {
     sessions.closeExpiredSessions(drainTimeNs);
     List<GatewaySession> openSessions = sessions.getSessions();
     shedder.startPeriod(openSessions, nowNs);
+    if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
+      leader.sendConfirmations(openSessions);
+    }
     int tradingCount = 0;
     for (int index = 0; index < openSessions.size(); index++) {
       GatewaySession session = openSessions.get(index);

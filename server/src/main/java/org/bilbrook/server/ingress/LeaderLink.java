@@ -15,6 +15,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
@@ -165,6 +166,22 @@ final class LeaderLink {
               .gatewayId(summary.gatewayId())
               .putSummary(bytes, 0, bytes.length);
       connection.send(scratch, 0, report.limit());
+    }
+  }
+
+  /** Sends the sessions' confirmations ahead of the fragments that wait. */
+  void sendConfirmations(List<GatewaySession> sessions) {
+    Connection connection = getConnection();
+    if (connection != null && connection.getQueuedBytes() < MAX_SUMMARY_QUEUED_BYTES) {
+      var message = new ConfirmationsEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder);
+      var gateways = message.gatewaysCount(sessions.size());
+      for (GatewaySession session : sessions) {
+        gateways
+            .next()
+            .gatewayId(session.gatewayId)
+            .confirmedGatewaySequence(session.confirmedGatewaySequence);
+      }
+      connection.send(scratch, 0, message.limit());
     }
   }
 

@@ -127,6 +127,11 @@ final class OrderMerger {
     queues[gatewayId].clear();
   }
 
+  /** Notes a confirmation, which the gateway's next outcome block logs. */
+  void confirmOutcomes(int gatewayId, long gatewaySequence) {
+    queues[gatewayId].confirmOutcomes(gatewaySequence);
+  }
+
   long getNextInputSequence(int gatewayId) {
     return queues[gatewayId].getNextInputSequence();
   }

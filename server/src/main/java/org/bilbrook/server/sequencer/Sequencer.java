@@ -17,6 +17,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportDecoder;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
@@ -295,6 +296,9 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
         case LogonRequestDecoder.TEMPLATE_ID ->
             sources.onLogonRequest(
                 link, new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
+        case ConfirmationsDecoder.TEMPLATE_ID ->
+            sources.onConfirmations(
+                new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
         case ClockSummaryReportDecoder.TEMPLATE_ID -> {
           var report = new ClockSummaryReportDecoder().wrapAndApplyHeader(buffer, offset, header);
           var summary = new UnsafeBuffer();

@@ -8,6 +8,7 @@ import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
@@ -134,6 +135,12 @@ final class SourceManager {
                 floorNs,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
+  }
+
+  void onConfirmations(ConfirmationsDecoder message) {
+    for (var gateway : message.gateways()) {
+      merger.confirmOutcomes(gateway.gatewayId(), gateway.confirmedGatewaySequence());
+    }
   }
 
   /** Queues the runs of a fragment, which end at {@code limit}. */
