@@ -80,3 +80,19 @@ lets it preempt when it wakes. With six busy loops on the 8-core machine, 1,000 
 |---|---|---|
 | Default slice | 2983, 3491, 1204 | 24079, 20911, 38559 |
 | Short slice | 1571, 1524, 903 | 18143, 20639, 19279 |
+
+## Snapshots written in 8 KiB synchronous steps
+
+After a full restart at the peak rate, a backlog of 10 million orders drained at about 0.5 million a second, with stalls
+of 0.4 to 2.6 s. The first guess was TCP, because the ingresses' sockets were in the persist state; but those were full
+only because the leader had stopped reading. Sampling kernel stacks showed the maintenance thread always in a small
+synchronous write, while the disk took about 30 MB/s and the commit index stood still.
+
+`Files.write` writes 8 KiB at a time, and the snapshot file was opened with `DSYNC`, so each step waited for the disk. A
+snapshot holds the unconfirmed outcomes and presumably grows with a backlog, and the in-memory tail cannot advance until
+the snapshot is stored. The file is now written and then forced once. One run each, on a busy machine:
+
+| | Drain, orders a second | Longest outage after the restart | Commit p99 |
+|---|---|---|---|
+| `DSYNC` | 0 to 1.6 million | 6.5 s | 325 ms |
+| One `force` | 1.1 to 2.0 million | 0.24 s | 58 ms |

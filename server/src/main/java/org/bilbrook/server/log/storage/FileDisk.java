@@ -98,11 +98,17 @@ public final class FileDisk implements Disk {
   @Override
   public void replace(String name, byte[] content) {
     String temporaryName = name + LogFiles.TEMPORARY_SUFFIX;
-    call(
-        "write",
-        temporaryName,
-        path -> Files.write(path, content, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC));
+    call("write", temporaryName, path -> writeAndForce(path, content));
     rename(temporaryName, name);
+  }
+
+  /** With DSYNC instead, {@link Files#write} would wait for the disk after every 8 KiB. */
+  private static Path writeAndForce(Path path, byte[] content) throws IOException {
+    Files.write(path, content, CREATE, TRUNCATE_EXISTING, WRITE);
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      channel.force(false);
+    }
+    return path;
   }
 
   @Override
