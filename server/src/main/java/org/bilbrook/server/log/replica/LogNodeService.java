@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.log.LogMembership;
@@ -15,6 +16,7 @@ import org.bilbrook.server.log.LogStatus;
 import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
 
 /** Starts the log within a replica node, with its status, metrics and admin commands. */
 public final class LogNodeService {
@@ -38,7 +40,8 @@ public final class LogNodeService {
     var service =
         new LogService(
             directory,
-            createMembership(context),
+            createMembership(
+                context.getCluster(), context.getNode().name(), context.getTlsMaterial()),
             settings.resolveExportDirectory(context.getCluster().getDirectory()),
             context::createNetwork,
             wakeup,
@@ -63,15 +66,16 @@ public final class LogNodeService {
     return log;
   }
 
-  private static LogMembership createMembership(NodeContext context) {
-    String localName = context.getNode().name();
+  /** Returns the replicas of {@code cluster}, as seen from {@code localName}. */
+  public static LogMembership createMembership(
+      ClusterConfig cluster, String localName, TlsMaterial material) {
     return new LogMembership(
         localName,
-        context.getCluster().getNodes(NodeRole.REPLICA).stream()
+        cluster.getNodes(NodeRole.REPLICA).stream()
             .map(node -> createMember(node, node.name().equals(localName)))
             .toList(),
-        Security.forMutualServer(context.getTlsMaterial()),
-        peerName -> Security.forClient(context.getTlsMaterial(), peerName));
+        Security.forMutualServer(material),
+        peerName -> Security.forClient(material, peerName));
   }
 
   private static LogMembership.Member createMember(NodeConfig node, boolean isLocal) {
