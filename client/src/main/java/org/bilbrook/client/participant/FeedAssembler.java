@@ -261,8 +261,8 @@ final class FeedAssembler implements ReplayClient.Receiver {
   }
 
   /**
-   * Records the lag, and returns whether the delivery is late: probably beyond the spread target,
-   * or possibly a quarter beyond it. The margin absorbs the width of the market time bracket.
+   * Records the lag, and returns whether the delivery may be beyond the spread target. The bound
+   * exceeds market time by the uplink delay, so a distant client marks that much sooner.
    */
   private boolean measureLateness(ReceivedKey key, long nowNs) {
     if (!marketTime.isKnown()) {
@@ -271,7 +271,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
     long lagNs = marketTime.getEstimateNs(nowNs) - key.releaseTimeNs;
     long lagBoundNs = marketTime.getUpperBoundNs(nowNs) - key.releaseTimeNs;
     maxLagNs = Math.max(maxLagNs, lagNs);
-    return key.isLate || lagNs > spreadTargetNs || lagBoundNs > spreadTargetNs * 5 / 4;
+    return key.isLate || lagBoundNs > spreadTargetNs;
   }
 
   /** The lower bound trails market time by the path delay, which the relay has measured. */

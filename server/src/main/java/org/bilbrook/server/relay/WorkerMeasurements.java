@@ -16,8 +16,8 @@ final class WorkerMeasurements {
   private static final long DEGRADED_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ReleaseSettings settings;
-  private final DelayTail keyDelay = new DelayTail();
-  private final DelayTail dataDelay = new DelayTail();
+  private final DelayTail keyDelay;
+  private final DelayTail dataDelay;
   private final long[] sentIds = new long[SENT_TIME_COUNT];
   private final long[] sentTimesNs = new long[SENT_TIME_COUNT];
   private final long[] windowStartsNs = new long[WINDOW_COUNT];
@@ -30,6 +30,8 @@ final class WorkerMeasurements {
 
   WorkerMeasurements(ReleaseSettings settings) {
     this.settings = settings;
+    keyDelay = new DelayTail(settings.spreadTargetNs() / 10);
+    dataDelay = new DelayTail(settings.spreadTargetNs() / 10);
   }
 
   /** Records that the ciphertexts in {@code (previousId, lastId]} have gone to every subscriber. */

@@ -248,6 +248,10 @@ final class SimulatedTree {
         assertTrue(
             received.isLate() || lagNs <= 2 * settings.spreadTargetNs(),
             () -> "unmarked late: " + received);
+        assertTrue(
+            received.isLate()
+                || received.timeNs() - received.releaseTimeNs() <= settings.spreadTargetNs(),
+            () -> "unmarked beyond the spread target: " + received);
       }
     }
   }
