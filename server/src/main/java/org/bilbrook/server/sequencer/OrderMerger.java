@@ -29,7 +29,7 @@ final class OrderMerger {
   private static final int MAX_RESULT_BYTES = 192 * 1024;
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
-  private static final int MAX_BACKLOG_RUN_COUNT = 4 * 1024;
+  private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
 
   /** With more runs than this, neighbouring refusals merge even if their reasons differ. */
   private static final int MAX_DISTINCT_RUN_COUNT = 8192;

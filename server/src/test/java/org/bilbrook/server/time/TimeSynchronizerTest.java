@@ -49,7 +49,7 @@ class TimeSynchronizerTest {
       this.index = index;
       originNs = 777 * SECOND_NS * index;
       rateError = (index * 3 % 5 - 2.0) * 15e-6;
-      kernelId = index + 1;
+      kernelId = index + 1L;
     }
 
     void start() {
