@@ -54,6 +54,12 @@ final class AcceptanceCommand {
         description = "Threads that drive the gateways (default: 1).")
     private int gatewayThreadCount = 1;
 
+    @Option(
+        names = "--common-offset-us",
+        paramLabel = "N",
+        description = "Lead of the gateways' time source over this host's clock (default: 0).")
+    private long commonOffsetUs;
+
     RecordOptions createOptions(long spreadTargetUs, long clockToleranceUs) {
       return new RecordOptions(
           Objects.requireNonNull(outputDirectory),
@@ -62,7 +68,8 @@ final class AcceptanceCommand {
           Duration.ofSeconds(durationSeconds),
           gatewayThreadCount,
           Duration.ofNanos(1000 * spreadTargetUs),
-          Duration.ofNanos(1000 * clockToleranceUs));
+          Duration.ofNanos(1000 * clockToleranceUs),
+          Duration.ofNanos(1000 * commonOffsetUs));
     }
   }
 
@@ -111,29 +118,32 @@ final class AcceptanceCommand {
   @Command(
       name = "run",
       description =
-          "Start a cluster on this host, record it under random faults, and check the record.",
-      showDefaultValues = true)
+          "Start a cluster on this host, record it under random faults, and check the record.")
   int runLocalCluster(
       @Mixin LoadOptions load,
-      @Option(names = "--replicas", paramLabel = "N", defaultValue = "3", description = "3 or 5.")
+      @Option(
+              names = "--replicas",
+              paramLabel = "N",
+              defaultValue = "3",
+              description = "3 (default) or 5.")
           int replicaCount,
       @Option(
               names = "--gateways",
               paramLabel = "N",
               defaultValue = "40",
-              description = "Number of gateways.")
+              description = "Number of gateways (default: 40).")
           int gatewayCount,
       @Option(
               names = "--participants",
               paramLabel = "N",
               defaultValue = "5",
-              description = "Number of participants.")
+              description = "Number of participants (default: 5).")
           int participantCount,
       @Option(
               names = "--workers",
               paramLabel = "N",
               defaultValue = "1",
-              description = "Threads of each ingress and relay.")
+              description = "Threads of each ingress and relay (default: 1).")
           int workerCount,
       @Option(names = "--record-only", description = "Do not check the record.")
           boolean isRecordOnly)

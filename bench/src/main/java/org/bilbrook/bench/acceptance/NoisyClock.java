@@ -1,5 +1,6 @@
 package org.bilbrook.bench.acceptance;
 
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.HostClocks;
@@ -10,12 +11,13 @@ import org.bilbrook.client.clock.HostClocks;
  * one in forty grows to 500 microseconds.
  */
 final class NoisyClock implements ClockSource {
-  private static final long EPOCH_OFFSET_NS = HostClocks.SYSTEM.measureOffsetNs();
+  private static final long HOST_OFFSET_NS = HostClocks.SYSTEM.measureOffsetNs();
   private static final double DEGRADED_JITTER_NS = 500_000;
   private static final double DEGRADATION_DURATION_NS = 5e9;
 
   private final RandomGenerator random;
   private final long startNs = System.nanoTime();
+  private final long epochOffsetNs;
   private final double offsetNs;
   private final double driftAmplitudeNs;
   private final double driftPeriodNs;
@@ -24,7 +26,9 @@ final class NoisyClock implements ClockSource {
   private final boolean isReportingBound;
   private final double degradationStartNs;
 
-  NoisyClock(RandomGenerator random) {
+  /** True time is {@code commonOffset} ahead of the host's clock. */
+  NoisyClock(RandomGenerator random, Duration commonOffset) {
+    epochOffsetNs = HOST_OFFSET_NS + commonOffset.toNanos();
     this.random = random;
     offsetNs = random.nextDouble(-30_000, 30_000);
     driftAmplitudeNs = random.nextDouble(1_000, 5_000);
@@ -44,7 +48,7 @@ final class NoisyClock implements ClockSource {
     double jitter =
         skewSign == 0 ? 2 * uniform - 1 : skewSign * (2 * uniform * uniform * uniform - 1);
     double errorNs = offsetNs + drift * driftAmplitudeNs + jitter * getJitterNs(trueTimeNs);
-    return EPOCH_OFFSET_NS + trueTimeNs + (long) errorNs;
+    return epochOffsetNs + trueTimeNs + (long) errorNs;
   }
 
   @Override

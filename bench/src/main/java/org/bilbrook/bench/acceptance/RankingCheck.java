@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RankingCheck {
   private static final double ROUNDING_ERROR = 1e-9;
+
+  /** Keys this close to even odds count as even. */
+  private static final double EVEN_ODDS_RESOLUTION_NS = 0.01;
+
   private static final int SEGMENT_COUNT = GatewayModel.KNOT_COUNT - 1;
 
   private final Findings findings;
@@ -145,7 +149,9 @@ final class RankingCheck {
     Violation kind = null;
     if (1 - probability > current.getThreshold() + ROUNDING_ERROR) {
       kind = Violation.THRESHOLD;
-    } else if (second == first + 1 && probability < 0.5 - ROUNDING_ERROR) {
+    } else if (second == first + 1
+        && probability < 0.5
+        && isUnlikelierFirst(current.getEntry(firstId), current.getEntry(secondId), gapNs)) {
       kind = Violation.NEIGHBOUR_ORDER;
     } else if (gapNs == 0
         && probability == 0.5
@@ -163,6 +169,12 @@ final class RankingCheck {
                   probability,
                   gapNs));
     }
+  }
+
+  private static boolean isUnlikelierFirst(GatewayModel first, GatewayModel second, long gapNs) {
+    double probability = computeProbabilityFirst(first, second, gapNs);
+    double slope = computeProbabilityFirst(first, second, gapNs + 1) - probability;
+    return probability + EVEN_ODDS_RESOLUTION_NS * slope < 0.5 - ROUNDING_ERROR;
   }
 
   private static long computeTieHash(BatchView batch, long key, int gatewayId) {

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param outputDirectory must not hold an earlier record
  * @param spreadTarget the cluster's {@code spread_target}
  * @param clockTolerance how far an ingress's or the leader's clock may be from market time
+ * @param commonOffset how far the gateways' common time source is ahead of this host's clock
  */
 public record RecordOptions(
     Path outputDirectory,
@@ -17,7 +18,8 @@ public record RecordOptions(
     Duration duration,
     int gatewayThreadCount,
     Duration spreadTarget,
-    Duration clockTolerance) {
+    Duration clockTolerance,
+    Duration commonOffset) {
   /** Validates the values. */
   public RecordOptions {
     if (ordersPerSecond < 1 || gatewayThreadCount < 1 || !duration.isPositive()) {

@@ -28,7 +28,8 @@ final class RecordingGateway implements GatewayListener, Closeable {
     gatewayId = settings.gatewayId();
     clock =
         new NoisyClock(
-            new SplittableRandom(Payloads.mixBits(context.getOptions().seed() + gatewayId)));
+            new SplittableRandom(Payloads.mixBits(context.getOptions().seed() + gatewayId)),
+            context.getOptions().commonOffset());
     client =
         new EmbeddedGatewayClient(
             settings.withClockSource(clock), network, this, new SplittableRandom());
