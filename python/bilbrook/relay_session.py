@@ -120,7 +120,7 @@ class RelaySession:
         if key.is_late or not self._clock_offsets_ns:
             return True
         latest_market_time_ns = time.monotonic_ns() + min(self._clock_offsets_ns)
-        return bool(latest_market_time_ns > key.release_time_ns + 1.25 * self._spread_target_ns)
+        return bool(latest_market_time_ns > key.release_time_ns + self._spread_target_ns)
 
     def _own(self, connection: Connection) -> Connection:
         self._cleanup.callback(connection.close)
