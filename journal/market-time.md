@@ -47,3 +47,11 @@ noise, as the last row shows.
 
 A first version ran the leader's iterative fit on the worker's thread. It was replaced by running sums,
 one step for each prior, so that the order path does constant work.
+
+## Synchronized too early
+
+With kernel sharing disabled, a reduced `peak.toml` on 8 cores had 8 false flags and corrections that
+stayed about 180 µs wrong. A cold ingress had declared itself synchronized after 64 exchanges. Our
+reading of the probes is that it then slewed off its first error, which new gateways took for their own
+clocks moving. A node now waits until its fit's deviation is under 10 µs, or for 600 exchanges. And in
+a market of even paths, a baseline is discarded if it alone refutes a report that the probes agree with.

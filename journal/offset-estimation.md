@@ -31,7 +31,10 @@ way to learn a jitter of 2 µs, or its shape, under 900 µs of queueing. It is t
 clock, with its own origin and rate, so forging it gains nothing that forging the held time does not.
 
 The last row is the realistic one for Linux, where the daemon slews both clocks. The benchmark's
-default is the row above it.
+default is the row above it. On the cluster, `peak.toml` had a gain of 1.02 with a free-running
+monotonic clock and 0.91 with `slew_monotonic_clock`, in single overloaded runs. Replaying the first
+run's probes gave 0.76 and 1.69 µs. Always using a 0.5 s horizon would have given 1.35 µs for the
+second, but flagged 22 healthy gateways during a backlog; a congested horizon is now never selected.
 
 ## The first version trusted its fit too early
 

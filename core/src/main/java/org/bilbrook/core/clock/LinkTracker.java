@@ -133,7 +133,7 @@ public final class LinkTracker {
   }
 
   /** Returns the standard deviation of the offset's error that is due to queueing. */
-  double getDeviationNs() {
+  public double getDeviationNs() {
     return selector.getFit().getDeviationNs();
   }
 

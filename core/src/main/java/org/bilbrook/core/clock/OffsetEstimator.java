@@ -24,6 +24,8 @@ final class OffsetEstimator {
 
   private static final double WARM_SAMPLE_COUNT = 32;
 
+  private static final double MIN_EVEN_PATH_SHARE = 0.8;
+
   final JitterModel jitter = new JitterModel();
   final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
@@ -92,6 +94,9 @@ final class OffsetEstimator {
     boolean isBoundTighter = boundNs < posteriorBoundNs - MAX_BOUND_DECREASE_NS;
     if (link.getBlockCount() != blockCount || Long.bitCount(probeCount) == 1 || isBoundTighter) {
       blockCount = link.getBlockCount();
+      if (isBaselineDiscredited()) {
+        asymmetry.reset();
+      }
       boolean isNewBaseline =
           asymmetry.addBlock(
               getApparentOffsetNs() - prior.getCentreNs(),
@@ -216,6 +221,18 @@ final class OffsetEstimator {
   /** Returns the standard deviation of the apparent offset's error. */
   private double getNoiseNs() {
     return Math.sqrt(Numbers.square(link.getDeviationNs()) + readings.getOffsetVariance());
+  }
+
+  /**
+   * Returns whether only the baseline refutes a report that the probes themselves agree with. Where
+   * nearly all paths are even, a wrong baseline is likelier than a clock error that cancels an
+   * asymmetry.
+   */
+  private boolean isBaselineDiscredited() {
+    return isRefuted
+        && prior.getWeight(0) > MIN_EVEN_PATH_SHARE
+        && Math.abs(asymmetry.getAsymmetryNs()) > boundNs
+        && Math.abs(getApparentOffsetNs() - prior.getCentreNs()) < boundNs;
   }
 
   /** Returns an extent that jitter of any usual shape reaches, and so a true bound includes. */

@@ -118,6 +118,20 @@ class ClockDegradationTest {
   }
 
   @Test
+  void recoversFromBaselineTakenWhileMarketTimeWasWrong() {
+    SimulatedGateway gateway = createGateway(1);
+    gateway.uplinkUs = timeS -> 245;
+    gateway.downlinkUs = timeS -> 245;
+    gateway.nodeErrorNs = 200_000;
+    gateway.runUntil(4);
+    gateway.nodeErrorNs = 0;
+    gateway.runUntil(8);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(20_000, (double) gateway.estimator.getCorrectionNs(), 3_000);
+  }
+
+  @Test
   void recoversWithoutIntervention() {
     SimulatedGateway gateway = createGateway(1);
     DoubleUnaryOperator rise = createRamp(0, 1, 8, 1);

@@ -23,7 +23,15 @@ final class ReplicaProber implements ConnectionHandler {
   private static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
   private static final long IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_000);
-  private static final int MIN_EXCHANGE_COUNT = 64;
+  private static final int MIN_EXCHANGE_COUNT = 128;
+
+  /**
+   * A cold process has slow, uneven probes. Slewing off their error later looks like gateways'
+   * clocks ramping.
+   */
+  private static final double SETTLED_DEVIATION_NS = 10_000;
+
+  private static final int MAX_SETTLING_EXCHANGE_COUNT = 600;
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -38,6 +46,7 @@ final class ReplicaProber implements ConnectionHandler {
   private long requestTimeNs;
   private long replyTimeNs;
   private long exchangeCount;
+  private boolean isSettled;
   private boolean isKernelShared;
   private @Nullable TimeMapping mapping;
   private boolean isSynchronized;
@@ -97,6 +106,7 @@ final class ReplicaProber implements ConnectionHandler {
     boolean isNewOrigin =
         tracker.addExchange(reply.requestSendTimeNs(), reply.sendTimeNs(), heldNs, receiveTimeNs);
     exchangeCount = isNewOrigin ? 1 : exchangeCount + 1;
+    isSettled &= !isNewOrigin;
     // Virtual machines restored from one snapshot share a boot id, so causality must agree too.
     isKernelShared &=
         reply.kernelId() == host.kernelId()
@@ -127,7 +137,11 @@ final class ReplicaProber implements ConnectionHandler {
           stepFloorNs,
           current);
     }
-    if (exchangeCount < MIN_EXCHANGE_COUNT) {
+    isSettled |=
+        exchangeCount >= MAX_SETTLING_EXCHANGE_COUNT
+            || (exchangeCount >= MIN_EXCHANGE_COUNT
+                && tracker.getDeviationNs() < SETTLED_DEVIATION_NS);
+    if (!isSettled) {
       return null;
     }
     long remoteNs = tracker.toRemoteTimeNs(nowNs);
