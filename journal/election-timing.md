@@ -37,3 +37,7 @@ started yet, and others were starved for longer than the timeout. Three changes,
 a replica stands only once its application polls, its own stalls lengthen its timeout, and a new
 cluster starts with the longest timeout. Three runs then needed one term each. A restarted replica
 does not get the long timeout, because it would slow the reaction to a fault that follows.
+
+A run of 600 s on the 8-core machine stayed in its first term, with retention keeping each replica
+at a constant size. It wrote about as many bytes as the peak, in fewer and larger orders (144,000 a
+second of 650 bytes). Ten minutes at 2 million orders a second were not run.
