@@ -42,7 +42,8 @@ stalls. Rare waits cost nothing at p99.
   of a shared stall: n falls to 1 while the frames arrive, and the last gateway would be dropped.
 - A firm's credit is charged by the largest n of the last 10 ms. On an oversubscribed machine at peak
   load, a few gateways were repeatedly late alone, ran out of credit, and had up to 1.1% of their
-  orders refused. The guess is that they were the last to recover from each shared stall.
+  orders refused. The guess was that they were the last to recover from each shared stall. This
+  rule did not cure it; see below.
 - Lateness is judged at the time of the previous duty cycle, since a poll has drained everything that
   arrived before it. A stall of the ingress itself therefore refuses nobody.
 
@@ -52,12 +53,20 @@ A gateway without an order for 250 ms sends a frame only every 20 ms, and sends 
 once. A slot waits a fixed allowance for it. Its overdue frames still count as lateness, so a shared
 stall is detected from them, and the allowance is extended by `slack` after such a stall.
 
-## A wrong guess: BBR
+## Gateways that were late alone
 
 The test machine's default congestion control is BBR, which paces writes and periodically shrinks the
 window to four segments. That looked like the reason why single gateways were late. In 10,590 socket
 samples under peak load, one had a window of four. With Reno selected for every socket, gateways
 among the same few were late alone. The change was dropped.
+
+The cause was aliasing in the benchmark. It appeared with 6 workers and 8 load threads, and
+hardly with 5 workers. Both take gateways round-robin, so a thread's light gateways reach only every
+other worker, and one of its busy gateways can be its only one on a worker. That worker sees each
+stall of the thread as one late firm, which is what the credit is meant to limit. Recomputing the
+assignment showed exactly gateways 10 to 14 alone, and those were the ones in the logs. The benchmark
+now shuffles the light gateways among its threads. A real gateway on a host that stalls for more
+than 0.5% of the time is refused in the same way.
 
 ## What remains
 

@@ -2,8 +2,10 @@ package org.bilbrook.bench.load;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import org.bilbrook.bench.scenario.Workload;
@@ -40,7 +42,12 @@ public final class ThreadAssignment {
       Workload workload, Collection<Integer> gatewayIds, int threadCount) {
     List<List<Integer>> threads = createLists(threadCount);
     double[] loads = new double[threadCount];
-    for (int gatewayId : gatewayIds.stream().sorted().toList()) {
+    List<Integer> ordered = new ArrayList<>(gatewayIds.stream().sorted().toList());
+    // Both threads and ingress workers would otherwise take the light gateways round-robin, and a
+    // thread would have one gateway on some worker, which could not recognize its stalls as shared.
+    int busyCount = Math.min(ordered.size(), 4 * threadCount);
+    Collections.shuffle(ordered.subList(busyCount, ordered.size()), new Random(0));
+    for (int gatewayId : ordered) {
       int leastIndex = 0;
       for (int index = 1; index < threadCount; index++) {
         leastIndex = loads[index] < loads[leastIndex] ? index : leastIndex;
