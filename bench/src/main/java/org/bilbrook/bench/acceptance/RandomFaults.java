@@ -32,7 +32,7 @@ final class RandomFaults implements Recorder.FaultSource {
     KILL_CLUSTER
   }
 
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<ClusterNode> replicas;
 
