@@ -71,3 +71,11 @@ checker and background threads. The first version shrank all tiers in proportion
 Per-thread accounting of `smoke.toml` on two cores showed C2 compilers using 0.65 to 0.8 cores for the whole run.
 Stopping at C1 was worse, because only C2 has the AES-GCM intrinsics, and participants fell behind. A lower priority for
 the compiler threads was also worse: 99.99% of orders were refused. [Small hosts](small-hosts.md) has what worked.
+
+## When the benchmark stops waiting
+
+After the load, the benchmark waits until 20 s pass without an outcome or a delivery, and then fails the run if an order
+is unresolved. `every-fault.toml` failed that way twice, with no violation: once on five cores while a peak run had the
+machine, and once on two cores shared with other jobs. In the second run the three replicas needed 24.6 s from their
+restart to the first outcome; one took 14 s to load an almost empty log, most of it JVM start. An earlier run on six cores
+passed with a restart of 7.3 s. The start of a replica on a starved host is not fixed.
