@@ -54,3 +54,6 @@ One edge worker with 8 participants, 44,000 bytes every 500 µs. "Stalling" pare
 - **Returning after a restart.** At first a participant stayed on its backup relay, so a rolling restart
   left the last relay empty and the others' windows longer for good. The client now opens a standby
   session to its preferred relay and switches at the first key.
+- **Leaving a slow relay.** Clients first left after 2 s of late keys. In `fanout.toml` on a busy machine a
+  cold worker lagged that long, its 100 participants crowded the other relays, and some were on the
+  relay that the scenario later kills. The timeout is now 5 s.

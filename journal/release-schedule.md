@@ -37,6 +37,18 @@ causes overlap, so it would never get a sample that lowers it.
 The tail is the upper quartile of 16 block maxima of 32 samples. One stall delays many consecutive
 batches, which a plain 99th percentile would pass on to the next several hundred.
 
+On a contended host the tail itself was many milliseconds, and every batch waited for it. The estimate
+is now capped at twice the median plus 200 µs. `quiet.toml` cut to 100 participants on 2 workers, on a
+contended 8-core machine, three alternating runs:
+
+| | Commit to watermark p50, ms | Latency p50, ms | Latency p99, ms | Marked late |
+|---|---|---|---|---|
+| Whole tail | 9.0, 8.4, 6.9 | 15.2, 13.9, 13.7 | 46, 28, 49 | 41%, 30%, 35% |
+| **Capped** | 3.6, 4.5, 3.8 | 9.6, 11.8, 10.3 | 37, 49, 35 | 41%, 51%, 46% |
+
+The cap saves 2 to 5 ms at the median, and costs late marks on such a host. The spread's p99 was 10 to
+20 ms either way, so waiting had not bought a narrow spread.
+
 ## The batch interval fed back into itself
 
 The interval was first 1.5 times the whole sending time per batch. Part of that time is per byte, and a

@@ -51,7 +51,9 @@ final class RelaySession implements ConnectionHandler {
 
   private static final int INITIAL_PROGRESS_COUNT = 10;
   private static final long REPLAY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-  private static final long DEGRADED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Longer than a cold relay lags, so that its participants do not crowd the other relays. */
+  private static final long DEGRADED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final FeedCodec codec = new FeedCodec();
   private final KeyDecoder keyDecoder = new KeyDecoder();

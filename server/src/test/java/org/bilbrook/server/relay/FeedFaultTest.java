@@ -166,7 +166,7 @@ class FeedFaultTest {
     startTree(1, LocalTopology.createDefault().withRelays(3, 1), 3);
 
     tree.simulation.setDelay("replica-1", "relay-1", 6 * MILLISECOND_NS, 0);
-    tree.runBatches(2600);
+    tree.runBatches(5600);
 
     tree.assertPromisesHold();
     RecordingParticipant healthy = tree.participants.get(1);
@@ -175,7 +175,7 @@ class FeedFaultTest {
       assertTrue(received.timeNs() - proposeTimeNs < 2 * MILLISECOND_NS, received::toString);
     }
     assertNotEquals("relay-1", tree.participants.get(0).client.getRelayName());
-    assertEquals(0, tree.participants.get(0).countLateAfter(2700));
+    assertEquals(0, tree.participants.get(0).countLateAfter(5700));
   }
 
   @Test
