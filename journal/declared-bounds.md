@@ -45,3 +45,13 @@ explains to the latest time before it, so that earlier orders keep their own tim
 report. In `simulate`, its accuracy equalled that of raw stamps on `peak.toml` (57.5% against 84.3%)
 and on `asymmetric.toml` (65.2% against 82.1%), because the paths are longer than the bounds. So it is
 off by default.
+
+## Two reference times
+
+The independent check found 99 orders against true time on separate machines, where every gateway
+was 29 ms ahead of market time. A reported bound is relative to the gateways' time, and a causal
+bracket to market time. Until the leader has fitted the common offset, a gateway without a report was
+therefore placed in one time, and a reporting gateway whose stalled frame could not refute its report
+in the other. One machine never shows this, because the offset is 0 there. Every bound now covers
+both times until the offset is fitted. A market with fewer than five reporting gateways never fits
+it, and pays with bounds of at least half a round trip.

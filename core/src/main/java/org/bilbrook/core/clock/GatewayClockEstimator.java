@@ -278,7 +278,10 @@ public final class GatewayClockEstimator {
     if (surpriseNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
       radiusNs += surpriseNs + getExtentNs();
     }
-    if (!hasReport || degradation.isReportInDoubt() || status.isFlagged()) {
+    // A report is relative to the gateways' time and a bracket to market time. Until the offset
+    // between those is known, only a bound that covers both is comparable with every other.
+    boolean isReportComparable = hasReport && estimator.getPrior().isFitted();
+    if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
       double bracketNs = estimator.getCausalRadiusNs(errorNs);
       double jitterNs =
           1.5 * getExtentNs()

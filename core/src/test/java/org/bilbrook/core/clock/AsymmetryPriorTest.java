@@ -67,6 +67,18 @@ class AsymmetryPriorTest {
   }
 
   @Test
+  void boundCoversMarketTimeUntilMarketWideOffsetIsKnown() {
+    var gateway = new SimulatedGateway(1);
+    gateway.offsetUs = atS -> 29_000;
+    // A round trip that is longer than the offset cannot refute the report.
+    gateway.uplinkUs = atS -> 40_000;
+
+    gateway.runUntil(0.5);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
   void minorityCannotMoveMarketWideOffset() {
     setOffsets(0);
     gateways.subList(0, 25).forEach(gateway -> gateway.offsetUs = atS -> -3_000);

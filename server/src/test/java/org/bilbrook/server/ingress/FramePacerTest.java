@@ -8,7 +8,11 @@ import org.junit.jupiter.api.Test;
 class FramePacerTest {
   private static final long PERIOD_NS = 100 * MILLISECOND_NS;
 
-  private final FramePacer pacer = new FramePacer(OrderEntryFixture.SETTINGS, 0);
+  private static final IngressSettings SETTINGS =
+      new IngressSettings(
+          MILLISECOND_NS / 2, MILLISECOND_NS, 100_000, MILLISECOND_NS, 0, PERIOD_NS, 1 << 20);
+
+  private final FramePacer pacer = new FramePacer(SETTINGS, 0);
   private long nowNs;
 
   @Test
