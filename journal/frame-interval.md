@@ -30,6 +30,11 @@ sockets, and a watermark is then up to two passes old. The right interval depend
 and its neighbours, so the worker measures its own busy time and adjusts every 100 ms. In the last
 row the leader was overloaded for another reason, which may have added to the window.
 
+With today's default of 60,000 frames a second and 5 workers, the interval was up to 2.6 ms, and the
+leader measured the whole window stage at 4.0 ms (p50) and 11 ms (p99). The budget of 2 ms at p99 is
+missed. A slot waits for the slowest of 11 threads, and the load threads alone sent their frames 2 ms
+late at p99.
+
 Other choices, which were reasoned and not measured alone:
 
 - **Random, fixed phases.** Aligning all frames to the slot boundary would hide the slot's length.

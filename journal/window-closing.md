@@ -65,7 +65,8 @@ hardly with 5 workers. Both take gateways round-robin, so a thread's light gatew
 other worker, and one of its busy gateways can be its only one on a worker. That worker sees each
 stall of the thread as one late firm, which is what the credit is meant to limit. Recomputing the
 assignment showed exactly gateways 10 to 14 alone, and those were the ones in the logs. The benchmark
-now shuffles the light gateways among its threads. A real gateway on a host that stalls for more
+now shuffles the light gateways among its threads. The next run at peak, which also had 5 workers
+and 6 threads, had no expired wait and no refusal after its warm-up. A real gateway on a host that stalls for more
 than 0.5% of the time is refused in the same way.
 
 ## What remains
