@@ -1,6 +1,7 @@
 package org.bilbrook.server.time;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -12,6 +13,8 @@ import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Maintains one node's market time.
@@ -51,6 +54,14 @@ public final class TimeSynchronizer implements Agent {
 
   private static final long PARTIAL_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(2_000);
 
+  /**
+   * Without all replicas, market time starts only if their hosts' median is known this well. A
+   * start on a wrong clock would refuse every order until slewing had removed the error.
+   */
+  private static final long MAX_BOOTSTRAP_SPREAD_NS = MILLISECONDS.toNanos(5);
+
+  private static final Logger LOG = LoggerFactory.getLogger(TimeSynchronizer.class);
+
   /** Where to reach a replica's time port. */
   public record ReplicaAddress(InetSocketAddress address, Security security) {}
 
@@ -72,6 +83,7 @@ public final class TimeSynchronizer implements Agent {
   private final long startTimeNs;
   private long updateTimeNs;
   private long stepFloorNs;
+  private boolean hasReportedSpread;
   private volatile int referenceIndex = -1;
 
   /**
@@ -238,6 +250,18 @@ public final class TimeSynchronizer implements Agent {
     }
     long survivorTimeNs = responder.estimateSurvivorTimeNs(nowNs);
     long hostTimeNs = clampToHostMedianNs(replicas, survivorTimeNs);
+    long spreadNs = clampToHostMedianNs(replicas, Long.MAX_VALUE) - hostTimeNs;
+    if (survivorTimeNs == Long.MIN_VALUE && spreadNs > MAX_BOOTSTRAP_SPREAD_NS) {
+      if (!hasReportedSpread) {
+        hasReportedSpread = true;
+        LOG.warn(
+            "Market time does not start: the clocks of the {} reachable replica hosts differ by {}"
+                + " ms. Start the other replicas, or correct the wrong clock",
+            replicas.size(),
+            NANOSECONDS.toMillis(spreadNs));
+      }
+      return;
+    }
     clock.setMapping(new TimeMapping(nowNs, Math.max(hostTimeNs, survivorTimeNs), 0));
     clock.setQuality(true, 0);
   }

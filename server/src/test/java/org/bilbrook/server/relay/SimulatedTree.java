@@ -36,8 +36,6 @@ import org.bilbrook.server.release.QueuedBatchDistributor;
 import org.bilbrook.server.release.ReleaseSettings;
 import org.bilbrook.server.release.ReplayServer;
 import org.bilbrook.server.release.TreeNode;
-import org.bilbrook.server.time.HostMarketClock;
-import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
 import org.bilbrook.transport.TlsMaterial;
@@ -53,6 +51,7 @@ final class SimulatedTree {
 
   final Simulation simulation;
   final ClusterConfig cluster;
+  final SwitchableMarketClock marketClock;
   final ReleaseSettings settings;
   final CommittedLog log = new CommittedLog();
   final List<QueuedBatchDistributor> distributors = new ArrayList<>();
@@ -65,7 +64,6 @@ final class SimulatedTree {
   QueuedBatchDistributor leader;
 
   private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
-  private final MarketClock marketClock;
   private final TlsMaterial tlsMaterial;
   private final X509Certificate caCertificate;
   private final List<Firm> firms = new ArrayList<>();
@@ -85,7 +83,7 @@ final class SimulatedTree {
     var certificates = new CertificateStore(cluster);
     tlsMaterial = certificates.loadMaterial("relay-1");
     caCertificate = certificates.loadCertificate(CertificateStore.CA_NAME);
-    marketClock = new HostMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
+    marketClock = new SwitchableMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
     for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
       TreeNode node = createNode(replica);
       var distributor = new QueuedBatchDistributor(node);

@@ -22,6 +22,7 @@ final class FaultInjector {
     DELAY_ROUTE,
     DELAY_REVERSE_ROUTE,
     STEP_CLOCK,
+    STEP_ALL_REPLICA_CLOCKS,
     CRASH_ZONE,
     ISOLATE_ZONE,
     SECOND_LOGON,
@@ -39,6 +40,10 @@ final class FaultInjector {
   }
 
   private static final List<Fault> FAULTS = List.of(Fault.values());
+
+  /** Below {@code max_window}, beyond which a correct gateway clock is refused by design. */
+  private static final long MAX_COMMON_OFFSET_NS = 2_000_000;
+
   private static final long MAX_LAG_NS = 50_000_000;
   private static final long ELECTION_DURATION_NS = 500_000_000;
   private static final long BASE_DELAY_NS = 50_000;
@@ -99,6 +104,7 @@ final class FaultInjector {
           simulation.resetConnections(target.name, random.nextBoolean() ? "*" : peer.name);
       case DELAY_ROUTE -> delayRoute(target.name, peer.name);
       case DELAY_REVERSE_ROUTE -> delayRoute(peer.name, target.name);
+      case STEP_ALL_REPLICA_CLOCKS -> stepAllReplicaClocks();
       case STEP_CLOCK -> target.stepClock();
       case CRASH_ZONE -> listZone((ServiceHost) target).forEach(SimulatedHost::crash);
       case ISOLATE_ZONE -> isolateZone(listZone((ServiceHost) target));
@@ -136,6 +142,13 @@ final class FaultInjector {
   private void restartHost(SimulatedHost host) {
     host.crash();
     host.start();
+  }
+
+  /** Market time follows by slewing, or by a step at the next restart of all nodes. */
+  private void stepAllReplicaClocks() {
+    long offsetNs = random.nextLong(-MAX_COMMON_OFFSET_NS, MAX_COMMON_OFFSET_NS);
+    addTrace("offset " + offsetNs + " ns");
+    cluster.replicas.forEach(replica -> replica.setClockOffsetNs(offsetNs));
   }
 
   private void delayRoute(String source, String target) {

@@ -41,6 +41,7 @@ final class FeedChecker {
   private final List<FeedRecord> records = new ArrayList<>();
   private final Map<Integer, OrderLedger.Order> lastOrderByGatewayId = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
+  private long lastDegradationTimeNs;
 
   FeedChecker(
       OrderLedger ledger, LongSupplier trueClock, LongSupplier marketClock, long spreadTargetNs) {
@@ -56,6 +57,11 @@ final class FeedChecker {
 
   long getLastSequence() {
     return records.size();
+  }
+
+  /** Returns the true time of the last refusal or late delivery. */
+  long getLastDegradationTimeNs() {
+    return lastDegradationTimeNs;
   }
 
   /** Returns a hash of all committed batches. */
@@ -107,6 +113,7 @@ final class FeedChecker {
       reportViolation(Violation.Kind.WRONG_OUTCOME, "second outcome " + reason + " for " + order);
     }
     order.refusal = reason;
+    lastDegradationTimeNs = trueClock.getAsLong();
   }
 
   void recordDelivery(String host, Delivery delivery) {
@@ -126,7 +133,9 @@ final class FeedChecker {
     long nowNs = trueClock.getAsLong();
     batch.firstDeliveryTrueTimeNs = Math.min(batch.firstDeliveryTrueTimeNs, nowNs);
     long lagNs = nowNs - batch.firstDeliveryTrueTimeNs;
-    if (!delivery.isLate() && lagNs > 2 * spreadTargetNs) {
+    if (delivery.isLate()) {
+      lastDegradationTimeNs = nowNs;
+    } else if (lagNs > 2 * spreadTargetNs) {
       reportViolation(Violation.Kind.UNMARKED_LATE, description + " lags by " + lagNs + " ns");
     }
     batch.releaseTimeNs = Math.max(batch.releaseTimeNs, delivery.getReleaseTimeNs());

@@ -23,7 +23,8 @@ final class SystemRun {
   private static final long[] STEPS_NS = {50_000, 125_000, 250_000, 250_000, 250_000, 400_000};
   private static final int[] SOCKET_BUFFER_LENGTHS = {1024, 8192, 256 * 1024};
   private static final long MILLISECOND_NS = 1_000_000;
-  private static final long RECOVERY_TIMEOUT_NS = 20_000 * MILLISECOND_NS;
+  private static final long RECOVERY_TIMEOUT_NS = 5000 * MILLISECOND_NS;
+  private static final long STEADY_DURATION_NS = 100 * MILLISECOND_NS;
   private static final int ROUND_COUNT = 3;
 
   private final Simulation simulation;
@@ -84,6 +85,12 @@ final class SystemRun {
       runForRandomDuration();
     }
     awaitTrading();
+    long tradingStartNs = simulation.getTimeNs();
+    waitUntil(
+        "there is a period without a refusal or a late delivery",
+        () ->
+            simulation.getTimeNs() - Math.max(tradingStartNs, checker.getLastDegradationTimeNs())
+                > STEADY_DURATION_NS);
     cluster.gateways.forEach(GatewayHost::stopSubmitting);
     // This participant reads the whole history from the replicas' disks.
     cluster.addParticipant();

@@ -221,6 +221,21 @@ class TimeSynchronizerTest {
     assertTrue(nodes.get(0).isSynchronized() && nodes.get(3).isSynchronized());
   }
 
+  @Test
+  void waitsForThirdReplicaWhenTwoHostClocksDisagree() {
+    nodes.get(0).hostErrorNs = -37 * SECOND_NS;
+    nodes.get(0).start();
+    nodes.get(1).start();
+    simulation.runFor(4 * SECOND_NS);
+    assertFalse(nodes.get(0).isSynchronized() || nodes.get(1).isSynchronized());
+
+    nodes.subList(2, nodes.size()).forEach(Node::start);
+    simulation.runFor(4 * SECOND_NS);
+
+    assertAllAgree(50_000);
+    assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
+  }
+
   private void startNodes() {
     nodes.forEach(Node::start);
     simulation.runFor(4 * SECOND_NS);

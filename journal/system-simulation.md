@@ -1,0 +1,81 @@
+# Simulating the whole system
+
+## Problem
+
+The log, order entry, the relay tree and market time each had a seeded simulation, with a script or a
+perfect stub in place of their neighbours. All of them passed, as did the fault scenario on real
+processes. None could show a bug that needs two parts at once, and real processes on one machine
+share one clock.
+
+## Design
+
+`SystemSimulationTest` runs the production state machines of every node and client on one thread,
+wired as the `*Service` classes wire them, with one simulated network for each production thread.
+Each host has its own monotonic clock (offset and drift) and real-time clock, and runs the real time
+synchronizer. A seed selects one of three topologies, the step (50 to 400 µs), the socket buffer
+length and a subset of the faults in `FaultInjector`. It injects three rounds of one to six faults,
+with a repair after each round.
+
+`FeedChecker` compares what the clients receive with a ledger of the submitted orders, and with the
+commits that any replica's log has delivered. After a repair, trading must resume within 5 s, and at
+the end there must be 100 ms without a refusal or a late delivery. A last participant then replays
+the whole feed from disk.
+
+| Option | Result |
+|---|---|
+| Assertions inside listeners | The transport catches a handler's exception and closes the connection, which looks like a fault. Violations are collected instead |
+| Default buffer sizes | 128 MiB of direct memory for each started node exhausted 4 GiB within 24 seeds. The runs use the smallest that the settings allow |
+| Independent faults only, to catch a missing recovery gate | 60 seeds showed no changed commit. It takes a lagging minority, a replaced disk and the loss of the rest in that order, so that sequence is now one fault |
+
+## Bugs found
+
+The first 1,725 seeds had six failures (bugs 1 to 3). After those fixes and with more kinds of fault,
+one of 3,031 failed (bug 4). None lost or reordered an order. Each bug has a case in
+`RestartWatermarkTest` or `TimeSynchronizerTest`, because a seed stops reproducing a bug when anything
+changes the random draws.
+
+1. **A leader without market time stalled the market** (five seeds). A restarted replica can win an
+   election before its clock is synchronized. It computed the end of the release hold-off from that
+   clock, which shows the host's time with a bound of 1 s. So nothing was released for 2 s plus the
+   host clock's error, 21 s in one seed. By the same code, a host clock more than 2 s behind would
+   have skipped the hold-off, which protects the predecessor's release times. The hold-off now starts
+   when the clock is synchronized.
+2. **A restarted relay took 0 for the released watermark** before it had heard from any leader,
+   because its "last batch sent" started at 0 and "unknown" is -1.
+3. **A participant was stopped for good with `BEYOND_END` at a valid position** (one seed, together
+   with bug 2). The relay looked the position up under an old watermark, a leader appeared while the
+   lookup was in flight, and the relay then judged the result to be current. It now records whether
+   the watermark was current when the lookup started.
+4. **One wrong host clock could set market time after a full restart.** With the third replica down
+   and no surviving node, market time started on the earlier of two host clocks. The leader then
+   stepped it to the last logged slot, which left it 3.95 s behind, and every order was refused with
+   `CLOCK_OUT_OF_RANGE`; slewing at 100 ppm would have taken 11 hours. It now waits until the
+   reachable hosts determine the median to within 5 ms. That costs nothing in automatic recovery,
+   for which the log needs all replicas anyway.
+
+A wrong guess: stepping the clocks of *all* replica hosts by up to 40 s failed 4 of 304 seeds, with
+every order refused after the next restart of all replicas. That is the documented behaviour, since
+their median defines market time, so this fault is limited to 2 ms. The service has no defence against
+a majority of wrong replica clocks at a restart.
+
+## Planted bugs
+
+Each is a decorator in the test tree, and `catchesPlantedBug` requires the matching violation.
+
+| Bug | Violation | Seeds of 100 that showed it |
+|---|---|---|
+| Acknowledge before commit | `ACKNOWLEDGED_BEFORE_COMMIT` | 100 |
+| Acknowledge before release | `REVEALED_BEFORE_RELEASE` | 100 |
+| Key before commit | `DELIVERED_BEFORE_COMMIT` | 99 |
+| No deduplication by a new leader | `DUPLICATE_ORDER` | 4 |
+| No recovery gate | `COMMITTED_ENTRY_CHANGED` | 2 |
+
+The last two rates say how many seeds a bug of that depth needs: hundreds, not tens.
+
+## Not covered
+
+TLS, real threads, changes of the firm registry, retention, overload and flipped bits; other tests
+have them. The load is about 1,500 orders a second from five gateways. A gateway whose clock has once
+left its reported bound is exempt from the true-time check for the rest of the run, although the
+promise exempts it only until it is flagged. Published probabilities are not checked here. The early
+release check takes the latest market time of any synchronized node, so it tolerates their disagreement.

@@ -1,0 +1,51 @@
+package org.bilbrook.server.relay;
+
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.server.time.HostMarketClock;
+import org.bilbrook.server.time.MarketClock;
+
+/** An exact market clock that can show a wrong host time instead, as a node's does at its start. */
+final class SwitchableMarketClock implements MarketClock {
+  private final MarketClock exactClock;
+  private boolean isSynchronized = true;
+  private long errorNs;
+
+  SwitchableMarketClock(NanoClock monotonicClock, long epochOffsetNs) {
+    exactClock = new HostMarketClock(monotonicClock, epochOffsetNs);
+  }
+
+  void showHostTime(long hostErrorNs) {
+    isSynchronized = false;
+    errorNs = hostErrorNs;
+  }
+
+  void showMarketTime() {
+    isSynchronized = true;
+    errorNs = 0;
+  }
+
+  @Override
+  public long getTimeNs() {
+    return exactClock.getTimeNs() + errorNs;
+  }
+
+  @Override
+  public long getBoundNs() {
+    return isSynchronized ? exactClock.getBoundNs() : SimulatedTree.SECOND_NS;
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  @Override
+  public long toMarketTimeNs(long monotonicNs) {
+    return exactClock.toMarketTimeNs(monotonicNs) + errorNs;
+  }
+
+  @Override
+  public void advanceTo(long floorNs) {
+    exactClock.advanceTo(floorNs);
+  }
+}
