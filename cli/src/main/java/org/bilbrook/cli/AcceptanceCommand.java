@@ -60,7 +60,7 @@ final class AcceptanceCommand {
         description = "Lead of the gateways' time source over this host's clock (default: 0).")
     private long commonOffsetUs;
 
-    RecordOptions createOptions(long spreadTargetUs, long clockToleranceUs) {
+    RecordOptions createOptions(long spreadTargetUs, boolean isOnClusterHost) {
       return new RecordOptions(
           Objects.requireNonNull(outputDirectory),
           seed,
@@ -68,7 +68,7 @@ final class AcceptanceCommand {
           Duration.ofSeconds(durationSeconds),
           gatewayThreadCount,
           Duration.ofNanos(1000 * spreadTargetUs),
-          Duration.ofNanos(1000 * clockToleranceUs),
+          isOnClusterHost,
           Duration.ofNanos(1000 * commonOffsetUs));
     }
   }
@@ -91,17 +91,9 @@ final class AcceptanceCommand {
               paramLabel = "N",
               defaultValue = DEFAULT_SPREAD_TARGET_US,
               description = "The cluster's spread_target (default: ${DEFAULT-VALUE}).")
-          long spreadTargetUs,
-      @Option(
-              names = "--clock-tolerance-us",
-              paramLabel = "N",
-              defaultValue = "0",
-              description =
-                  "The nodes' largest bound on market time; 0 if they share a host (default).")
-          long clockToleranceUs)
+          long spreadTargetUs)
       throws IOException, InterruptedException, ExecutionException {
-    new Recorder(load.createOptions(spreadTargetUs, clockToleranceUs), credentialsDirectory)
-        .recordRun();
+    new Recorder(load.createOptions(spreadTargetUs, false), credentialsDirectory).recordRun();
     return 0;
   }
 
@@ -148,7 +140,7 @@ final class AcceptanceCommand {
       @Option(names = "--record-only", description = "Do not check the record.")
           boolean isRecordOnly)
       throws IOException, InterruptedException, ExecutionException {
-    RecordOptions options = load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), 0);
+    RecordOptions options = load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), true);
     new LocalFaultRun(replicaCount, gatewayCount, participantCount, workerCount).recordRun(options);
     return isRecordOnly ? 0 : checkRecord(options.outputDirectory());
   }

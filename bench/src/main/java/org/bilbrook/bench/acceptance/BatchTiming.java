@@ -1,23 +1,15 @@
 package org.bilbrook.bench.acceptance;
 
-/**
- * What a batch's orders reveal about time. Each corrected time is market time within its declared
- * bound, so the orders bracket the offset of market time from the recorder's clock.
- */
+/** The offsets from the recorder's clock that some orders' corrected times and bounds admit. */
 final class BatchTiming {
   /** Market time slews by up to 100 ppm, and a node follows it by up to 300 ppm. */
   private static final double MAX_SLEW = 400e-6;
 
-  private final long toleranceNs;
   private long minOffsetNs = Long.MIN_VALUE;
   private long maxOffsetNs = Long.MAX_VALUE;
   private long firstTrueTimeNs = Long.MAX_VALUE;
   private long lastTrueTimeNs = Long.MIN_VALUE;
   private long firstAcknowledgementNs = Long.MAX_VALUE;
-
-  BatchTiming(long toleranceNs) {
-    this.toleranceNs = toleranceNs;
-  }
 
   void addOrder(long trueTimeNs, long correctedTimeNs, long boundNs) {
     minOffsetNs = Math.max(minOffsetNs, correctedTimeNs - trueTimeNs - boundNs);
@@ -53,6 +45,6 @@ final class BatchTiming {
   }
 
   private long getUncertaintyNs(long timeNs) {
-    return toleranceNs + (long) (MAX_SLEW * Math.abs(timeNs - firstTrueTimeNs));
+    return (long) (MAX_SLEW * Math.abs(timeNs - firstTrueTimeNs));
   }
 }

@@ -99,6 +99,7 @@ final class DeliveryCheck implements Closeable {
     if (releaseTimeNs == 0) {
       return;
     }
+    findings.addToTotal("batches_with_checked_release_time", 1);
     for (DeliveryRow row : rows) {
       long leadNs =
           releaseTimeNs

@@ -13,7 +13,7 @@ import java.util.List;
  * readings of the recorder's monotonic clock, which is the true time of the run.
  *
  * @param spreadTargetNs the cluster's {@code spread_target}
- * @param clockToleranceNs how far an ingress's or the leader's clock may be from market time
+ * @param referenceGatewayIds the gateways whose declared bounds hold around market time
  * @param gatewayIds the gateways, including the publisher
  * @param faults the injected faults, each starting with its kind
  * @param errors failures of clients and nodes that no fault explains
@@ -22,7 +22,7 @@ record Manifest(
     int version,
     long seed,
     long spreadTargetNs,
-    long clockToleranceNs,
+    List<Integer> referenceGatewayIds,
     List<Integer> gatewayIds,
     int publisherId,
     int participantCount,

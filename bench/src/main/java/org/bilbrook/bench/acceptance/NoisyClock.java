@@ -1,6 +1,7 @@
 package org.bilbrook.bench.acceptance;
 
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.HostClocks;
@@ -27,9 +28,9 @@ final class NoisyClock implements ClockSource {
   private final double degradationStartNs;
 
   /** True time is {@code commonOffset} ahead of the host's clock. */
-  NoisyClock(RandomGenerator random, Duration commonOffset) {
+  NoisyClock(long seed, int gatewayId, Duration commonOffset) {
     epochOffsetNs = HOST_OFFSET_NS + commonOffset.toNanos();
-    this.random = random;
+    random = new SplittableRandom(Payloads.mixBits(seed + gatewayId));
     offsetNs = random.nextDouble(-30_000, 30_000);
     driftAmplitudeNs = random.nextDouble(1_000, 5_000);
     driftPeriodNs = random.nextDouble(4e9, 20e9);

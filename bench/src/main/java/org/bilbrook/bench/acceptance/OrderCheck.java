@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
@@ -15,6 +16,7 @@ final class OrderCheck implements Closeable {
   private final Manifest manifest;
   private final Findings findings;
   private final @Nullable GatewayCursor[] cursors = new GatewayCursor[Character.MAX_VALUE + 1];
+  private final BitSet referenceGatewayIds = new BitSet();
   private final byte[] expectedPayload = new byte[Payloads.MAX_LENGTH];
   private final UnsafeBuffer expectedBuffer = new UnsafeBuffer(expectedPayload);
 
@@ -26,14 +28,16 @@ final class OrderCheck implements Closeable {
   OrderCheck(Path directory, Manifest manifest, Findings findings) throws IOException {
     this.manifest = manifest;
     this.findings = findings;
+    manifest.referenceGatewayIds().forEach(referenceGatewayIds::set);
     for (int id : manifest.gatewayIds()) {
       cursors[id] = new GatewayCursor(directory, id, id == manifest.publisherId(), findings);
     }
   }
 
-  /** Checks {@code batch}, which is a view of all of {@code bytes}. */
+  /** Checks {@code batch}, which is a view of all of {@code bytes}, and brackets market time. */
   BatchTiming checkBatch(BatchView batch, byte[] bytes) throws IOException {
-    var timing = new BatchTiming(manifest.clockToleranceNs());
+    var timing = new BatchTiming();
+    var allOrders = new BatchTiming();
     int offset = batch.getFirstPayloadOffset();
     for (int index = 0; index < batch.getRecordCount(); index++) {
       GatewayCursor cursor = cursors[batch.getGatewayId(index)];
@@ -43,19 +47,22 @@ final class OrderCheck implements Closeable {
         checkOutcome(cursor, batch, index, timing);
         if (index < batch.getOrderCount()) {
           checkTrueTime(cursor, batch, index);
-          timing.addOrder(
-              cursor.getTrueTimeNs(),
-              batch.getCorrectedTimeNs(index),
-              batch.getDeclaredBoundNs(index));
+          long correctedTimeNs = batch.getCorrectedTimeNs(index);
+          allOrders.addOrder(
+              cursor.getTrueTimeNs(), correctedTimeNs, batch.getDeclaredBoundNs(index));
+          if (referenceGatewayIds.get(batch.getGatewayId(index))) {
+            timing.addOrder(
+                cursor.getTrueTimeNs(), correctedTimeNs, batch.getDeclaredBoundNs(index));
+          }
         }
       }
       offset += batch.getPayloadLength(index);
     }
-    if (timing.hasOrders() && timing.getBoundConflictNs() > 0) {
+    if (allOrders.hasOrders() && allOrders.getBoundConflictNs() > 0) {
       findings.reportViolation(
           Violation.DECLARED_BOUND,
           "the errors of two corrected times in batch %d differ by %d ns more than their bounds"
-              .formatted(batch.getBatchNumber(), timing.getBoundConflictNs()));
+              .formatted(batch.getBatchNumber(), allOrders.getBoundConflictNs()));
     }
     return timing;
   }

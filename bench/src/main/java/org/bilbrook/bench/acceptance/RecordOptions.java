@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param outputDirectory must not hold an earlier record
  * @param spreadTarget the cluster's {@code spread_target}
- * @param clockTolerance how far an ingress's or the leader's clock may be from market time
+ * @param isOnClusterHost whether every node runs on this host, whose clock is then market time
  * @param commonOffset how far the gateways' common time source is ahead of this host's clock
  */
 public record RecordOptions(
@@ -18,7 +18,7 @@ public record RecordOptions(
     Duration duration,
     int gatewayThreadCount,
     Duration spreadTarget,
-    Duration clockTolerance,
+    boolean isOnClusterHost,
     Duration commonOffset) {
   /** Validates the values. */
   public RecordOptions {

@@ -65,12 +65,22 @@ final class RecordingContext {
         Manifest.FORMAT_VERSION,
         options.seed(),
         options.spreadTarget().toNanos(),
-        options.clockTolerance().toNanos(),
+        gatewayIds.stream().filter(this::isReferenceGateway).toList(),
         gatewayIds,
         publisherId,
         participantCount,
         List.copyOf(faults),
         List.copyOf(errors));
+  }
+
+  /**
+   * Without a reported bound, the declared bound is around market time. With one it is around the
+   * gateways' time source, which need not be market time.
+   */
+  private boolean isReferenceGateway(int gatewayId) {
+    return (options.isOnClusterHost() && options.commonOffset().isZero())
+        || new NoisyClock(options.seed(), gatewayId, options.commonOffset()).getBoundNs()
+            == NoisyClock.NO_BOUND;
   }
 
   /** Returns whether {@code condition} became true within {@code timeout}. */

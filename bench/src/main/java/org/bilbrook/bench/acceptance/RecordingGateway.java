@@ -27,9 +27,7 @@ final class RecordingGateway implements GatewayListener, Closeable {
     this.context = context;
     gatewayId = settings.gatewayId();
     clock =
-        new NoisyClock(
-            new SplittableRandom(Payloads.mixBits(context.getOptions().seed() + gatewayId)),
-            context.getOptions().commonOffset());
+        new NoisyClock(context.getOptions().seed(), gatewayId, context.getOptions().commonOffset());
     client =
         new EmbeddedGatewayClient(
             settings.withClockSource(clock), network, this, new SplittableRandom());

@@ -74,7 +74,7 @@ final class SyntheticRecord {
             Manifest.FORMAT_VERSION,
             SEED,
             2_000_000,
-            0,
+            List.of(0),
             List.of(0, 1, PUBLISHER_ID),
             PUBLISHER_ID,
             2,
