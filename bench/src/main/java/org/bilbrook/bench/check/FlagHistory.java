@@ -18,10 +18,6 @@ final class FlagHistory {
         Math.min(gateway.undeclaredEventStartNs(), gateway.backdatingStartNs());
   }
 
-  List<Interval> getIntervals() {
-    return intervals;
-  }
-
   void setFlagged(boolean isFlagged, long nowNs) {
     boolean wasFlagged = !intervals.isEmpty() && intervals.getLast().endNs() == RunFacts.NEVER;
     if (isFlagged && !wasFlagged) {

@@ -72,8 +72,8 @@ public record NodePorts(int basePort) {
     return basePort + FIRST_WORKER_OFFSET + workerIndex * PORTS_PER_WORKER;
   }
 
-  /** The port after {@link #getFirmPort}, for a second kind of connection from firms. */
-  public int getSecondFirmPort(int workerIndex) {
+  /** The port at which a relay worker sends encrypted batches to firms and child relays. */
+  public int getFirmDataPort(int workerIndex) {
     return getFirmPort(workerIndex) + 1;
   }
 

@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.bilbrook.server.config.SettingRanges.checkRange;
 
 /**
  * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
@@ -35,22 +36,22 @@ public record IngressSettings(
 
   /** Validates the values. */
   public IngressSettings {
-    checkRange("slot", slotNs, MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(50), " ns");
+    checkRange("slot", slotNs, MICROSECONDS.toNanos(50), MILLISECONDS.toNanos(50), "ns");
     checkRange(
         "frame_interval",
         frameIntervalNs,
         MICROSECONDS.toNanos(100),
         MILLISECONDS.toNanos(20),
-        " ns");
+        "ns");
     checkRange("max_frames_per_second", maxFramesPerSecond, 1000, 10_000_000, "");
-    checkRange("slack", slackNs, 0, MILLISECONDS.toNanos(1000), " ns");
-    checkRange("max_shared_stall", maxSharedStallNs, 0, MILLISECONDS.toNanos(5000), " ns");
+    checkRange("slack", slackNs, 0, MILLISECONDS.toNanos(1000), "ns");
+    checkRange("max_shared_stall", maxSharedStallNs, 0, MILLISECONDS.toNanos(5000), "ns");
     checkRange(
         "silence_timeout",
         silenceTimeoutNs,
         MILLISECONDS.toNanos(100),
         MILLISECONDS.toNanos(60_000),
-        " ns");
+        "ns");
     checkRange("max_retained_bytes", maxRetainedBytes, 1 << 20, 1L << 36, "");
   }
 
@@ -66,12 +67,5 @@ public record IngressSettings(
         MILLISECONDS.toNanos(factor == 1 ? 50 : 150),
         factor * MILLISECONDS.toNanos(150),
         384L << 20);
-  }
-
-  private static void checkRange(String key, long value, long minimum, long maximum, String unit) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s must be in [%d, %d]%s, but is %d".formatted(key, minimum, maximum, unit, value));
-    }
   }
 }

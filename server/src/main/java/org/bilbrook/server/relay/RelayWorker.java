@@ -67,7 +67,7 @@ public final class RelayWorker implements Agent {
     NodePorts ports = node.config().ports();
     fanout =
         new CiphertextFanout(
-            node, ports.getSecondFirmPort(workerIndex), ports.getFirmReplayPort(workerIndex));
+            node, ports.getFirmDataPort(workerIndex), ports.getFirmReplayPort(workerIndex));
     children = new ChildRelays(node, ports.getPeerPort(workerIndex), fanout);
     parents = new ParentLinks(node, workerIndex, new Upstream());
     acceptor =

@@ -1,5 +1,7 @@
 package org.bilbrook.server.release;
 
+import static org.bilbrook.server.config.SettingRanges.checkRange;
+
 /**
  * The {@code [release]} table of the cluster file.
  *
@@ -72,12 +74,5 @@ public record ReleaseSettings(
   /** Returns the longest wait for the relay tree; the rest of the release delay is for commit. */
   public long getMaxTreeDelayNs() {
     return maxReleaseDelayNs / 3;
-  }
-
-  private static void checkRange(String key, long value, long min, long max, String unit) {
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(
-          "%s must be in [%d, %d] %s, but is %d".formatted(key, min, max, unit, value));
-    }
   }
 }

@@ -207,7 +207,7 @@ class EarlyKnowledgeTest {
     List<Link> links =
         List.of(
             raw.connect(relayPorts.getFirmPort(0)),
-            raw.connect(relayPorts.getSecondFirmPort(0)),
+            raw.connect(relayPorts.getFirmDataPort(0)),
             raw.connect(relayPorts.getFirmReplayPort(0)));
 
     tree.simulation.runFor(5 * SECOND_NS + 100 * MILLISECOND_NS);
@@ -219,7 +219,7 @@ class EarlyKnowledgeTest {
   void malformedMessagesHarmNoOtherFirm() {
     Random random = tree.simulation.getRandom();
     int[] ports = {
-      relayPorts.getFirmPort(0), relayPorts.getSecondFirmPort(0), relayPorts.getFirmReplayPort(0)
+      relayPorts.getFirmPort(0), relayPorts.getFirmDataPort(0), relayPorts.getFirmReplayPort(0)
     };
     int[] blockLengths = {0, 16, 28, 61};
 
