@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.BitUtil;
-import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,7 @@ final class EventQueue {
       while (next == null) {
         if (isAbandoned) {
           return;
-        } else if (chunkCount < maxChunkCount) {
+        } else if (chunkCount.get() < maxChunkCount) {
           next = allocateChunk();
         } else {
           LockSupport.parkNanos(BLOCKED_PARK_NS);
@@ -120,25 +120,28 @@ final class EventQueue {
     }
 
     boolean isHalfFull() {
-      return chunkCount - freeChunks.size() > maxChunkCount / 2;
+      return chunkCount.get() - freeChunks.size() > maxChunkCount / 2;
     }
   }
 
   private final int chunkLength;
   private final int maxChunkCount;
-  private final OneToOneConcurrentArrayQueue<Chunk> freeChunks;
+  private final ManyToOneConcurrentArrayQueue<Chunk> freeChunks;
   private final Producer producer;
   private final Consumer consumer;
-  private volatile int chunkCount;
+  private final int reserveChunkCount;
+  private final AtomicInteger chunkCount = new AtomicInteger();
   private volatile boolean isAbandoned;
 
   EventQueue(int chunkLength, int initialChunkCount, int maxChunkCount) {
     this.chunkLength = chunkLength;
     this.maxChunkCount = maxChunkCount;
-    this.freeChunks = new OneToOneConcurrentArrayQueue<>(maxChunkCount);
+    this.reserveChunkCount = initialChunkCount / 2;
+    // The producer and the thread that fills the reserve may both allocate the last chunk.
+    this.freeChunks = new ManyToOneConcurrentArrayQueue<>(maxChunkCount + 1);
     Chunk first = allocateChunk();
     this.producer = new Producer(first);
-    while (chunkCount < initialChunkCount) {
+    while (chunkCount.get() < initialChunkCount) {
       freeChunks.add(allocateChunk());
     }
     this.consumer = new Consumer(first);
@@ -152,14 +155,23 @@ final class EventQueue {
     return consumer;
   }
 
+  /**
+   * Allocates ahead of the producer, from one other thread. The first touch of a chunk's pages
+   * takes milliseconds, which on a timed thread would count as the service's latency.
+   */
+  void fillReserve() {
+    while (freeChunks.size() < reserveChunkCount && chunkCount.get() < maxChunkCount) {
+      freeChunks.add(allocateChunk());
+    }
+  }
+
   /** Makes the producer discard events instead of blocking, once the consumer has stopped. */
   void abandon() {
     isAbandoned = true;
   }
 
   private Chunk allocateChunk() {
-    int nextCount = chunkCount + 1;
-    chunkCount = nextCount;
+    chunkCount.incrementAndGet();
     return new Chunk(chunkLength);
   }
 }

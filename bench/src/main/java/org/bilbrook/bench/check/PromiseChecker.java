@@ -57,6 +57,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
         new ReportAssembler(facts, violations, gateways, deliveries, feed, probabilities, latency);
     joinThread.start();
     probabilityThread.start();
+    createThread("checker-memory", this::runReserve).start();
   }
 
   @Override
@@ -192,6 +193,15 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       } else {
         LockSupport.parkNanos(5 * IDLE_PARK_NS);
       }
+    }
+  }
+
+  private void runReserve() {
+    while (!isStopped && !isInputComplete) {
+      gatewayQueues.forEach(queue -> queue.getQueue().fillReserve());
+      deliveryQueues.forEach(queue -> queue.getQueue().fillReserve());
+      feedQueue.getQueue().fillReserve();
+      LockSupport.parkNanos(5 * IDLE_PARK_NS);
     }
   }
 
