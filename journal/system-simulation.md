@@ -30,8 +30,9 @@ the whole feed from disk.
 ## Bugs found
 
 The first 1,725 seeds had six failures (bugs 1 to 3). After those fixes and with more kinds of fault,
-one of 3,031 failed (bug 4). None lost or reordered an order. Each bug has a case in
-`RestartWatermarkTest` or `TimeSynchronizerTest`, because a seed stops reproducing a bug when anything
+one of 3,031 failed (bug 4), and one of the next 2,092 (bug 5). None lost or reordered an order. Each bug has a case in
+`RestartWatermarkTest`, `TimeSynchronizerTest` or `FeedFaultTest` that fails without its fix,
+because a seed stops reproducing a bug when anything
 changes the random draws.
 
 1. **A leader without market time stalled the market** (five seeds). A restarted replica can win an
@@ -52,11 +53,19 @@ changes the random draws.
    `CLOCK_OUT_OF_RANGE`; slewing at 100 ppm would have taken 11 hours. It now waits until the
    reachable hosts determine the median to within 5 ms. That costs nothing in automatic recovery,
    for which the log needs all replicas anyway.
+5. **The release thread could fall behind for good.** It took one event in each duty cycle, and a
+   batch makes two. In a run with 400 µs cycles, about 280 committed records stayed unreleased and
+   every delivery was late for the last 4 s. A real thread needs to be starved of CPU for this. It now
+   takes up to four events. The cause is inferred from the code and a direct test (1,006 of 2,000
+   batches behind), because other changes had stopped that seed from reproducing.
 
-A wrong guess: stepping the clocks of *all* replica hosts by up to 40 s failed 4 of 304 seeds, with
+A wrong guess: stepping the clocks of *all* replica hosts by up to 40 s failed 39 of 2,092 seeds, with
 every order refused after the next restart of all replicas. That is the documented behaviour, since
 their median defines market time, so this fault is limited to 2 ms. The service has no defence against
 a majority of wrong replica clocks at a restart.
+
+With all five fixes, 12,060 seeds passed and none failed. A seed costs about 0.38 s of CPU. 200 seeds
+took 68 s on two cores of a busy machine, so the default is 120.
 
 ## Planted bugs
 

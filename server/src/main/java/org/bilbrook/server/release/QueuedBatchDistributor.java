@@ -17,6 +17,12 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   private static final int MAX_SPARE_EVENT_COUNT = 8;
   private static final long MAX_QUEUED_BATCH_BYTES = 64 << 20;
 
+  /**
+   * A batch makes two events. With one event per duty cycle, a thread that gets as many cycles as
+   * the sequencer's would fall behind for good.
+   */
+  private static final int MAX_EVENTS_PER_CYCLE = 4;
+
   private enum EventType {
     LEADERSHIP_GAINED,
     LEADERSHIP_LOST,
@@ -57,7 +63,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
       @Override
       public int doWork() {
-        return dispatchEvent(events.poll()) + coordinator.doWork();
+        int eventCount = 0;
+        while (eventCount < MAX_EVENTS_PER_CYCLE && dispatchEvent(events.poll()) > 0) {
+          eventCount++;
+        }
+        return eventCount + coordinator.doWork();
       }
 
       @Override

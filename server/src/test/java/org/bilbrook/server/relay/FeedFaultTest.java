@@ -48,6 +48,20 @@ class FeedFaultTest {
   }
 
   @Test
+  void releasesOneBatchPerDutyCycleWithoutFallingBehind() throws IOException {
+    startDefaultTree();
+
+    for (int i = 0; i < 2000; i++) {
+      tree.commitBatch(tree.proposeBatch());
+      tree.simulation.runStep();
+    }
+
+    long lagCount = tree.log.getLastBatchNumber() - tree.leader.getReleasedBatchNumber();
+    assertTrue(lagCount < 500, lagCount + " batches are not released");
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void replaysBatchThatDeadLeaderLeftWithoutKey() throws IOException {
     startDefaultTree();
     byte[] batch = tree.proposeBatch();
