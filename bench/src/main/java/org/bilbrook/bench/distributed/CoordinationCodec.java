@@ -15,7 +15,7 @@ import org.bilbrook.transport.Connection;
  */
 final class CoordinationCodec {
   static final int HEADER_LENGTH = 2;
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
 
   /** A {@link Probe}, in either direction. */
   static final byte PROBE = 1;
@@ -41,9 +41,17 @@ final class CoordinationCodec {
    *
    * @param sendHostNs the load process's monotonic clock, echoed in the reply
    * @param trueTimeNs the coordinator's clock; 0 in a request
+   * @param progressCount grows with every outcome and delivery
    */
   record Probe(
-      long sendHostNs, long trueTimeNs, long lastSequence, boolean isResolved, boolean isDrained) {}
+      long sendHostNs,
+      long trueTimeNs,
+      long lastSequence,
+      long progressCount,
+      boolean isResolved,
+      boolean isDrained) {
+    static final Probe INITIAL = new Probe(0, 0, 0, 0, false, false);
+  }
 
   /**
    * The clients of one load process, each with the node at which it has logged on.
@@ -75,12 +83,13 @@ final class CoordinationCodec {
   }
 
   static void sendProbe(Connection connection, Probe probe) {
-    var body = new UnsafeBuffer(new byte[3 * Long.BYTES + 2]);
+    var body = new UnsafeBuffer(new byte[4 * Long.BYTES + 2]);
     body.putLong(0, probe.sendHostNs());
     body.putLong(8, probe.trueTimeNs());
     body.putLong(16, probe.lastSequence());
-    body.putByte(24, (byte) (probe.isResolved() ? 1 : 0));
-    body.putByte(25, (byte) (probe.isDrained() ? 1 : 0));
+    body.putLong(24, probe.progressCount());
+    body.putByte(32, (byte) (probe.isResolved() ? 1 : 0));
+    body.putByte(33, (byte) (probe.isDrained() ? 1 : 0));
     sendBytes(connection, PROBE, body, body.capacity());
     connection.flush();
   }
@@ -91,8 +100,9 @@ final class CoordinationCodec {
         body.getLong(0),
         body.getLong(8),
         body.getLong(16),
-        body.getByte(24) != 0,
-        body.getByte(25) != 0);
+        body.getLong(24),
+        body.getByte(32) != 0,
+        body.getByte(33) != 0);
   }
 
   static void sendJson(Connection connection, byte type, Object value) {

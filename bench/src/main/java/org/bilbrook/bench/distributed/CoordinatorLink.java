@@ -19,6 +19,7 @@ import org.bilbrook.bench.distributed.CoordinationCodec.Probe;
 import org.bilbrook.bench.distributed.CoordinationCodec.Summary;
 import org.bilbrook.bench.load.LoadStatus;
 import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.run.LoadSession;
 import org.bilbrook.bench.run.RunPlan;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * A load process's connection to the coordinator, on its own thread. It retries until the first
  * connection is established; losing that one ends the run.
  */
-final class CoordinatorLink implements AutoCloseable {
+final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   private static final long PROBE_INTERVAL_NS = 5_000_000;
   private static final int CHUNK_LENGTH = 256 * 1024;
   private static final int MAX_QUEUED_UPLOAD_BYTES = 4 << 20;
@@ -45,7 +46,7 @@ final class CoordinatorLink implements AutoCloseable {
   private final CompletableFuture<RunPlan> plan = new CompletableFuture<>();
   private final CompletableFuture<Void> completed = new CompletableFuture<>();
   private final Deque<Path> pendingFiles = new ArrayDeque<>();
-  private volatile Probe ownProgress = new Probe(0, 0, 0, false, false);
+  private volatile Probe ownProgress = Probe.INITIAL;
   private volatile Probe runProgress = ownProgress;
   private @Nullable Summary pendingSummary;
   private @Nullable FileChannel currentFile;
@@ -74,12 +75,25 @@ final class CoordinatorLink implements AutoCloseable {
   }
 
   /** Publishes how far this process has drained, and returns whether all processes have. */
-  boolean isRunDrained(LoadStatus status) {
+  @Override
+  public boolean isDrained(LoadStatus status) {
     Probe run = runProgress;
     boolean isDrained = run.isResolved() && status.countParticipantsBefore(run.lastSequence()) == 0;
     ownProgress =
-        new Probe(0, 0, status.getLastSequence(), status.isEveryOrderResolved(), isDrained);
+        new Probe(
+            0,
+            0,
+            status.getLastSequence(),
+            status.getProgressCount(),
+            status.isEveryOrderResolved(),
+            isDrained);
     return run.isDrained() || completed.isDone();
+  }
+
+  /** Includes the other processes, because one that hosts only nodes makes no progress itself. */
+  @Override
+  public long getProgressCount(LoadStatus status) {
+    return runProgress.progressCount();
   }
 
   /** Sends the recordings and the summary, and waits until the coordinator has them. */
@@ -132,7 +146,14 @@ final class CoordinatorLink implements AutoCloseable {
         nextProbeNs = nowNs + PROBE_INTERVAL_NS;
         Probe own = ownProgress;
         CoordinationCodec.sendProbe(
-            connection, new Probe(nowNs, 0, own.lastSequence(), own.isResolved(), own.isDrained()));
+            connection,
+            new Probe(
+                nowNs,
+                0,
+                own.lastSequence(),
+                own.progressCount(),
+                own.isResolved(),
+                own.isDrained()));
       }
       return 0;
     }

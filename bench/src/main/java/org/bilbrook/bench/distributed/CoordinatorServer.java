@@ -103,7 +103,7 @@ final class CoordinatorServer implements AutoCloseable {
     private final int index;
     private final String host;
     private final List<Path> files = new ArrayList<>();
-    private Probe progress = new Probe(0, 0, 0, false, false);
+    private Probe progress = Probe.INITIAL;
     private @Nullable Logons logons;
     private @Nullable Upload upload;
     private OutputStream fileOutput = OutputStream.nullOutputStream();
@@ -148,16 +148,24 @@ final class CoordinatorServer implements AutoCloseable {
       progress = probe;
       boolean isComplete = peers.size() == processCount;
       long lastSequence = 0;
+      long progressCount = 0;
       boolean isResolved = isComplete;
       boolean isDrained = isComplete;
       for (Peer peer : peers) {
         lastSequence = Math.max(lastSequence, peer.progress.lastSequence());
+        progressCount += peer.progress.progressCount();
         isResolved &= peer.progress.isResolved();
         isDrained &= peer.progress.isDrained();
       }
       CoordinationCodec.sendProbe(
           connection,
-          new Probe(probe.sendHostNs(), clock.nanoTime(), lastSequence, isResolved, isDrained));
+          new Probe(
+              probe.sendHostNs(),
+              clock.nanoTime(),
+              lastSequence,
+              progressCount,
+              isResolved,
+              isDrained));
     }
 
     private void addLogons(Logons newLogons) {

@@ -131,7 +131,7 @@ public final class LoadProcess {
                   mapNodeNames(status.participants()),
                   assignment.hostedNodeNames()));
       try (load) {
-        session.runLoad(plan, link::isRunDrained);
+        session.runLoad(plan, link);
       }
       output.println("Sending the recordings");
       link.upload(recordings.finish(), session.getSummaryLines());

@@ -35,6 +35,11 @@ public final class LoadSession {
   public interface DrainTarget {
     /** Returns whether the whole run has drained, given this process's {@code status}. */
     boolean isDrained(LoadStatus status);
+
+    /** Returns a count that changes with every outcome and delivery of the whole run. */
+    default long getProgressCount(LoadStatus status) {
+      return status.getProgressCount();
+    }
   }
 
   private final Workload workload;
@@ -160,12 +165,12 @@ public final class LoadSession {
 
   private void drain(DrainTarget target) throws InterruptedException {
     LoadStatus status = load.getStatus();
+    long progressCount = target.getProgressCount(status);
     long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
     LoadStatus printedStatus = status;
     long printTimeNs = clock.nanoTime();
     while (!target.isDrained(status)) {
       Thread.sleep(POLL_INTERVAL);
-      LoadStatus previous = status;
       status = load.getStatus();
       long elapsedNs = clock.nanoTime() - printTimeNs;
       if (elapsedNs >= SECOND_NS) {
@@ -173,7 +178,8 @@ public final class LoadSession {
         printedStatus = status;
         printTimeNs += elapsedNs;
       }
-      if (status.getProgressCount() != previous.getProgressCount()) {
+      if (target.getProgressCount(status) != progressCount) {
+        progressCount = target.getProgressCount(status);
         deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
       } else if (System.nanoTime() - deadlineNs > 0) {
         problems.add(
