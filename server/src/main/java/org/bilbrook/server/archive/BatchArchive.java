@@ -14,10 +14,19 @@ import org.jspecify.annotations.Nullable;
  * has a batch and is valid until the next call.
  */
 public final class BatchArchive implements AutoCloseable {
+  /** A power of two, well above the batches that all readers take between two turns of one. */
+  private static final int HINT_COUNT = 1 << 14;
+
   private final LogReader reader;
   private final EntryView entry = new EntryView();
-  private long lastBatchNumber = -1;
-  private long lastIndex;
+
+  /**
+   * For the successor of each batch that was read recently, the index from which it is the first
+   * batch. A search costs about 20 disk reads, and readers at different positions take turns.
+   */
+  private final long[] hintBatchNumbers = new long[HINT_COUNT];
+
+  private final long[] hintIndexes = new long[HINT_COUNT];
 
   /** Takes ownership of {@code reader}. */
   public BatchArchive(LogReader reader) {
@@ -38,12 +47,13 @@ public final class BatchArchive implements AutoCloseable {
 
   /**
    * Returns the batch with {@code batchNumber}, or null if it is not committed or not retained.
-   * Reading consecutive batches needs no search.
+   * Reading consecutive batches needs no search, also if several such series are interleaved.
    */
   public @Nullable EntryView readBatch(long batchNumber) {
+    int slot = getHintSlot(batchNumber);
     long index =
-        batchNumber == lastBatchNumber + 1
-            ? lastIndex + 1
+        hintBatchNumbers[slot] == batchNumber
+            ? hintIndexes[slot]
             : findIndex(EntryView::getNextBatchNumber, batchNumber);
     EntryView found = readBatchFrom(index);
     return found != null && found.getBatchNumber() == batchNumber ? found : null;
@@ -81,12 +91,18 @@ public final class BatchArchive implements AutoCloseable {
   private @Nullable EntryView readBatchFrom(long firstIndex) {
     for (long index = firstIndex; readEntry(index); index = reader.getEntryIndex() + 1) {
       if (entry.hasBatch()) {
-        lastBatchNumber = entry.getBatchNumber();
-        lastIndex = reader.getEntryIndex();
+        long nextBatchNumber = entry.getBatchNumber() + 1;
+        int slot = getHintSlot(nextBatchNumber);
+        hintBatchNumbers[slot] = nextBatchNumber;
+        hintIndexes[slot] = reader.getEntryIndex() + 1;
         return entry;
       }
     }
     return null;
+  }
+
+  private static int getHintSlot(long batchNumber) {
+    return (int) (batchNumber & (HINT_COUNT - 1));
   }
 
   private boolean readEntry(long index) {

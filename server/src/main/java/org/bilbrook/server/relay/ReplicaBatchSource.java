@@ -1,10 +1,10 @@
 package org.bilbrook.server.relay;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.client.feed.ReplayClient;
 import org.bilbrook.protocol.BatchView;
@@ -29,7 +29,8 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
   private final ReleasedWatermark watermark;
   private final BatchCache cache;
   private final List<ReplayClient> replicas = new ArrayList<>();
-  private final ArrayDeque<BatchLookup> lookups = new ArrayDeque<>();
+  private final LookupQueue lookups = new LookupQueue();
+  private @Nullable BatchLookup currentLookup;
   private int replicaIndex;
   private boolean isFetching;
   private int attemptCount;
@@ -73,7 +74,7 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
 
   @Override
   public void startLookup(BatchLookup lookup) {
-    lookups.addLast(lookup);
+    lookups.add(lookup);
   }
 
   int doWork(long nowNs) {
@@ -81,8 +82,11 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     for (ReplayClient replica : replicas) {
       workCount += replica.doWork(nowNs);
     }
-    while (!isFetching && !lookups.isEmpty()) {
-      advanceLookup(lookups.getFirst());
+    while (!isFetching && (currentLookup != null || !lookups.isEmpty())) {
+      if (currentLookup == null) {
+        currentLookup = lookups.removeNext();
+      }
+      advanceLookup(currentLookup);
       workCount++;
     }
     return workCount;
@@ -91,12 +95,13 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
   @Override
   public void onReplayBatch(BatchView batch) {
     cache.add(batch);
+    lookups.completeLookups(batch.getBatchNumber());
   }
 
   @Override
   public void onReplayEnd(Status status, long nextBatchNumber, String reason) {
     isFetching = false;
-    BatchLookup lookup = lookups.getFirst();
+    BatchLookup lookup = Objects.requireNonNull(currentLookup);
     switch (status) {
       case OK -> {
         long batchNumber = lookup.getBatchNumber();
@@ -149,6 +154,8 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     attemptCount = 0;
     expiredCount = 0;
     laggingCount = 0;
-    return lookups.removeFirst();
+    BatchLookup lookup = Objects.requireNonNull(currentLookup);
+    currentLookup = null;
+    return lookup;
   }
 }

@@ -17,7 +17,7 @@ public final class BatchLookup {
    * @param batchNumber the batch to load, or 0 to locate {@code sequence}
    * @param lastBatchNumber the lookup treats the log as if it ended with this batch
    */
-  BatchLookup(long batchNumber, long sequence, long lastBatchNumber) {
+  public BatchLookup(long batchNumber, long sequence, long lastBatchNumber) {
     this.batchNumber = batchNumber;
     this.sequence = sequence;
     this.lastBatchNumber = lastBatchNumber;
@@ -49,7 +49,7 @@ public final class BatchLookup {
   }
 
   /** Returns null while the lookup is pending. */
-  @Nullable Status getStatus() {
+  public @Nullable Status getStatus() {
     return status;
   }
 

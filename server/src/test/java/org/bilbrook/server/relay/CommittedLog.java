@@ -39,6 +39,7 @@ final class CommittedLog {
     long firstIndex = 1;
     long maxIndex = Long.MAX_VALUE;
     final Set<Long> corruptIndexes = new HashSet<>();
+    int readCount;
     private long entryIndex;
 
     @Override
@@ -53,6 +54,7 @@ final class CommittedLog {
 
     @Override
     public boolean readEntry(long index) {
+      readCount++;
       entryIndex = Math.max(index, firstIndex);
       if (corruptIndexes.contains(entryIndex)) {
         throw new CorruptLogException("entry " + entryIndex + " fails its checksum");
