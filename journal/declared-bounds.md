@@ -55,3 +55,8 @@ therefore placed in one time, and a reporting gateway whose stalled frame could 
 in the other. One machine never shows this, because the offset is 0 there. Every bound now covers
 both times until the offset is fitted. A market with fewer than five reporting gateways never fits
 it, and pays with bounds of at least half a round trip.
+
+That was not enough: the check failed again two seconds after a restart of all nodes on an overloaded
+host. The first fit, made from stalled frames, counted as known while it was still near 0. A bound now
+also covers both times whenever the gateway's own bracket, with the fit's uncertainty, is wider than
+`max_window`, since such a frame could not contradict a wrong fit.

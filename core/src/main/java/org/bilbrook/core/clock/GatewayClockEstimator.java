@@ -280,9 +280,13 @@ public final class GatewayClockEstimator {
     }
     // A report is relative to the gateways' time and a bracket to market time. Until the offset
     // between those is known, only a bound that covers both is comparable with every other.
-    boolean isReportComparable = hasReport && estimator.getPrior().isFitted();
+    // A first fit from stalled frames can be far off, which only a narrow bracket would show.
+    double bracketNs = estimator.getCausalRadiusNs(errorNs);
+    boolean isReportComparable =
+        hasReport
+            && estimator.getPrior().isFitted()
+            && bracketNs <= (double) settings.maxWindowNs();
     if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
-      double bracketNs = estimator.getCausalRadiusNs(errorNs);
       double jitterNs =
           1.5 * getExtentNs()
               + 3 * Math.min(estimator.readings.getOutlierNs(), (double) settings.maxWindowNs())

@@ -79,6 +79,18 @@ class AsymmetryPriorTest {
   }
 
   @Test
+  void boundCoversMarketTimeWhileBracketCannotConfirmMarketWideOffset() {
+    var gateway = new SimulatedGateway(1);
+    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.offsetUs = atS -> 29_000;
+    gateway.uplinkUs = atS -> 40_000;
+
+    gateway.runUntil(0.5);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
   void minorityCannotMoveMarketWideOffset() {
     setOffsets(0);
     gateways.subList(0, 25).forEach(gateway -> gateway.offsetUs = atS -> -3_000);
