@@ -7,7 +7,7 @@ kernel, where market time is exact and a packet costs microseconds. The hosts ar
 `docs/multi-host.md`. Every figure is from a single run, on hardware whose other tenants changed
 from minute to minute.
 
-We expected bugs in market time and in timeouts. There were none that showed: `smoke.toml` passed on
+We expected bugs in market time and in timeouts. None broke a promise: `smoke.toml` passed on
 eleven hosts at the first attempt, with a latency of 11 ms at p50 and 23 ms at p99.
 
 ## Looking for the rate that holds
@@ -20,7 +20,9 @@ eleven hosts at the first attempt, with a latency of 11 ms at p50 and 23 ms at p
 | `frame_interval` 4 ms, `slot` 1 ms | About 1.2M/s at first, then half of that, with stalls of seconds | Replicas on a link of 61 MB/s, and the disk below |
 | Replicas and relays on fast links, 5 ms, no hedging | 9.1M of 20M orders acknowledged | The data disk wrote 170 to 280 MB/s. Snapshots were then also flushed every 8 KiB, so the disk's share in this is not isolated |
 | The same on a disk of 470 to 720 MB/s | 1.99M/s sequenced, but 3 of 5 edges lost the feed | They received 535 to 1,183 of 1,351 MB from their root |
-| **500,000 orders a second, hedged** | Held | |
+| **500,000 orders a second, hedged** | Held, also with 1,000 participants | |
+| Last: 2 million again, with the replay fixes and three roots of two edges each | 1.03M/s sequenced, the rest refused as overloaded; 4 of 6 edges lost the feed | Not isolated. Commit took 26 ms instead of 9; the third root and the faster replay both add traffic at the replicas |
+| The same hosts at 1 million, hedged | Held, with 0.26% refused | |
 
 A wrong guess was that BBR's pacing limited the flows. One pair carried 62 MB/s with BBR and 60 with
 CUBIC. The hosts form two groups, with mostly 110 to 270 MB/s inside a group and 35 to 90 between
@@ -57,13 +59,21 @@ history would starve the others.
 | Spread p50 / p99, ms | 2.4 / 77 | 46 / 257 |
 | Steal time of the worst edge host | 4% | 49% |
 
-Each relay had one reader here, so the gain is the archive's. The last three rows show what one slow
-host does: spread and latency are maxima over all participants. Both catch-ups ended after the load.
+Each relay had about one reader here, so the gain is probably the archive's; the relay's change was
+not measured alone. Both catch-ups ended after the load. We first blamed the worse spread on the slow
+host, since spread and latency are maxima over all participants. But a third run without the worst
+hosts, with 56 participants on each edge, had a spread of 12 / 495 ms (catch-up 15.3 s), and its tail
+came before any slow reader. That tail is unexplained. The second and third runs also contain other
+changes of that hour, so a regression is not ruled out.
 
 ## Not done
 
 - Relay workers on one host each fetch their own copy of the feed. Sharing one would allow more workers
   on an edge without more flows, which here decided between spread and rate.
 - Replay does not prefetch or use several replicas at once, so it is limited to one flow.
+- Replay has no lower priority than replication on a replica's link.
+- One run flagged 49 good clocks, and others up to 8. Simulated clocks follow a true time that is
+  itself steered across the network, so we do not know whether the service or the harness was wrong.
+- The fix to the drain has no automated test, which would have to last over 20 s.
 - The fairness gain was 0.00 to 0.07 in every run. We did not investigate whether anything can be
   learned across paths of 1 to 3 ms with this much jitter.
