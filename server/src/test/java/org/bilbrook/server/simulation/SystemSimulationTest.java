@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.bilbrook.server.launch.LocalTopology;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +23,9 @@ class SystemSimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 120);
   private static final int MAX_SEEDS_TO_CATCH_BUG = 1000;
+
+  /** Each seed holds a whole cluster in memory, so one for each core would exhaust the heap. */
+  private static final int MAX_CONCURRENT_SEEDS = 4;
 
   private static List<ClusterTemplate> templates;
 
@@ -45,8 +49,10 @@ class SystemSimulationTest {
   void keepsPromisesUnderRandomFaults() {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-            .parallel()
-            .mapToObj(SystemSimulationTest::describeFailure)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_SEEDS, SystemSimulationTest::describeFailure))
             .filter(failure -> !failure.isEmpty())
             .toList();
     assertTrue(
