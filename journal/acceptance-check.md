@@ -1,0 +1,36 @@
+# The black-box acceptance check
+
+The benchmark's checker was written together with the service, so both could share a wrong
+assumption. `bilbrook acceptance` was written from the documents and the public clients alone.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When to check | Offline, against a fresh replay after the last fault. That also shows that history did not change | Checking live, which takes cores from the load and cannot be repeated on the same data |
+| True time | One recorder process and its monotonic clock | Several hosts, whose own synchronization would be under test |
+| Threshold for every pair | Each two gateways at equal keys, plus each pair against key order | Sampling |
+
+A record of 49.8 million submitted orders, 17.9 million of them in the feed, was checked in 22 s on
+eight busy cores.
+
+## What it found
+
+| Finding | Evidence | Resolution |
+|---|---|---|
+| True time was violated when market time was 29 ms behind all gateways | Separate hosts, seed 240913527: 99 orders, the first of them 19 ms beyond their bounds, at the start of the load and after a restart of all replicas. On one host, `--common-offset-us 29000` reproduced it in one of two runs | Service: until the common offset is known, bounds cover both the gateways' time and market time |
+| The same, 2 s after a restart of all nodes, despite that fix | Seed 156780686 with `--common-offset-us 29000`, in two of three runs: 20 orders, the first of them 9 ms beyond their bounds, and one conflict of bounds | Service: a bound also covers both times while the gateway's bracket is wider than `max_window`. Three runs with that seed then passed, which is weak evidence for a failure that depends on timing |
+| Deliveries 2,018 and 2,019 µs after the release time were marked on time | Seed 55992177. The client allowed 1.25 times the target, which only the protocol page said | Client: the limit is the target |
+| Neighbours were in the unlikelier order, with probabilities such as 0.49999967 | 167 of 17.9 million orders | The promise now states its resolution of 0.01 ns, and the check follows it |
+
+The first was invisible on one host, where market time and the gateways' time are the same clock.
+
+## A wrong guess in the checker
+
+The checker needs market time to judge release times, and first inferred it from every order's
+corrected time and bound. Across hosts that gave 873 early releases and 25 missing late marks in one
+run (seed 880047222), the first of them by 10 to 350 µs. A reported bound holds around the gateways'
+time source, and the service's estimate of that source's offset has its own error. Only a gateway
+that reports no bound gets one around market time. With those gateways alone, the same record has no
+violation, and the record of the first finding keeps all 99. On one host without an offset, every
+gateway is still used.
