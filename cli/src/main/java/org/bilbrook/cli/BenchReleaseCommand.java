@@ -52,7 +52,7 @@ final class BenchReleaseCommand implements Callable<Integer> {
   private int repeatCount = 3;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (treeVariants.isEmpty() && lastHopVariants.isEmpty()) {
       treeVariants.add(TreeBenchmark.Variant.DEFAULT);
     }

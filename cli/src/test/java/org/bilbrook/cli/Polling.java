@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import org.bilbrook.transport.Poller;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -10,15 +11,13 @@ import java.util.function.BooleanSupplier;
 final class Polling {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-  private static final Duration INTERVAL = Duration.ofMillis(10);
-
   private Polling() {}
 
   static void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertTrue(System.nanoTime() - deadlineNs < 0, "timeout while waiting until " + description);
-      LockSupport.parkNanos(INTERVAL.toNanos());
+    try {
+      assertTrue(Poller.waitUntil(condition, TIMEOUT), "timeout while waiting until " + description);
+    } catch (InterruptedException e) {
+      throw new AssertionError("interrupted while waiting until " + description, e);
     }
   }
 }

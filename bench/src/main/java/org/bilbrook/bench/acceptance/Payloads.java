@@ -24,7 +24,7 @@ final class Payloads {
     return MIN_LENGTH + Math.floorMod(hash, MAX_LENGTH - MIN_LENGTH + 1);
   }
 
-  /** The SplitMix64 finalizer. */
+  /** The SplitMix64 output function, apart from the service's so that it can check the tie rule. */
   static long mixBits(long value) {
     long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;

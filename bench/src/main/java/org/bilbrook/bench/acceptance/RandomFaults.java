@@ -1,5 +1,6 @@
 package org.bilbrook.bench.acceptance;
 
+import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class RandomFaults implements Recorder.FaultSource {
   private static boolean waitForNextFault(
       RecordingContext context, List<ClusterNode> nodes, long delayMs) throws InterruptedException {
     BooleanSupplier isLoadOver = () -> context.getPhase() != RecordingContext.Phase.LOADING;
-    if (!RecordingContext.waitUntil(
+    if (!Poller.waitUntil(
         () ->
             isLoadOver.getAsBoolean()
                 || nodes.stream().anyMatch(ClusterNode::hasExited)
@@ -84,7 +85,7 @@ final class RandomFaults implements Recorder.FaultSource {
           "a node was not ready " + RECOVERY_TIMEOUT.toSeconds() + " s after a fault");
       return false;
     }
-    boolean isOver = RecordingContext.waitUntil(isLoadOver, Duration.ofMillis(delayMs));
+    boolean isOver = Poller.waitUntil(isLoadOver, Duration.ofMillis(delayMs));
     List<ClusterNode> exited = nodes.stream().filter(ClusterNode::hasExited).toList();
     exited.forEach(node -> context.reportError(node.getName() + " exited without a fault"));
     return !isOver && exited.isEmpty();

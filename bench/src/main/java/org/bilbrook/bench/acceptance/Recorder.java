@@ -1,5 +1,6 @@
 package org.bilbrook.bench.acceptance;
 
+import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -150,7 +151,7 @@ public final class Recorder {
       RecordingContext context, List<GatewayLoop> loops, List<Future<Long>> results)
       throws InterruptedException, ExecutionException {
     boolean isComplete =
-        RecordingContext.waitUntil(
+        Poller.waitUntil(
             () ->
                 results.stream().anyMatch(Future::isDone)
                     || loops.stream().allMatch(loop -> loop.hasCompleted(context.getPhase())),
@@ -162,7 +163,7 @@ public final class Recorder {
 
   private static boolean waitForParticipants(List<ParticipantLoop> loops, long sequence)
       throws InterruptedException {
-    return RecordingContext.waitUntil(
+    return Poller.waitUntil(
         () -> loops.stream().allMatch(loop -> loop.hasReached(sequence)), PHASE_TIMEOUT);
   }
 

@@ -82,17 +82,4 @@ final class RecordingContext {
         || new NoisyClock(options.seed(), gatewayId, options.commonOffset()).getBoundNs()
             == NoisyClock.NO_BOUND;
   }
-
-  /** Returns whether {@code condition} became true within {@code timeout}. */
-  static boolean waitUntil(BooleanSupplier condition, Duration timeout)
-      throws InterruptedException {
-    long deadlineNs = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNs > 0) {
-        return false;
-      }
-      Thread.sleep(20);
-    }
-    return true;
-  }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.bench.acceptance;
 
+import org.bilbrook.transport.Poller;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -44,7 +45,7 @@ final class ReplayRecorder implements FeedListener {
             () -> client.getState() == FeedState.LIVE && recorder.batchNumber >= lastBatchNumber;
         while (!isComplete.getAsBoolean()) {
           long previous = recorder.batchNumber;
-          if (!RecordingContext.waitUntil(
+          if (!Poller.waitUntil(
               () -> recorder.batchNumber > previous || isComplete.getAsBoolean(),
               PROGRESS_TIMEOUT)) {
             context.reportError(

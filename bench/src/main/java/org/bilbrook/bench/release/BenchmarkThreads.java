@@ -1,5 +1,7 @@
 package org.bilbrook.bench.release;
 
+import java.time.Duration;
+import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
@@ -75,13 +77,10 @@ final class BenchmarkThreads implements AutoCloseable {
   }
 
   /** Waits for {@code condition}, and throws if a thread fails or the timeout passes first. */
-  void waitUntil(BooleanSupplier condition) {
-    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_S);
-    while (!condition.getAsBoolean()) {
-      if (failure.get() != null || System.nanoTime() - deadlineNs > 0) {
-        throw new IllegalStateException("the benchmark failed or timed out", failure.get());
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+  void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    BooleanSupplier isOver = () -> failure.get() != null || condition.getAsBoolean();
+    if (!Poller.waitUntil(isOver, Duration.ofSeconds(TIMEOUT_S)) || failure.get() != null) {
+      throw new IllegalStateException("the benchmark failed or timed out", failure.get());
     }
   }
 

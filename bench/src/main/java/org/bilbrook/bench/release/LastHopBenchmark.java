@@ -70,7 +70,7 @@ public final class LastHopBenchmark {
   }
 
   /** Runs one variant, and returns a line of results. */
-  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException {
+  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException, InterruptedException {
     var benchmark = new LastHopBenchmark(load, variant);
     try (var threads = new BenchmarkThreads(LocalTopology.createDefault())) {
       return benchmark.measure(threads);
@@ -79,7 +79,7 @@ public final class LastHopBenchmark {
     }
   }
 
-  private String measure(BenchmarkThreads threads) throws IOException {
+  private String measure(BenchmarkThreads threads) throws IOException, InterruptedException {
     TlsMaterial material = threads.loadMaterial(SERVER_NAME);
     for (int i = 0; i < load.workerCount(); i++) {
       var sender = new Sender(material);

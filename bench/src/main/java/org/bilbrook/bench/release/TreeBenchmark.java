@@ -86,7 +86,7 @@ public final class TreeBenchmark {
   }
 
   /** Runs one variant, and returns a line of results. */
-  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException {
+  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException, InterruptedException {
     boolean isSingleParent =
         variant == Variant.TWO_LEVELS_SINGLE_PARENT || variant == Variant.STALLING_SINGLE_PARENT;
     boolean hasRoots =
@@ -102,7 +102,7 @@ public final class TreeBenchmark {
     }
   }
 
-  private String measure() throws IOException {
+  private String measure() throws IOException, InterruptedException {
     QueuedBatchDistributor leader =
         cluster.getNodes(NodeRole.REPLICA).stream().map(this::startReplica).toList().getFirst();
     leader.onLeadershipGained(1, 0);

@@ -1,5 +1,6 @@
 package org.bilbrook.bench.scenario;
 
+import org.bilbrook.core.SplitMix64;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -17,8 +18,8 @@ public final class OrderPayloads {
   public static void write(int gatewayId, long orderIndex, MutableDirectBuffer buffer, int length) {
     long state = deriveKey(gatewayId, orderIndex);
     for (int index = 0; index < length; index += Long.BYTES) {
-      state += SeededRandom.GOLDEN_GAMMA;
-      buffer.putLong(index, SeededRandom.mixBits(state));
+      state += SplitMix64.GOLDEN_GAMMA;
+      buffer.putLong(index, SplitMix64.mixBits(state));
     }
   }
 
@@ -31,8 +32,8 @@ public final class OrderPayloads {
     long difference = 0;
     int index = 0;
     for (; index + Long.BYTES <= length; index += Long.BYTES) {
-      state += SeededRandom.GOLDEN_GAMMA;
-      difference |= buffer.getLong(offset + index) ^ SeededRandom.mixBits(state);
+      state += SplitMix64.GOLDEN_GAMMA;
+      difference |= buffer.getLong(offset + index) ^ SplitMix64.mixBits(state);
     }
     int tailLength = length - index;
     if (tailLength == 0) {
@@ -46,11 +47,11 @@ public final class OrderPayloads {
         tail |= (buffer.getByte(offset + byteIndex) & 0xFFL) << (Byte.SIZE * byteIndex);
       }
     }
-    long expectedTail = SeededRandom.mixBits(state + SeededRandom.GOLDEN_GAMMA);
+    long expectedTail = SplitMix64.mixBits(state + SplitMix64.GOLDEN_GAMMA);
     return difference == 0 && (tail ^ expectedTail) << (Long.SIZE - Byte.SIZE * tailLength) == 0;
   }
 
   private static long deriveKey(int gatewayId, long orderIndex) {
-    return SeededRandom.mixBits(((long) gatewayId << 48) ^ orderIndex);
+    return SplitMix64.mixBits(((long) gatewayId << 48) ^ orderIndex);
   }
 }

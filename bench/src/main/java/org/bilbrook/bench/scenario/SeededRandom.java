@@ -1,5 +1,7 @@
 package org.bilbrook.bench.scenario;
 
+import static org.bilbrook.core.SplitMix64.GOLDEN_GAMMA;
+import static org.bilbrook.core.SplitMix64.mixBits;
 import java.util.random.RandomGenerator;
 
 /**
@@ -7,8 +9,6 @@ import java.util.random.RandomGenerator;
  * Every draw is therefore independent of how clients are divided among threads and processes.
  */
 public final class SeededRandom implements RandomGenerator {
-  static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
-
   private long state;
 
   /** Creates the stream for {@code purpose} of the client, event or fault at {@code index}. */
@@ -36,11 +36,5 @@ public final class SeededRandom implements RandomGenerator {
       values[otherIndex] = index;
     }
     return values;
-  }
-
-  static long mixBits(long value) {
-    long bits = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
-    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
-    return bits ^ (bits >>> 31);
   }
 }

@@ -13,13 +13,13 @@ class ReleaseBenchmarkTest {
 
   @ParameterizedTest
   @EnumSource(names = {"TRUSTED_HOLD", "AFTER_COMMIT", "STALLING_HEDGED"})
-  void treeDeliversEveryBatch(TreeBenchmark.Variant variant) throws IOException {
+  void treeDeliversEveryBatch(TreeBenchmark.Variant variant) throws Exception {
     assertTrue(TreeBenchmark.runBenchmark(LOAD, variant).contains("batches; spread"));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"TCP_PLAINTEXT", "UDP_KEY_WITH_LOSS"})
-  void lastHopDeliversEveryBatch(LastHopBenchmark.Variant variant) throws IOException {
+  void lastHopDeliversEveryBatch(LastHopBenchmark.Variant variant) throws Exception {
     assertTrue(LastHopBenchmark.runBenchmark(LOAD, variant).startsWith("100 batches; spread"));
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.client.clock;
 
+import java.time.Duration;
+import org.bilbrook.transport.Poller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChronyReaderTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   private final List<Process> daemons = new ArrayList<>();
   @TempDir Path directory;
 
@@ -79,7 +83,7 @@ class ChronyReaderTest {
               "bindaddress 127.0.0.1",
               "allow 127.0.0.1",
               "local stratum 3");
-      waitUntil(() -> source.getBoundNs() != ClockSource.NO_BOUND);
+      assertTrue(Poller.waitUntil(() -> source.getBoundNs() != ClockSource.NO_BOUND, TIMEOUT));
 
       assertTrue(source.getBoundNs() >= 1_990_000, "bound " + source.getBoundNs());
       assertEquals(
@@ -117,7 +121,7 @@ class ChronyReaderTest {
             .redirectOutput(logFile.toFile())
             .start();
     daemons.add(daemon);
-    waitUntil(() -> Files.exists(socket) || !daemon.isAlive());
+    assertTrue(Poller.waitUntil(() -> Files.exists(socket) || !daemon.isAlive(), TIMEOUT));
     assertTrue(daemon.isAlive(), Files.readString(logFile));
     return List.of(findProgram("chronyc").orElseThrow(), "-h", socket.toString());
   }
@@ -129,11 +133,5 @@ class ChronyReaderTest {
         .filter(Files::isExecutable)
         .map(Path::toString)
         .findFirst();
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(20);
-    }
   }
 }

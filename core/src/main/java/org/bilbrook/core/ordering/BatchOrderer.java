@@ -1,5 +1,6 @@
 package org.bilbrook.core.ordering;
 
+import static org.bilbrook.core.SplitMix64.mixBits;
 import java.util.Arrays;
 import org.bilbrook.protocol.Limits;
 
@@ -175,12 +176,5 @@ public final class BatchOrderer {
       Arrays.fill(entries, target, target + copyCount, entry);
     }
     return target < index;
-  }
-
-  /** The SplitMix64 finalizer, fixed here because the hash is part of the published rule. */
-  private static long mixBits(long value) {
-    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
-    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
-    return mixed ^ (mixed >>> 31);
   }
 }

@@ -23,7 +23,6 @@ public final class FirmRegistry {
   private final long version;
   private final List<Firm> firms;
   private final Map<String, Firm> firmsByName = new HashMap<>();
-  private final @Nullable Firm[] firmsByGatewayId = new Firm[Limits.MAX_GATEWAY_COUNT];
 
   /**
    * Creates a registry.
@@ -36,7 +35,6 @@ public final class FirmRegistry {
     this.firms = List.copyOf(firms);
     for (Firm firm : firms) {
       firmsByName.put(firm.name(), firm);
-      firm.gatewayIds().forEach(gatewayId -> firmsByGatewayId[gatewayId] = firm);
     }
   }
 
@@ -66,12 +64,6 @@ public final class FirmRegistry {
 
   public @Nullable Firm findFirm(String name) {
     return firmsByName.get(name);
-  }
-
-  /** Returns the owner of {@code gatewayId}, or null if there is none. */
-  public @Nullable Firm findFirmByGateway(int gatewayId) {
-    boolean isInRange = gatewayId >= 0 && gatewayId < firmsByGatewayId.length;
-    return isInRange ? firmsByGatewayId[gatewayId] : null;
   }
 
   /** Returns the firm, or null if {@code name} is unknown or revoked or {@code token} is wrong. */

@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import org.bilbrook.core.SplitMix64;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,9 +61,7 @@ final class SendPlan {
 
   /** Returns a uniform value in {@code [0, windowNs)}, from the output function of SplitMix64. */
   static long drawOffsetNs(long seed, int firmId, long windowNs) {
-    long hash = seed + firmId * 0x9e3779b97f4a7c15L;
-    hash = (hash ^ (hash >>> 30)) * 0xbf58476d1ce4e5b9L;
-    hash = (hash ^ (hash >>> 27)) * 0x94d049bb133111ebL;
-    return Math.unsignedMultiplyHigh(hash ^ (hash >>> 31), windowNs);
+    long hash = SplitMix64.mixBits(seed + firmId * SplitMix64.GOLDEN_GAMMA);
+    return Math.unsignedMultiplyHigh(hash, windowNs);
   }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.launch;
 
+import org.bilbrook.transport.Poller;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -37,11 +38,7 @@ class ProcessWatchdogTest {
       assertTrue(isRunning(child));
       parent.destroyForcibly();
 
-      long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-      while (isRunning(child)) {
-        assertTrue(System.nanoTime() - deadlineNs < 0, "the child outlived its parent");
-        Thread.sleep(10);
-      }
+      assertTrue(Poller.waitUntil(() -> !isRunning(child), TIMEOUT), "the child outlived its parent");
     } finally {
       child.destroyForcibly();
     }

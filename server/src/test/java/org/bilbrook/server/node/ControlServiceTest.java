@@ -91,7 +91,7 @@ class ControlServiceTest {
     FirmRegistry registry = awaitIngressRegistry();
     assertEquals(1, registry.getVersion());
     assertEquals(List.of(1999), credentials.get(1999).gatewayIds());
-    assertEquals("firm-1999", registry.findFirmByGateway(1999).name());
+    assertEquals(List.of(1999), registry.findFirm("firm-1999").gatewayIds());
     assertEquals(4999, registry.authenticate("firm-4999", credentials.getLast().token()).id());
     assertNull(registry.authenticate("firm-0", credentials.getLast().token()));
   }
@@ -131,7 +131,7 @@ class ControlServiceTest {
     store.isNextResultUnknown = true;
 
     assertEquals(List.of(0, 2, 3), firms.rotateToken("acme", 3).gatewayIds());
-    assertEquals("acme", awaitIngressRegistry().findFirmByGateway(3).name());
+    assertTrue(awaitIngressRegistry().findFirm("acme").gatewayIds().contains(3));
     assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 2));
     assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 4096));
   }
