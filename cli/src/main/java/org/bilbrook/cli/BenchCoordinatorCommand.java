@@ -48,7 +48,7 @@ final class BenchCoordinatorCommand implements Callable<Integer> {
         new Coordinator(scenarioOptions.readScenario(), clusterOptions.loadCluster(), output);
     return reportOptions.runAndReport(
         () ->
-            coordinator.run(
+            coordinator.runScenario(
                 Objects.requireNonNull(address), processCount, reportOptions.getSampleFile()),
         output);
   }

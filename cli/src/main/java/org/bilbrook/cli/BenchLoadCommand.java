@@ -89,9 +89,9 @@ final class BenchLoadCommand implements Callable<Integer> {
             clusterOptions.loadCluster(),
             assignment,
             Objects.requireNonNull(spec).commandLine().getOut());
-    return InterruptOnShutdown.call(
+    return InterruptOnShutdown.callTask(
         () -> {
-          process.run(Objects.requireNonNull(address));
+          process.runLoad(Objects.requireNonNull(address));
           return 0;
         });
   }

@@ -46,7 +46,8 @@ record ClusterStatus(
       @Nullable Long replicaLagBytes,
       JsonNode details) {}
 
-  static ClusterStatus summarize(String cluster, Map<NodeConfig, AdminClient.Reply> replies) {
+  static ClusterStatus summarizeCluster(
+      String cluster, Map<NodeConfig, AdminClient.Reply> replies) {
     var leader =
         replies.entrySet().stream()
             .filter(entry -> getHealth(entry.getValue()).isLeader())

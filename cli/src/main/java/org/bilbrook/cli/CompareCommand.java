@@ -52,7 +52,7 @@ final class CompareCommand implements Callable<Integer> {
     // The report is opened first, so that an unwritable path fails before the long measurement.
     try (Writer report =
         reportFile == null ? Writer.nullWriter() : Files.newBufferedWriter(reportFile)) {
-      return InterruptOnShutdown.call(() -> runComparison(comparison, report, output));
+      return InterruptOnShutdown.callTask(() -> runComparison(comparison, report, output));
     }
   }
 

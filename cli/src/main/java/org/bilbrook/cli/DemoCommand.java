@@ -27,7 +27,7 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
-    Scenario scenario = DemoScenario.create(Runtime.getRuntime().availableProcessors());
+    Scenario scenario = DemoScenario.createScenario(Runtime.getRuntime().availableProcessors());
     output.println(
         String.format(
             Locale.ROOT,

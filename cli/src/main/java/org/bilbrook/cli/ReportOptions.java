@@ -43,7 +43,7 @@ final class ReportOptions {
     checkWritable(reportFile);
     checkWritable(sampleFile);
     checkWritable(htmlFile);
-    return InterruptOnShutdown.call(
+    return InterruptOnShutdown.callTask(
         () -> {
           RunResult result = run.run();
           output.println();
@@ -53,7 +53,7 @@ final class ReportOptions {
             result.report().writeJson(reportFile);
           }
           if (htmlFile != null) {
-            HtmlReport.write(result.report(), htmlFile);
+            HtmlReport.writeReport(result.report(), htmlFile);
           }
           return result.getExitStatus();
         });

@@ -17,7 +17,7 @@ final class ScenarioOptions {
   private @Nullable Long seed;
 
   Scenario readScenario() {
-    Scenario scenario = ScenarioParser.read(Objects.requireNonNull(file));
+    Scenario scenario = ScenarioParser.readScenario(Objects.requireNonNull(file));
     return seed == null ? scenario : scenario.withSeed(seed);
   }
 }

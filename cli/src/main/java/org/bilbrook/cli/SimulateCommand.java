@@ -31,7 +31,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Scenario scenario = ScenarioParser.read(scenarioFile);
+    Scenario scenario = ScenarioParser.readScenario(scenarioFile);
     System.out.printf(
         "Simulating %s: %.1f s of virtual time...%n",
         scenario.name(), (scenario.warmupNs() + scenario.durationNs()) / 1e9);

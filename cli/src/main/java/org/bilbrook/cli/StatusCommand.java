@@ -54,7 +54,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static ClusterStatus fetchStatus(AdminClient client) throws IOException {
     ClusterConfig cluster = client.getCluster();
-    return ClusterStatus.summarize(
+    return ClusterStatus.summarizeCluster(
         cluster.getName(),
         client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT));
   }

@@ -63,7 +63,7 @@ class LogOperationsTest {
       assertRefused("so recovery is not needed", "log", "recover", configOption);
 
       runSuccessfully("log", "replace", configOption, replaced.getName());
-      wipe(replaced);
+      wipeDisk(replaced);
       assertRefused("no majority", "log", "replace", configOption, replicas.get(0).getName());
       sender.awaitAcknowledgements(ORDER_COUNT);
       replaced.start();
@@ -89,7 +89,7 @@ class LogOperationsTest {
     LocalNode survivor = cluster.findLeader();
 
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
-    destroyed.forEach(LogOperationsTest::wipe);
+    destroyed.forEach(LogOperationsTest::wipeDisk);
     for (LocalNode replica : destroyed) {
       replica.start();
     }
@@ -120,7 +120,7 @@ class LogOperationsTest {
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
   }
 
-  private static void wipe(LocalNode replica) {
+  private static void wipeDisk(LocalNode replica) {
     replica.kill();
     IoUtil.delete(replica.getDataDirectory().toFile(), false);
   }

@@ -1,11 +1,10 @@
 package org.bilbrook.cli;
 
-import org.bilbrook.transport.Poller;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.bilbrook.transport.Poller;
 
 /** Waits for conditions of real processes, whose clocks a test cannot advance. */
 final class Polling {
@@ -15,7 +14,8 @@ final class Polling {
 
   static void waitUntil(String description, BooleanSupplier condition) {
     try {
-      assertTrue(Poller.waitUntil(condition, TIMEOUT), "timeout while waiting until " + description);
+      assertTrue(
+          Poller.waitUntil(condition, TIMEOUT), "timeout while waiting until " + description);
     } catch (InterruptedException e) {
       throw new AssertionError("interrupted while waiting until " + description, e);
     }

@@ -125,7 +125,7 @@ class StoredLogTest {
   private static void endSegment(Path logDirectory) {
     var disk = new FileDisk(logDirectory);
     var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0);
-    var writer = new LogWriter(disk, tail, LogLoader.recover(disk, tail), () -> {});
+    var writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), () -> {});
     tail.setWritableTerm(tail.getVersion().lastTerm());
     tail.appendMarker(true);
     while (writer.hasPendingWrites()) {

@@ -218,7 +218,7 @@ abstract class FramedConnection implements Connection {
   }
 
   /** Reports the established stream to the handler; {@code acceptor} is null if it is outbound. */
-  final void establish(@Nullable String verifiedPeerName, @Nullable Acceptor acceptor) {
+  final void establishConnection(@Nullable String verifiedPeerName, @Nullable Acceptor acceptor) {
     peerName = verifiedPeerName;
     state = State.CONNECTED;
     scheduleFlush();

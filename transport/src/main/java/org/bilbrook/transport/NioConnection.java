@@ -102,7 +102,7 @@ final class NioConnection extends FramedConnection {
     if (!security.isTls()) {
       hasDeadline = false;
       updateInterest();
-      establish(null, acceptor);
+      establishConnection(null, acceptor);
       return;
     }
     handshake = new TlsHandshake(security);
@@ -177,7 +177,7 @@ final class NioConnection extends FramedConnection {
     hasDeadline = false;
     unsentRecords.clear();
     if (handshake != null) {
-      handshake.cancel();
+      handshake.cancelHandshake();
     }
     CloseHelper.quietClose(channel);
   }
@@ -230,7 +230,7 @@ final class NioConnection extends FramedConnection {
 
   private void receiveRecords(TlsRecordCodec codec, ByteBuffer records, long receiveTimeNs)
       throws IOException {
-    receive(buffers.plaintextInputView, 0, codec.decrypt(records), receiveTimeNs);
+    receive(buffers.plaintextInputView, 0, codec.decryptRecords(records), receiveTimeNs);
     if (codec.isClosedByPeer()) {
       receiveEndOfStream();
     } else if (codec.hasControlOutput()) {
@@ -262,7 +262,7 @@ final class NioConnection extends FramedConnection {
         var establishedCodec =
             new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
-        establish(current.getPeerName(), acceptor);
+        establishConnection(current.getPeerName(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());
       }
       updateInterest();
@@ -299,7 +299,7 @@ final class NioConnection extends FramedConnection {
 
   private void writeRecords(TlsRecordCodec codec) throws IOException {
     while (!isWriteBlocked && (!outbound.isEmpty() || codec.hasControlOutput())) {
-      ByteBuffer output = buffers.socketOutput.clear().put(codec.encrypt(outbound)).flip();
+      ByteBuffer output = buffers.socketOutput.clear().put(codec.encryptRecords(outbound)).flip();
       channel.write(output);
       if (output.hasRemaining()) {
         unsentRecords.append(output);

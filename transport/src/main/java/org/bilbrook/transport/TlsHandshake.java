@@ -50,7 +50,7 @@ final class TlsHandshake {
   }
 
   /** Skips a step that has not started, so that abandoned attempts do not delay live ones. */
-  void cancel() {
+  void cancelHandshake() {
     isCancelled = true;
   }
 
@@ -65,7 +65,7 @@ final class TlsHandshake {
         engine = security.createEngine();
         engine.beginHandshake();
       }
-      if (advance(engine, scratch)) {
+      if (advanceHandshake(engine, scratch)) {
         authenticatePeer(engine);
         isFinished = true;
       }
@@ -77,11 +77,11 @@ final class TlsHandshake {
     }
   }
 
-  private boolean advance(SSLEngine engine, ByteBuffer scratch) throws SSLException {
+  private boolean advanceHandshake(SSLEngine engine, ByteBuffer scratch) throws SSLException {
     while (true) {
       switch (engine.getHandshakeStatus()) {
         case NEED_TASK -> engine.getDelegatedTask().run();
-        case NEED_WRAP -> requireOk(wrap(engine, scratch));
+        case NEED_WRAP -> requireOk(wrapRecords(engine, scratch));
         case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
           SSLEngineResult result = engine.unwrap(input.getContent(), scratch.clear());
           if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW) {
@@ -97,7 +97,7 @@ final class TlsHandshake {
     }
   }
 
-  private SSLEngineResult wrap(SSLEngine engine, ByteBuffer scratch) throws SSLException {
+  private SSLEngineResult wrapRecords(SSLEngine engine, ByteBuffer scratch) throws SSLException {
     SSLEngineResult result = engine.wrap(ByteBuffer.allocate(0), scratch.clear());
     output.append(scratch.flip());
     return result;
@@ -119,7 +119,7 @@ final class TlsHandshake {
   private void writeAlert(SSLEngine engine, ByteBuffer scratch) {
     engine.closeOutbound();
     try {
-      wrap(engine, scratch);
+      wrapRecords(engine, scratch);
     } catch (SSLException e) {
       failure += " (no alert was sent: " + e.getMessage() + ")";
     }

@@ -31,7 +31,7 @@ final class TlsRecordCodec {
   }
 
   /** Consumes {@code ciphertext}, and returns the length of {@link IoBuffers#plaintextInput}. */
-  int decrypt(ByteBuffer ciphertext) throws SSLException {
+  int decryptRecords(ByteBuffer ciphertext) throws SSLException {
     ByteBuffer source = buffers.ciphertextInput.clear();
     if (!incompleteRecord.isEmpty()) {
       source.put(incompleteRecord.getContent());
@@ -58,7 +58,7 @@ final class TlsRecordCodec {
   }
 
   /** Removes a prefix of {@code plaintext}, and returns its records in a shared buffer. */
-  ByteBuffer encrypt(ByteQueue plaintext) throws SSLException {
+  ByteBuffer encryptRecords(ByteQueue plaintext) throws SSLException {
     ByteBuffer source = plaintext.getContent();
     ByteBuffer ciphertext = buffers.ciphertextOutput.clear();
     do {
@@ -76,7 +76,7 @@ final class TlsRecordCodec {
     return ciphertext.flip();
   }
 
-  /** Makes the next {@link #encrypt} produce the close notification. */
+  /** Makes the next {@link #encryptRecords} produce the close notification. */
   void closeOutbound() {
     engine.closeOutbound();
     hasControlOutput = !engine.isOutboundDone();

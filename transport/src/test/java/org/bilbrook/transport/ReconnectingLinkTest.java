@@ -59,12 +59,12 @@ class ReconnectingLinkTest {
     link.setIdleTimeoutNs(50 * MS);
     simulation.runUntil(link::isConnected, MS);
 
-    simulation.isolate("server");
+    simulation.isolateHost("server");
     simulation.runFor(60 * MS);
     assertFalse(link.isConnected());
     assertTrue(client.closeReasons.get(0).endsWith("for 50 ms"));
 
-    simulation.heal();
+    simulation.healPartitions();
     simulation.runUntil(link::isConnected, MS);
   }
 

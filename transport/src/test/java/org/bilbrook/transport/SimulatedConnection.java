@@ -45,7 +45,7 @@ final class SimulatedConnection extends FramedConnection {
     if (pendingAcceptor != null) {
       Acceptor acceptor = pendingAcceptor;
       pendingAcceptor = null;
-      establish(peer.network.getCertificateName(), acceptor);
+      establishConnection(peer.network.getCertificateName(), acceptor);
       workCount++;
     }
     while (hasReadableSegment(peer)) {
@@ -151,7 +151,7 @@ final class SimulatedConnection extends FramedConnection {
     accepted.peer = this;
     accepted.pendingAcceptor = listener.acceptor();
     peer = listener.network().addConnection(accepted);
-    establish(listener.network().getCertificateName(), null);
+    establishConnection(listener.network().getCertificateName(), null);
     return 1;
   }
 }

@@ -107,8 +107,8 @@ public final class Simulation {
     delayByRoute.put(new Route(sourceHost, targetHost), new Delay(fixedNs, jitterNs));
   }
 
-  /** Blocks both directions between two hosts until {@link #heal()}. */
-  public void partition(String firstHost, String secondHost) {
+  /** Blocks both directions between two hosts until {@link #healPartitions()}. */
+  public void partitionHosts(String firstHost, String secondHost) {
     partitionOneWay(firstHost, secondHost);
     partitionOneWay(secondHost, firstHost);
   }
@@ -118,13 +118,13 @@ public final class Simulation {
     blockedRoutes.add(new Route(sourceHost, targetHost));
   }
 
-  /** Blocks all traffic between {@code host} and other hosts until {@link #heal()}. */
-  public void isolate(String host) {
-    partition(host, "*");
+  /** Blocks all traffic between {@code host} and other hosts until {@link #healPartitions()}. */
+  public void isolateHost(String host) {
+    partitionHosts(host, "*");
   }
 
   /** Ends all partitions. */
-  public void heal() {
+  public void healPartitions() {
     blockedRoutes.clear();
   }
 

@@ -53,7 +53,7 @@ public final class TransportBenchmark {
     long periodNs = TimeUnit.MICROSECONDS.toNanos(Long.parseLong(args[3]));
     String result =
         new TransportBenchmark(Integer.parseInt(args[2]), periodNs)
-            .measure(
+            .measureThroughput(
                 isTls ? Security.forServer(material) : Security.PLAIN,
                 isTls ? Security.forClient(material, NODE_NAME) : Security.PLAIN,
                 Integer.parseInt(args[1]),
@@ -61,7 +61,8 @@ public final class TransportBenchmark {
     System.out.println(String.join(" ", args) + ": " + result);
   }
 
-  private String measure(Security server, Security client, int connectionCount, IdlePolicy policy) {
+  private String measureThroughput(
+      Security server, Security client, int connectionCount, IdlePolicy policy) {
     Network receiver = new NioNetwork();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     InetSocketAddress address =

@@ -1,6 +1,5 @@
 package org.bilbrook.bench.acceptance;
 
-import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.bilbrook.transport.Poller;
 
 /**
  * Injects faults that the service claims to tolerate. One thread targets the replicas, and waits

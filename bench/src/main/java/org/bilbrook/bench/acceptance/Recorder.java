@@ -1,6 +1,5 @@
 package org.bilbrook.bench.acceptance;
 
-import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.transport.Poller;
 
 /**
  * Drives gateways, a publisher and participants against a cluster, and records what they send and

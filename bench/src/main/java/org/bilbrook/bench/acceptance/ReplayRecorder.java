@@ -1,6 +1,5 @@
 package org.bilbrook.bench.acceptance;
 
-import org.bilbrook.transport.Poller;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.transport.Poller;
 
 /** A new participant that stores the whole feed, as the service has it after the last fault. */
 final class ReplayRecorder implements FeedListener {

@@ -58,21 +58,21 @@ final class BatchTable {
     while (getEnd() <= batchNumber) {
       records.append();
       for (Field field : FIELDS) {
-        set(getEnd() - 1, field, field.initialValue);
+        setField(getEnd() - 1, field, field.initialValue);
       }
     }
     return true;
   }
 
-  long get(long batchNumber, Field field) {
+  long getField(long batchNumber, Field field) {
     return records.getLong(batchNumber, field.offset);
   }
 
-  void set(long batchNumber, Field field, long value) {
+  void setField(long batchNumber, Field field, long value) {
     records.putLong(batchNumber, field.offset, value);
   }
 
-  void lower(long batchNumber, Field field, long value) {
-    set(batchNumber, field, Math.min(value, get(batchNumber, field)));
+  void lowerField(long batchNumber, Field field, long value) {
+    setField(batchNumber, field, Math.min(value, getField(batchNumber, field)));
   }
 }

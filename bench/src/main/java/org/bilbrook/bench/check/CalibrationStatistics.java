@@ -39,7 +39,7 @@ final class CalibrationStatistics {
     windowStart = windowEnd;
   }
 
-  void record(SequencedOrder order) {
+  void recordOrder(SequencedOrder order) {
     ResidualDistribution[] current = distributions;
     if (current == null) {
       return;

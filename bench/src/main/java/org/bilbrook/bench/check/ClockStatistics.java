@@ -53,7 +53,7 @@ final class ClockStatistics {
   }
 
   /** Records a measured order. */
-  void record(SequencedOrder order) {
+  void recordOrder(SequencedOrder order) {
     if (order.isHealthy && order.reportedBoundNs > 0) {
       long scaledRatio = order.declaredBoundNs * RATIO_SCALE / order.reportedBoundNs;
       boundRatios.recordValue(Math.clamp(scaledRatio, 0, MAX_SCALED_RATIO));

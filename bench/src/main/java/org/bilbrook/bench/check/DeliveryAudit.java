@@ -78,13 +78,13 @@ final class DeliveryAudit implements DeliveryRecorder {
       long earlyAllowanceNs,
       long nowNs) {
     ParticipantProgress participant = participants[participantIndex];
-    participant.advance(batchNumber, firstSequence, recordCount);
+    participant.advancePosition(batchNumber, firstSequence, recordCount);
     lastEventTimeNs = Math.max(lastEventTimeNs, nowNs);
     if (!compareCopy(batchNumber, recordCount, digest)) {
       return;
     }
-    batches.lower(batchNumber, FIRST_DELIVERY, nowNs);
-    participant.recordLiveness(late, batches.get(batchNumber, FIRST_DELIVERY), nowNs);
+    batches.lowerField(batchNumber, FIRST_DELIVERY, nowNs);
+    participant.recordLiveness(late, batches.getField(batchNumber, FIRST_DELIVERY), nowNs);
     checkReleaseTime(participantIndex, batchNumber, releaseTimeNs, earlyAllowanceNs, nowNs);
     if (participant.isHealthy() && periods.isMeasured(nowNs)) {
       healthyDeliveryCount++;
@@ -109,15 +109,15 @@ final class DeliveryAudit implements DeliveryRecorder {
   /** Compares a copy of a batch with the first one seen; returns false for a stray batch number. */
   boolean compareCopy(long batchNumber, int recordCount, long digest) {
     if (!batches.extendTo(batchNumber)) {
-      violations.add(Violation.GAP, "batch number %d is far from all others", batchNumber);
+      violations.addViolation(Violation.GAP, "batch number %d is far from all others", batchNumber);
       return false;
     }
-    if (batches.get(batchNumber, RECORD_COUNT) < 0) {
-      batches.set(batchNumber, RECORD_COUNT, recordCount);
-      batches.set(batchNumber, DIGEST, digest);
-    } else if (batches.get(batchNumber, DIGEST) != digest
-        || batches.get(batchNumber, RECORD_COUNT) != recordCount) {
-      violations.add(Violation.DIVERGENT, "two copies of batch %d differ", batchNumber);
+    if (batches.getField(batchNumber, RECORD_COUNT) < 0) {
+      batches.setField(batchNumber, RECORD_COUNT, recordCount);
+      batches.setField(batchNumber, DIGEST, digest);
+    } else if (batches.getField(batchNumber, DIGEST) != digest
+        || batches.getField(batchNumber, RECORD_COUNT) != recordCount) {
+      violations.addViolation(Violation.DIVERGENT, "two copies of batch %d differ", batchNumber);
     }
     return true;
   }
@@ -159,7 +159,7 @@ final class DeliveryAudit implements DeliveryRecorder {
     } else if (lastNs == RunFacts.NEVER) {
       spread.recordInfinite(firstNs, firstNs);
     } else {
-      spread.record(firstNs, lastNs);
+      spread.recordDuration(firstNs, lastNs);
       if (periods.isMeasured(firstNs) && !periods.overlapsFaultWindow(firstNs, lastNs)) {
         leads.recordBatch(batch.deliveryTimesNs);
       }
@@ -168,12 +168,12 @@ final class DeliveryAudit implements DeliveryRecorder {
   }
 
   long getFirstDeliveryNs(long batchNumber) {
-    return batches.get(batchNumber, FIRST_DELIVERY);
+    return batches.getField(batchNumber, FIRST_DELIVERY);
   }
 
   /** Returns the release time in true time, or NEVER if no delivery carried one. */
   long getReleaseTimeNs(long batchNumber) {
-    return batches.get(batchNumber, RELEASE_TIME);
+    return batches.getField(batchNumber, RELEASE_TIME);
   }
 
   /** Returns the true time before which no gateway or replay may learn of the batch. */
@@ -181,20 +181,24 @@ final class DeliveryAudit implements DeliveryRecorder {
     long releaseTimeNs = getReleaseTimeNs(batchNumber);
     return releaseTimeNs == RunFacts.NEVER
         ? Long.MIN_VALUE
-        : releaseTimeNs - batches.get(batchNumber, MIN_EARLY_ALLOWANCE) - facts.timeUncertaintyNs();
+        : releaseTimeNs
+            - batches.getField(batchNumber, MIN_EARLY_ALLOWANCE)
+            - facts.timeUncertaintyNs();
   }
 
   /** Runs the checks that need every delivery, given the sequence range of the recorded feed. */
-  void finish(long firstSequence, long nextSequence) {
+  void finishAudit(long firstSequence, long nextSequence) {
     for (long number : openBatches.keySet().stream().sorted().toList()) {
       closeBatch(number);
     }
     for (long number = batches.getStart(); number < batches.getEnd(); number++) {
-      if (batches.get(number, FIRST_UNTIMED_DELIVERY) < getEarliestDisclosureNs(number)) {
-        violations.add(Violation.EARLY_RELEASE, "batch %d was replayed before its release", number);
+      if (batches.getField(number, FIRST_UNTIMED_DELIVERY) < getEarliestDisclosureNs(number)) {
+        violations.addViolation(
+            Violation.EARLY_RELEASE, "batch %d was replayed before its release", number);
       }
-      if (isTooLate(number, batches.get(number, LAST_UNMARKED_DELIVERY))) {
-        violations.add(Violation.UNMARKED_LATE, "batch %d was late without the mark", number);
+      if (isTooLate(number, batches.getField(number, LAST_UNMARKED_DELIVERY))) {
+        violations.addViolation(
+            Violation.UNMARKED_LATE, "batch %d was late without the mark", number);
       }
     }
     for (int i = 0; i < participants.length && firstSequence < nextSequence; i++) {
@@ -202,7 +206,7 @@ final class DeliveryAudit implements DeliveryRecorder {
       boolean hasStarted = participant.getFirstSequence() != Long.MAX_VALUE;
       if ((hasStarted && participant.getFirstSequence() > firstSequence)
           || (participant.isHealthy() && participant.getNextSequence() < nextSequence)) {
-        violations.add(
+        violations.addViolation(
             Violation.GAP,
             "participant %d got sequences [%d, %d) of [%d, %d)",
             i,
@@ -246,14 +250,14 @@ final class DeliveryAudit implements DeliveryRecorder {
   private void checkReleaseTime(
       int participantIndex, long batchNumber, long releaseTimeNs, long allowanceNs, long nowNs) {
     if (releaseTimeNs == 0) {
-      batches.lower(batchNumber, FIRST_UNTIMED_DELIVERY, nowNs + allowanceNs);
+      batches.lowerField(batchNumber, FIRST_UNTIMED_DELIVERY, nowNs + allowanceNs);
       return;
     }
     long trueReleaseTimeNs = releaseTimeNs - facts.marketTimeOffsetNs();
-    batches.lower(batchNumber, RELEASE_TIME, trueReleaseTimeNs);
-    batches.lower(batchNumber, MIN_EARLY_ALLOWANCE, allowanceNs);
+    batches.lowerField(batchNumber, RELEASE_TIME, trueReleaseTimeNs);
+    batches.lowerField(batchNumber, MIN_EARLY_ALLOWANCE, allowanceNs);
     if (nowNs + allowanceNs + facts.timeUncertaintyNs() < trueReleaseTimeNs) {
-      violations.add(
+      violations.addViolation(
           Violation.EARLY_RELEASE,
           "participant %d got batch %d %d ns before its release time, with an allowance of %d ns",
           participantIndex,
@@ -265,16 +269,16 @@ final class DeliveryAudit implements DeliveryRecorder {
 
   private void checkUnmarkedDelivery(int participantIndex, long batchNumber, long timeNs) {
     if (isTooLate(batchNumber, timeNs)) {
-      violations.add(
+      violations.addViolation(
           Violation.UNMARKED_LATE,
           "participant %d got batch %d unmarked, %d ns after its first delivery, at %.3f s",
           participantIndex,
           batchNumber,
           timeNs - getFirstDeliveryNs(batchNumber),
           periods.toSeconds(timeNs));
-    } else if (timeNs > batches.get(batchNumber, LAST_UNMARKED_DELIVERY)) {
+    } else if (timeNs > batches.getField(batchNumber, LAST_UNMARKED_DELIVERY)) {
       // An earlier first delivery may still be recorded.
-      batches.set(batchNumber, LAST_UNMARKED_DELIVERY, timeNs);
+      batches.setField(batchNumber, LAST_UNMARKED_DELIVERY, timeNs);
     }
   }
 

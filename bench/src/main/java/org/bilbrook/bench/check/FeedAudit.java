@@ -115,10 +115,10 @@ final class FeedAudit {
   }
 
   /** Completes all audits once every event is processed. */
-  void finish() {
-    races.finish();
-    gateways.finish();
-    deliveries.finish(firstSequence, nextSequence);
+  void finishAudit() {
+    races.finishRaces();
+    gateways.finishAudit();
+    deliveries.finishAudit(firstSequence, nextSequence);
   }
 
   TrueTimeCheck getTrueTime() {
@@ -172,7 +172,7 @@ final class FeedAudit {
     if (firstSequence == Long.MAX_VALUE) {
       firstSequence = batch.getFirstSequence();
     } else if (batchNumber != nextBatchNumber || batch.getFirstSequence() != nextSequence) {
-      violations.add(
+      violations.addViolation(
           Violation.GAP,
           "the feed has batch %d at sequence %d, expected batch %d at sequence %d",
           batchNumber,
@@ -226,7 +226,7 @@ final class FeedAudit {
         return false;
       }
     }
-    violations.add(
+    violations.addViolation(
         Violation.DUPLICATED,
         "sequence %d matches no recent order of gateway %d",
         order.sequence,
@@ -240,23 +240,23 @@ final class FeedAudit {
     order.penaltyNs = penaltiesNs[order.gatewayId];
     oldestOrderNs = Math.min(oldestOrderNs, trueTimeNs);
     newestOrderNs = Math.max(newestOrderNs, trueTimeNs);
-    trueTime.check(order);
+    trueTime.checkOrder(order);
     boolean isBaseLoad = order.raceId == GatewayRecorder.NO_RACE;
-    boolean isInMeasuredRace = !isBaseLoad && races.record(order);
+    boolean isInMeasuredRace = !isBaseLoad && races.recordOrder(order);
     if (sample != null) {
-      sample.write(order, isInMeasuredRace);
+      sample.writeSample(order, isInMeasuredRace);
     }
     if (!periods.isMeasured(trueTimeNs)) {
       return;
     }
     if (lastDeliveryNs != RunFacts.NEVER) {
-      latency.record(trueTimeNs, lastDeliveryNs);
+      latency.recordDuration(trueTimeNs, lastDeliveryNs);
     } else if (deliveries.hasHealthyParticipants()) {
       latency.recordInfinite(trueTimeNs, trueTimeNs);
     }
-    clocks.record(order);
+    clocks.recordOrder(order);
     if (isBaseLoad && order.isHealthy) {
-      calibration.record(order);
+      calibration.recordOrder(order);
     }
   }
 }

@@ -114,7 +114,7 @@ final class GatewayAudit implements GatewayRecorder {
       getCounts(trueTimeNs).acknowledged++;
       recordOutcome(gatewayId, trueTimeNs, nowNs, acknowledgedBySecond);
       if (gateway.isHealthy) {
-        acknowledgementLatency.record(trueTimeNs, nowNs);
+        acknowledgementLatency.recordDuration(trueTimeNs, nowNs);
       }
     }
   }
@@ -160,7 +160,7 @@ final class GatewayAudit implements GatewayRecorder {
   public void flush() {}
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
-  void finish() {
+  void finishAudit() {
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       Gateway gateway = gateways[gatewayId];
       OrderLedger ledger = gateway.ledger;
@@ -208,11 +208,11 @@ final class GatewayAudit implements GatewayRecorder {
 
   /** An order of the warm-up that never gets an outcome is unresolved in both results. */
   Report.Orders summarizeMeasuredOrders() {
-    return summarize(measured, measured.unresolved + warmUp.unresolved);
+    return summarizeCounts(measured, measured.unresolved + warmUp.unresolved);
   }
 
   Report.Orders summarizeWarmUpOrders() {
-    return summarize(warmUp, warmUp.unresolved);
+    return summarizeCounts(warmUp, warmUp.unresolved);
   }
 
   @Nullable Double getHealthyRefusalShare() {
@@ -267,7 +267,7 @@ final class GatewayAudit implements GatewayRecorder {
     return trueTimeNs < facts.measurementStartNs() ? warmUp : measured;
   }
 
-  private static Report.Orders summarize(Counts counts, long unresolvedCount) {
+  private static Report.Orders summarizeCounts(Counts counts, long unresolvedCount) {
     Map<String, Long> refusedByReason = new TreeMap<>();
     counts.refusedByReason.forEach((reason, count) -> refusedByReason.put(reason, count.get()));
     return new Report.Orders(

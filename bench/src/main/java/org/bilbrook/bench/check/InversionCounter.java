@@ -27,7 +27,7 @@ final class InversionCounter {
   }
 
   /** Appends an interval, and returns the number of inverted pairs that it completes. */
-  int add(long start, long end) {
+  int addInterval(long start, long end) {
     int count = maxStart > end ? Math.max(1, countStartsAfter(end)) : 0;
     pairCount += count;
     maxStart = Math.max(maxStart, start);

@@ -137,7 +137,8 @@ final class OrderLedger {
       return false;
     }
     if (isSequenced(gatewaySequence)) {
-      report(Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
+      reportViolation(
+          Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
     }
     return true;
   }
@@ -147,11 +148,12 @@ final class OrderLedger {
     repeatableOutcomeLimit = outcomeCursor;
     for (long i = Math.max(nextGatewaySequence, getStart()); i < getEnd(); i++) {
       if ((getFlags(i) & ACKNOWLEDGED) != 0) {
-        report(Violation.LOST, i, "was acknowledged, but a later logon reuses its number");
+        reportViolation(Violation.LOST, i, "was acknowledged, but a later logon reuses its number");
       } else if ((getFlags(i) & REFUSED) != 0) {
-        report(Violation.DUPLICATED, i, "was refused, but a later logon reuses its number");
+        reportViolation(
+            Violation.DUPLICATED, i, "was refused, but a later logon reuses its number");
       } else if (isSequenced(i)) {
-        report(Violation.REFUSED_BUT_SEQUENCED, i, "is in the feed but was fenced");
+        reportViolation(Violation.REFUSED_BUT_SEQUENCED, i, "is in the feed but was fenced");
       }
     }
     if (nextGatewaySequence < getEnd()) {
@@ -200,20 +202,23 @@ final class OrderLedger {
   boolean addFeedRecord(long gatewaySequence, SequencedOrder record, DirectBuffer batch) {
     int flags = getFlags(gatewaySequence);
     if ((flags & SEQUENCED) != 0) {
-      report(Violation.DUPLICATED, gatewaySequence, "is in the feed again at " + record.sequence);
+      reportViolation(
+          Violation.DUPLICATED, gatewaySequence, "is in the feed again at " + record.sequence);
       return false;
     }
     setFlags(gatewaySequence, flags | SEQUENCED);
     if (gatewaySequence < feedCursor) {
-      report(Violation.GATEWAY_SEQUENCE, gatewaySequence, "is in the feed after a later order");
+      reportViolation(
+          Violation.GATEWAY_SEQUENCE, gatewaySequence, "is in the feed after a later order");
     }
     feedCursor = Math.max(feedCursor, gatewaySequence + 1);
     if (record.payloadLength < MIN_UNIQUE_PAYLOAD_LENGTH
         && !hasPayload(gatewaySequence, record, batch)) {
-      report(Violation.LOST, gatewaySequence, "has another payload in the feed");
+      reportViolation(Violation.LOST, gatewaySequence, "has another payload in the feed");
     }
     if ((flags & REFUSED) != 0) {
-      report(Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
+      reportViolation(
+          Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
     } else if ((flags & ACKNOWLEDGED) != 0) {
       compareWithStored(gatewaySequence, record.sequence, record.declaredBoundNs);
       checkReleaseTime(
@@ -249,7 +254,8 @@ final class OrderLedger {
 
   private void startAt(long gatewaySequence) {
     if (getStart() != getEnd()) {
-      report(Violation.GATEWAY_SEQUENCE, gatewaySequence, "was submitted, expected " + getEnd());
+      reportViolation(
+          Violation.GATEWAY_SEQUENCE, gatewaySequence, "was submitted, expected " + getEnd());
       checkRemainingOrders();
     }
     orders.setRange(gatewaySequence, gatewaySequence);
@@ -274,21 +280,23 @@ final class OrderLedger {
   private boolean addOutcome(long gatewaySequence, int outcome, long sequence) {
     if (!orders.contains(gatewaySequence)) {
       if (gatewaySequence >= repeatableOutcomeLimit) {
-        report(Violation.DUPLICATED, gatewaySequence, "has an outcome but is not outstanding");
+        reportViolation(
+            Violation.DUPLICATED, gatewaySequence, "has an outcome but is not outstanding");
       }
       return false;
     }
     int flags = getFlags(gatewaySequence);
     if ((flags & RESOLVED) != 0) {
       if ((flags & outcome) == 0 || gatewaySequence >= repeatableOutcomeLimit) {
-        report(Violation.DUPLICATED, gatewaySequence, "has a second outcome");
+        reportViolation(Violation.DUPLICATED, gatewaySequence, "has a second outcome");
       } else if (outcome == ACKNOWLEDGED && orders.getLong(gatewaySequence, SEQUENCE) != sequence) {
-        report(Violation.MOVED, gatewaySequence, "was acknowledged again at " + sequence);
+        reportViolation(Violation.MOVED, gatewaySequence, "was acknowledged again at " + sequence);
       }
       return false;
     }
     if (gatewaySequence > outcomeCursor) {
-      report(Violation.GATEWAY_SEQUENCE, gatewaySequence, "has an outcome before " + outcomeCursor);
+      reportViolation(
+          Violation.GATEWAY_SEQUENCE, gatewaySequence, "has an outcome before " + outcomeCursor);
     }
     outcomeCursor = Math.max(outcomeCursor, gatewaySequence + 1);
     setFlags(gatewaySequence, flags | outcome);
@@ -309,12 +317,12 @@ final class OrderLedger {
             .getBuffer(gatewaySequence)
             .getInt(orders.getOffset(gatewaySequence) + DECLARED_BOUND);
     if (storedSequence != sequence) {
-      report(
+      reportViolation(
           Violation.MOVED,
           gatewaySequence,
           "has sequences " + storedSequence + " and " + sequence + " in acknowledgement and feed");
     } else if (storedBoundNs != boundNs) {
-      report(
+      reportViolation(
           Violation.DIVERGENT,
           gatewaySequence,
           "has bounds " + storedBoundNs + " and " + boundNs + " ns in acknowledgement and feed");
@@ -323,7 +331,7 @@ final class OrderLedger {
 
   private void checkReleaseTime(long gatewaySequence, long acknowledgedNs, long earliestNs) {
     if (acknowledgedNs < earliestNs) {
-      report(
+      reportViolation(
           Violation.EARLY_RELEASE,
           gatewaySequence,
           "was acknowledged " + (earliestNs - acknowledgedNs) + " ns before its batch's release");
@@ -333,7 +341,7 @@ final class OrderLedger {
   private void checkNotLost(long gatewaySequence) {
     if ((getFlags(gatewaySequence) & (ACKNOWLEDGED | SEQUENCED)) == ACKNOWLEDGED) {
       long sequence = orders.getLong(gatewaySequence, SEQUENCE);
-      report(
+      reportViolation(
           Violation.LOST, gatewaySequence, "acknowledged at " + sequence + " is not in the feed");
     }
   }
@@ -342,7 +350,7 @@ final class OrderLedger {
     int offset = orders.getOffset(gatewaySequence);
     UnsafeBuffer buffer = orders.getBuffer(gatewaySequence);
     return buffer.getShort(offset + PAYLOAD_LENGTH) == record.payloadLength
-        && OrderPayloads.matches(
+        && OrderPayloads.matchesPayload(
             gatewayId,
             buffer.getLong(offset + ORDER_INDEX),
             batch,
@@ -365,7 +373,8 @@ final class OrderLedger {
         .putShort(orders.getOffset(gatewaySequence) + FLAGS, (short) flags);
   }
 
-  private void report(Violation violation, long gatewaySequence, String finding) {
-    violations.add(violation, "gateway %d order %d %s", gatewayId, gatewaySequence, finding);
+  private void reportViolation(Violation violation, long gatewaySequence, String finding) {
+    violations.addViolation(
+        violation, "gateway %d order %d %s", gatewayId, gatewaySequence, finding);
   }
 }

@@ -41,13 +41,14 @@ final class ParticipantProgress {
     return nextSequence;
   }
 
-  void advance(long batchNumber, long batchFirstSequence, int recordCount) {
+  void advancePosition(long batchNumber, long batchFirstSequence, int recordCount) {
     if (firstSequence == Long.MAX_VALUE) {
       firstSequence = batchFirstSequence;
     } else if (batchNumber < nextBatchNumber && recordCount > 0) {
-      violations.add(Violation.DUPLICATED, "participant %d got batch %d again", index, batchNumber);
+      violations.addViolation(
+          Violation.DUPLICATED, "participant %d got batch %d again", index, batchNumber);
     } else if (batchNumber > nextBatchNumber || batchFirstSequence != nextSequence) {
-      violations.add(
+      violations.addViolation(
           Violation.GAP,
           "participant %d got batch %d at sequence %d, expected batch %d at sequence %d",
           index,

@@ -63,7 +63,7 @@ final class ProbabilityCheck {
       uncheckedOrderCount += batch.getOrderCount();
       return;
     } else if (batch.getModelVersion() != modelVersion) {
-      violations.add(
+      violations.addViolation(
           Violation.PROBABILITY,
           "batch %d names model %d, but the last published model is %d",
           batch.getBatchNumber(),
@@ -139,7 +139,7 @@ final class ProbabilityCheck {
       safeGapsNs[pairIndex] = (int) Math.max(gapNs, Integer.MIN_VALUE);
       return true;
     }
-    violations.add(
+    violations.addViolation(
         Violation.PROBABILITY,
         "sequence %d (gateway %d) follows %s of gateway %d by %d ns, but is first with probability"
             + " %.4f, above %.4f, under model %d",

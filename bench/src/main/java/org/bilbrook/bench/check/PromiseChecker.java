@@ -90,8 +90,8 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     if (cause != null) {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
-    audits.feed().finish();
-    return audits.assemble();
+    audits.feed().finishAudit();
+    return audits.assembleReport();
   }
 
   @Override

@@ -50,7 +50,7 @@ final class RaceStatistics {
   }
 
   /** Returns whether the order's race is measured; its first sequenced order decides that. */
-  boolean record(SequencedOrder order) {
+  boolean recordOrder(SequencedOrder order) {
     Race race = raceById.get(order.raceId);
     if (race == null) {
       while (!openRaces.isEmpty()
@@ -68,7 +68,7 @@ final class RaceStatistics {
     return periods.isMeasured(race.timeNs);
   }
 
-  void finish() {
+  void finishRaces() {
     while (!openRaces.isEmpty()) {
       closeOldestRace();
     }

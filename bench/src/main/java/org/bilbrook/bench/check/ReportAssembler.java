@@ -14,7 +14,7 @@ record ReportAssembler(
     ProbabilityCheck probabilities,
     DurationSeries latency) {
 
-  Report assemble() {
+  Report assembleReport() {
     double durationS = new RunPeriods(facts).toSeconds(facts.measurementEndNs());
     Report.Orders orders = gateways.summarizeMeasuredOrders();
     List<Report.Detection> detections = listDetections();
@@ -28,9 +28,9 @@ record ReportAssembler(
         feed.getTrueTime().getReportedBoundInversionCount(),
         gateways.getHealthyRefusalShare(),
         gateways.getMaxHealthyRefusalShare(),
-        new Report.Latency(latency.summarize(), latency.getWorstSecondP99Us()),
-        gateways.getAcknowledgementLatency().summarize(),
-        deliveries.getSpread().summarize(),
+        new Report.Latency(latency.summarizeDurations(), latency.getWorstSecondP99Us()),
+        gateways.getAcknowledgementLatency().summarizeDurations(),
+        deliveries.getSpread().summarizeDurations(),
         Ratios.findMax(leadsUs),
         deliveries.getHealthyLateShare(),
         summarizeFairness(),
@@ -53,7 +53,7 @@ record ReportAssembler(
             gateways.summarizeWarmUpOrders(),
             countFalseFlags(Long.MIN_VALUE, facts.measurementStartNs()),
             violations.getExamples(),
-            feed.getStages().summarize(),
+            feed.getStages().summarizeStages(),
             listFaults(),
             detections,
             listSeconds(),

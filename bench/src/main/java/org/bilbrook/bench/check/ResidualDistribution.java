@@ -59,7 +59,7 @@ final class ResidualDistribution {
       while (passedKnotCount <= SEGMENT_COUNT && other.knotsNs[passedKnotCount] <= xNs) {
         passedKnotCount++;
       }
-      double integral = passedKnotCount == 0 ? 0 : other.integrate(passedKnotCount - 1, xNs);
+      double integral = passedKnotCount == 0 ? 0 : other.integrateSegment(passedKnotCount - 1, xNs);
       if (i > 0) {
         sum += (integral - previousIntegral) * densities[i - 1];
       }
@@ -68,7 +68,7 @@ final class ResidualDistribution {
     return sum / (SEGMENT_COUNT * SEGMENT_COUNT);
   }
 
-  private double integrate(int knotIndex, double xNs) {
+  private double integrateSegment(int knotIndex, double xNs) {
     double distanceNs = xNs - knotsNs[knotIndex];
     double density = knotIndex < SEGMENT_COUNT ? densities[knotIndex] : 0;
     return integrals[knotIndex] + distanceNs * (knotIndex + 0.5 * distanceNs * density);

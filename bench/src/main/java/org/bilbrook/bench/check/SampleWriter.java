@@ -47,7 +47,7 @@ final class SampleWriter {
     }
   }
 
-  void write(SequencedOrder order, boolean isInMeasuredRace) {
+  void writeSample(SequencedOrder order, boolean isInMeasuredRace) {
     if (!isInMeasuredRace) {
       baseLoadOrderCount += order.raceId == GatewayRecorder.NO_RACE ? 1 : 0;
       if (!hasStarted || remainingRowCount == 0) {

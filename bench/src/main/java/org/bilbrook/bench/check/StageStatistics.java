@@ -45,12 +45,14 @@ final class StageStatistics {
     return batchCount;
   }
 
-  Map<String, Report.Percentiles> summarize() {
+  Map<String, Report.Percentiles> summarizeStages() {
     Map<String, Report.Percentiles> stages = new LinkedHashMap<>();
-    stages.put("oldest_to_newest_order", DurationSeries.summarize(batchSpan));
-    stages.put("newest_order_to_release", DurationSeries.summarize(newestOrderToRelease));
-    stages.put("release_to_first_delivery", DurationSeries.summarize(releaseToFirstDelivery));
-    stages.put("release_to_last_delivery", DurationSeries.summarize(releaseToLastDelivery));
+    stages.put("oldest_to_newest_order", DurationSeries.summarizeDurations(batchSpan));
+    stages.put("newest_order_to_release", DurationSeries.summarizeDurations(newestOrderToRelease));
+    stages.put(
+        "release_to_first_delivery", DurationSeries.summarizeDurations(releaseToFirstDelivery));
+    stages.put(
+        "release_to_last_delivery", DurationSeries.summarizeDurations(releaseToLastDelivery));
     return stages;
   }
 }

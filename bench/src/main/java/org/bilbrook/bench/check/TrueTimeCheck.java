@@ -37,12 +37,12 @@ final class TrueTimeCheck {
     return reported.getPairCount();
   }
 
-  void check(SequencedOrder order) {
+  void checkOrder(SequencedOrder order) {
     long trueTimeNs = order.trueTimeNs;
     long startNs = trueTimeNs - order.declaredBoundNs;
     long endNs = trueTimeNs + order.declaredBoundNs + uncertaintyNs;
     if (hasMisreportingGateway) {
-      declaredWithExempt.add(startNs, endNs);
+      declaredWithExempt.addInterval(startNs, endNs);
     }
     if (!order.isExemptFromTrueTime) {
       checkDeclaredBound(order, startNs, endNs);
@@ -50,14 +50,14 @@ final class TrueTimeCheck {
     // After an undeclared event the report is false, even if one stamp happens to be within it.
     if (trueTimeNs < misreportingStartNs[order.gatewayId]
         && Math.abs(order.stampNs - trueTimeNs) <= order.reportedBoundNs) {
-      reported.add(
+      reported.addInterval(
           trueTimeNs - order.reportedBoundNs, trueTimeNs + order.reportedBoundNs + uncertaintyNs);
     }
   }
 
   private void checkDeclaredBound(SequencedOrder order, long startNs, long endNs) {
     boolean isLatest = declared.isLatestStart(startNs);
-    int pairCount = declared.add(startNs, endNs);
+    int pairCount = declared.addInterval(startNs, endNs);
     if (pairCount > 0) {
       violations.addAll(
           Violation.TRUE_TIME,

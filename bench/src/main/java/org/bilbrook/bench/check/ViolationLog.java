@@ -14,7 +14,7 @@ final class ViolationLog {
   private final Map<Violation, Long> counts = new EnumMap<>(Violation.class);
   private final Map<String, List<String>> examples = new LinkedHashMap<>();
 
-  void add(Violation violation, String format, Object... arguments) {
+  void addViolation(Violation violation, String format, Object... arguments) {
     addAll(violation, 1, format, arguments);
   }
 

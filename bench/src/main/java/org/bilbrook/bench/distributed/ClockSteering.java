@@ -87,7 +87,7 @@ final class ClockSteering {
         latest.referenceNs() + elapsedNs + Math.round(regression.predict((double) elapsedNs));
     long errorNs = targetNs - clock.toTrueTimeNs(hostNs);
     if (!isLocked) {
-      clock.step(errorNs);
+      clock.stepClock(errorNs);
       errorNs = 0;
     }
     recordError(latest);

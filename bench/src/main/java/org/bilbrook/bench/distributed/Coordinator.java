@@ -57,7 +57,8 @@ public final class Coordinator {
    * Registers the scenario's firms, serves {@code processCount} load processes at {@code address},
    * and checks their recordings.
    */
-  public RunResult run(InetSocketAddress address, int processCount, @Nullable Path sampleFile)
+  public RunResult runScenario(
+      InetSocketAddress address, int processCount, @Nullable Path sampleFile)
       throws IOException, InterruptedException {
     output.println("Waiting for the cluster, and registering the scenario's firms");
     try (AdminClient adminClient = AdminClient.open(cluster)) {
@@ -74,13 +75,13 @@ public final class Coordinator {
           new CoordinatorServer(address, security, processCount, clock, directory.getPath())) {
         output.println("Waiting for " + processCount + " load processes");
         List<Logons> logons =
-            Futures.await(server.getAllLogons(), Futures.START_TIMEOUT, "the load processes");
+            Futures.awaitResult(server.getAllLogons(), Futures.START_TIMEOUT, "the load processes");
         RunPlan plan = createPlan(logons, clock);
         server.publishPlan(plan);
         output.println("Running " + scenario.name() + "; the load processes print the progress");
         Duration runDuration = Duration.ofNanos(scenario.warmupNs() + scenario.durationNs());
         List<Upload> uploads =
-            Futures.await(
+            Futures.awaitResult(
                 server.getAllUploads(), runDuration.plus(Futures.UPLOAD_TIMEOUT), "the recordings");
         output.println("Checking the recordings");
         return checkRecordings(plan, uploads, marketTime.getUncertaintyNs(), sampleFile);
@@ -164,9 +165,10 @@ public final class Coordinator {
     long secondNs = uncertaintiesNs.size() > 1 ? uncertaintiesNs.get(1) : 0;
     long uncertaintyNs = uncertaintiesNs.getFirst() + Math.max(secondNs, marketUncertaintyNs);
     long spreadTargetNs = cluster.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-    RunFacts facts = new RunFactsBuilder(workload, plan).build(spreadTargetNs, 0, uncertaintyNs);
+    RunFacts facts =
+        new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, uncertaintyNs);
     try (var checker = new PromiseChecker(facts, sampleFile)) {
-      RecordingSet.replay(
+      RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
       List<String> lines = new ArrayList<>();
       uploads.forEach(upload -> describeUpload(upload, lines));

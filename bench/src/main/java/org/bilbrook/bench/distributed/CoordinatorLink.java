@@ -59,19 +59,24 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
     link = new ReconnectingLink(network, address, security, session);
     eventLoop =
         EventLoop.start(
-            session.roleName(), network, IdlePolicy.BLOCKING, this::fail, List.of(link, session));
+            session.roleName(),
+            network,
+            IdlePolicy.BLOCKING,
+            this::failLink,
+            List.of(link, session));
   }
 
   /** Waits until the true clock follows the coordinator's. */
   void awaitClockLock() throws IOException, InterruptedException {
-    Futures.await(clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress());
+    Futures.awaitResult(
+        clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress());
   }
 
   /** Reports this process's clients, and waits until those of all processes have logged on. */
   RunPlan awaitPlan(Logons logons) throws IOException, InterruptedException {
     withConnection(
         connection -> CoordinationCodec.sendJson(connection, CoordinationCodec.LOGONS, logons));
-    return Futures.await(plan, Futures.START_TIMEOUT, "the other load processes");
+    return Futures.awaitResult(plan, Futures.START_TIMEOUT, "the other load processes");
   }
 
   /** Publishes how far this process has drained, and returns whether all processes have. */
@@ -97,7 +102,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   }
 
   /** Sends the recordings and the summary, and waits until the coordinator has them. */
-  void upload(List<Path> files, List<String> summaryLines)
+  void uploadRecordings(List<Path> files, List<String> summaryLines)
       throws IOException, InterruptedException {
     var summary = new Summary(steering.getUncertaintyNs(), summaryLines);
     withConnection(
@@ -105,7 +110,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
           pendingFiles.addAll(files);
           pendingSummary = summary;
         });
-    Futures.await(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
+    Futures.awaitResult(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
   }
 
   @Override
@@ -124,7 +129,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
         });
   }
 
-  private void fail(Throwable cause) {
+  private void failLink(Throwable cause) {
     List.of(clockLocked, plan, completed).forEach(future -> future.completeExceptionally(cause));
   }
 
@@ -181,7 +186,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
     @Override
     public void onClosed(Connection connection, String reason) {
       link.close();
-      fail(new IOException("the connection to the coordinator has ended: " + reason));
+      failLink(new IOException("the connection to the coordinator has ended: " + reason));
     }
 
     @Override

@@ -59,7 +59,8 @@ final class CoordinatorServer implements AutoCloseable {
       network.close();
       throw e;
     }
-    eventLoop = EventLoop.start("coordinator", network, IdlePolicy.BLOCKING, this::fail, List.of());
+    eventLoop =
+        EventLoop.start("coordinator", network, IdlePolicy.BLOCKING, this::failRun, List.of());
   }
 
   CompletableFuture<List<Logons>> getAllLogons() {
@@ -93,7 +94,7 @@ final class CoordinatorServer implements AutoCloseable {
     return peers.getLast();
   }
 
-  private void fail(Throwable cause) {
+  private void failRun(Throwable cause) {
     allLogons.completeExceptionally(cause);
     allUploads.completeExceptionally(cause);
   }
@@ -140,7 +141,7 @@ final class CoordinatorServer implements AutoCloseable {
     @Override
     public void onClosed(Connection source, String reason) {
       if (upload == null) {
-        fail(new IOException("the load process on " + host + " has ended early: " + reason));
+        failRun(new IOException("the load process on " + host + " has ended early: " + reason));
       }
     }
 

@@ -19,7 +19,7 @@ final class Futures {
   private Futures() {}
 
   /** {@code expectedEvent} completes the sentence "timed out waiting for ...". */
-  static <T> T await(Future<T> future, Duration timeout, String expectedEvent)
+  static <T> T awaitResult(Future<T> future, Duration timeout, String expectedEvent)
       throws IOException, InterruptedException {
     try {
       return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);

@@ -88,7 +88,7 @@ public final class LoadProcess {
   }
 
   /** Returns once the coordinator at {@code address} has this process's recordings. */
-  public void run(InetSocketAddress address) throws IOException, InterruptedException {
+  public void runLoad(InetSocketAddress address) throws IOException, InterruptedException {
     var clock = new TrueClock();
     Security security =
         Security.forClient(
@@ -134,7 +134,7 @@ public final class LoadProcess {
         session.runLoad(plan, link);
       }
       output.println("Sending the recordings");
-      link.upload(recordings.finish(), session.getSummaryLines());
+      link.uploadRecordings(recordings.finish(), session.getSummaryLines());
     }
   }
 
@@ -157,8 +157,8 @@ public final class LoadProcess {
     List<Credentials> credentials = manager.rotateTokens(names);
     manager.awaitPropagation();
     return new LoadGenerator.Clients(
-        zip(gatewayIds, credentials),
-        zip(participantIndexes, credentials.subList(gatewayIds.size(), credentials.size())),
+        zipEntries(gatewayIds, credentials),
+        zipEntries(participantIndexes, credentials.subList(gatewayIds.size(), credentials.size())),
         FaultPlan.drawNamedParticipants(workload),
         ParticipantSettings.LIVE_END);
   }
@@ -171,7 +171,8 @@ public final class LoadProcess {
         || (assignment.participants() != null && assignment.participants().includes(index));
   }
 
-  private static Map<Integer, Credentials> zip(List<Integer> keys, List<Credentials> values) {
+  private static Map<Integer, Credentials> zipEntries(
+      List<Integer> keys, List<Credentials> values) {
     Map<Integer, Credentials> map = new HashMap<>();
     for (int position = 0; position < keys.size(); position++) {
       map.put(keys.get(position), values.get(position));

@@ -36,7 +36,7 @@ final class MarketTimeFollower implements AutoCloseable {
   }
 
   void awaitLock() throws IOException, InterruptedException {
-    Futures.await(locked, Futures.START_TIMEOUT, "market time");
+    Futures.awaitResult(locked, Futures.START_TIMEOUT, "market time");
   }
 
   long getUncertaintyNs() {

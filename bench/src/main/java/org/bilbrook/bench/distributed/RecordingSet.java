@@ -37,7 +37,7 @@ final class RecordingSet implements RunRecorder, AutoCloseable {
   }
 
   /** Replays {@code files} into {@code recorder} in the order in which the events occurred. */
-  static void replay(List<Path> files, RunRecorder recorder)
+  static void replayRecordings(List<Path> files, RunRecorder recorder)
       throws IOException, InterruptedException {
     List<RecordingReader> readers = new ArrayList<>();
     try {
@@ -78,7 +78,7 @@ final class RecordingSet implements RunRecorder, AutoCloseable {
   /** Completes the files and returns them, after the load threads have stopped. */
   List<Path> finish() throws IOException, InterruptedException {
     for (RecordingWriter writer : writers) {
-      writer.finish();
+      writer.finishRecording();
     }
     return List.copyOf(files);
   }

@@ -162,7 +162,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   }
 
   /** Writes the last block and closes the file, after the recording thread has stopped. */
-  void finish() throws IOException, InterruptedException {
+  void finishRecording() throws IOException, InterruptedException {
     submitBlock();
     for (int count = 0; count < BLOCK_COUNT; count++) {
       block = freeBlocks.take();

@@ -37,7 +37,7 @@ final class DiskImage {
    * that the image lacks. The copies are forced to disk now, or their write-back would delay the
    * replicas during the measurement.
    */
-  void update() throws IOException {
+  void updateImage() throws IOException {
     Files.createDirectories(imageDirectory);
     while (!tryUpdate()) {
       Thread.onSpinWait();
@@ -51,9 +51,9 @@ final class DiskImage {
   }
 
   /** Recreates the absent data directory; without {@code keepsImage}, by moving the image. */
-  void restore(boolean keepsImage) throws IOException {
+  void restoreDisk(boolean keepsImage) throws IOException {
     if (keepsImage) {
-      new DiskImage(imageDirectory, sourceDirectory).update();
+      new DiskImage(imageDirectory, sourceDirectory).updateImage();
     } else {
       Files.move(imageDirectory, sourceDirectory);
     }

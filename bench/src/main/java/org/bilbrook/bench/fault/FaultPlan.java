@@ -40,7 +40,7 @@ public record FaultPlan(List<Entry> entries) {
    * @param ingressNames the ingresses that have gateways
    * @param relayNames the relays that have participants
    */
-  public static FaultPlan draw(
+  public static FaultPlan drawPlan(
       Workload workload, Collection<String> ingressNames, Collection<String> relayNames) {
     Scenario scenario = workload.getScenario();
     List<Entry> entries = new ArrayList<>();
@@ -66,7 +66,7 @@ public record FaultPlan(List<Entry> entries) {
   /** Returns the participants that a fault names, which do not depend on the topology. */
   public static Set<Integer> drawNamedParticipants(Workload workload) {
     Set<Integer> indexes = new HashSet<>();
-    draw(workload, List.of(), List.of()).entries().stream()
+    drawPlan(workload, List.of(), List.of()).entries().stream()
         .filter(entry -> entry.fault().target() == Target.PARTICIPANT)
         .forEach(entry -> indexes.addAll(entry.clientIndexes()));
     return indexes;

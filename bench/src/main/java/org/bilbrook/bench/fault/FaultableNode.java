@@ -29,7 +29,7 @@ final class FaultableNode {
   }
 
   void updateDiskImage() throws IOException {
-    diskImage.update();
+    diskImage.updateImage();
   }
 
   /** Starts a fault without waiting for its effect, so that several nodes fail together. */
@@ -52,7 +52,7 @@ final class FaultableNode {
           Files.createTempDirectory(scratchDirectory, "discarded").resolve("data"));
     }
     if (kind == Fault.Kind.RESTORE_OLD_DISK) {
-      diskImage.restore(keepsImage);
+      diskImage.restoreDisk(keepsImage);
     } else {
       Files.createDirectories(node.getDataDirectory());
     }

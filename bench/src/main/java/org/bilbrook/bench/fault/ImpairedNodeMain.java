@@ -20,7 +20,7 @@ public final class ImpairedNodeMain {
   /** {@code arguments} are those of {@link NodeMain}: the cluster file, then the node's name. */
   public static void main(String[] arguments) throws IOException {
     var flag = new ImpairmentFlag(Path.of(arguments[0]), arguments[1]);
-    NodeMain.run(arguments, network -> new FlaggedNetwork(network, flag));
+    NodeMain.runNode(arguments, network -> new FlaggedNetwork(network, flag));
   }
 
   /** During a partition the real network is not polled, so not even a TLS handshake completes. */

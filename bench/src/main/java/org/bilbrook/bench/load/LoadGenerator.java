@@ -83,13 +83,14 @@ public final class LoadGenerator implements AutoCloseable {
     for (LoadThread<SimulatedParticipant> thread : participantThreads) {
       DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
       thread.setRecorderFlusher(deliveries::flush);
-      thread.execute(
+      thread.executeTask(
           () -> thread.getClients().forEach(client -> client.startRecording(deliveries, feedTap)));
     }
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       GatewayRecorder orders = recorder.createGatewayRecorder();
       thread.setRecorderFlusher(orders::flush);
-      thread.execute(() -> thread.getClients().forEach(client -> client.startRecording(orders)));
+      thread.executeTask(
+          () -> thread.getClients().forEach(client -> client.startRecording(orders)));
     }
     getStatus();
   }
@@ -99,7 +100,7 @@ public final class LoadGenerator implements AutoCloseable {
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);
-      thread.execute(() -> thread.getClients().forEach(SimulatedGateway::startLoad));
+      thread.executeTask(() -> thread.getClients().forEach(SimulatedGateway::startLoad));
     }
   }
 
@@ -109,7 +110,9 @@ public final class LoadGenerator implements AutoCloseable {
         (fault.target() == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
             .get(clientIndex);
     if (placement != null) {
-      placement.thread().execute(() -> placement.client().setFaultActive(fault.kind(), isActive));
+      placement
+          .thread()
+          .executeTask(() -> placement.client().setFaultActive(fault.kind(), isActive));
     }
   }
 

@@ -32,21 +32,21 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
             List.of(new DutyCycle(name)));
   }
 
-  /** Returns the clients, which only a task passed to {@link #execute} may use. */
+  /** Returns the clients, which only a task passed to {@link #executeTask} may use. */
   List<C> getClients() {
     return clients;
   }
 
   /** Sets the action that publishes recorded events. */
   void setRecorderFlusher(Runnable flusher) {
-    execute(() -> recorderFlusher = flusher);
+    executeTask(() -> recorderFlusher = flusher);
   }
 
   void setMeasurementStartNs(long timeNs) {
-    execute(() -> context.setMeasurementStartNs(timeNs));
+    executeTask(() -> context.setMeasurementStartNs(timeNs));
   }
 
-  void execute(Runnable task) {
+  void executeTask(Runnable task) {
     eventLoop.execute(task);
   }
 

@@ -142,7 +142,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
       return;
     }
     while (nextArrivalNs <= nowNs) {
-      schedule.advance();
+      schedule.advanceSchedule();
       updateNextArrival();
     }
   }
@@ -226,7 +226,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     GatewayRecorder target = getRecorder();
     do {
       submitArrival(library, target);
-      schedule.advance();
+      schedule.advanceSchedule();
       updateNextArrival();
     } while (nextArrivalNs <= nowNs);
   }
@@ -239,7 +239,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     int raceId = schedule.getRaceId();
     for (int remainingCount = schedule.getOrderCount(); remainingCount > 0; remainingCount--) {
       int length = schedule.drawPayloadLength();
-      OrderPayloads.write(gatewayId, orderIndex, payloadBuffer, length);
+      OrderPayloads.writePayload(gatewayId, orderIndex, payloadBuffer, length);
       long gatewaySequence = library.submit(stampNs, payloadBuffer, 0, length);
       if (gatewaySequence < 0) {
         target.onNotSubmitted(gatewayId, nextArrivalNs);

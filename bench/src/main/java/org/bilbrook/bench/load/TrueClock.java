@@ -57,7 +57,7 @@ public final class TrueClock implements NanoClock {
   }
 
   /** Steps the clock. Allowed only before any client reads it. */
-  public void step(long stepNs) {
+  public void stepClock(long stepNs) {
     Segment current = segment;
     segment =
         new Segment(

@@ -51,7 +51,8 @@ final class ImpairedConnection implements Connection {
   }
 
   /** Starts an outbound connection. */
-  void open(ConnectionHandler newHandler, Function<ConnectionHandler, Connection> connector) {
+  void openConnection(
+      ConnectionHandler newHandler, Function<ConnectionHandler, Connection> connector) {
     handler = newHandler;
     if (network.getImpairment() == Impairment.DISCONNECTED) {
       close(DISCONNECT_REASON);
@@ -61,7 +62,7 @@ final class ImpairedConnection implements Connection {
   }
 
   /** Wraps an inbound connection and returns its real handler. */
-  ConnectionHandler adopt(Connection accepted, Acceptor newAcceptor) {
+  ConnectionHandler adoptConnection(Connection accepted, Acceptor newAcceptor) {
     acceptor = newAcceptor;
     outbound.attach(accepted);
     if (network.getImpairment() == Impairment.DISCONNECTED) {
@@ -80,7 +81,7 @@ final class ImpairedConnection implements Connection {
   }
 
   /** Closes without an event to the handler. */
-  void abort() {
+  void abortConnection() {
     isClosed = true;
     isCloseDelivered = true;
     outbound.abort("network closed");

@@ -52,9 +52,9 @@ public class ImpairedNetwork implements Network {
     }
     impairment = newImpairment;
     if (impairment == Impairment.SLOW_READ) {
-      readThrottle.start(getTrueClockNs());
+      readThrottle.startThrottling(getTrueClockNs());
     } else {
-      readThrottle.stop();
+      readThrottle.stopThrottling();
     }
     List.copyOf(connections).forEach(ImpairedConnection::onImpairmentChanged);
   }
@@ -65,7 +65,8 @@ public class ImpairedNetwork implements Network {
         realNetwork.listen(
             address,
             security,
-            accepted -> addConnection(accepted.getRemoteAddress()).adopt(accepted, acceptor));
+            accepted ->
+                addConnection(accepted.getRemoteAddress()).adoptConnection(accepted, acceptor));
     listeners.add(listener);
     return listener;
   }
@@ -74,7 +75,8 @@ public class ImpairedNetwork implements Network {
   public final Connection connect(
       InetSocketAddress address, Security security, ConnectionHandler handler) {
     ImpairedConnection connection = addConnection(address);
-    connection.open(handler, realHandler -> realNetwork.connect(address, security, realHandler));
+    connection.openConnection(
+        handler, realHandler -> realNetwork.connect(address, security, realHandler));
     return connection;
   }
 
@@ -107,7 +109,7 @@ public class ImpairedNetwork implements Network {
   @Override
   public void close() {
     listeners.forEach(Listener::close);
-    List.copyOf(connections).forEach(ImpairedConnection::abort);
+    List.copyOf(connections).forEach(ImpairedConnection::abortConnection);
   }
 
   final void notifyEventListener() {

@@ -18,13 +18,13 @@ final class ReadThrottle {
   }
 
   /** Limits reads to a tenth of the mean rate of the last one to two seconds. */
-  void start(long nowNs) {
+  void startThrottling(long nowNs) {
     long byteCount = Math.max(1, previousWindowByteCount + windowByteCount);
     costPerByteNs = (double) SLOWDOWN_FACTOR * (nowNs - previousWindowStartNs) / byteCount;
     nextReadTimeNs = nowNs;
   }
 
-  void stop() {
+  void stopThrottling() {
     costPerByteNs = 0;
   }
 

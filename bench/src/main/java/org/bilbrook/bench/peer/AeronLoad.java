@@ -49,7 +49,7 @@ public final class AeronLoad implements EgressListener {
    * port, the directory for shared memory and the file for the {@link TrialResult}.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Scenario scenario = ScenarioParser.read(Path.of(arguments[0]));
+    Scenario scenario = ScenarioParser.readScenario(Path.of(arguments[0]));
     var load =
         new AeronLoad(
             mergeGateways(
@@ -136,7 +136,7 @@ public final class AeronLoad implements EgressListener {
     long orderIndex = 0;
     long measuredCount = 0;
     long nowNs = getScenarioTimeNs();
-    for (; schedule.getTimeNs() != GatewaySchedule.END; schedule.advance()) {
+    for (; schedule.getTimeNs() != GatewaySchedule.END; schedule.advanceSchedule()) {
       long scheduledNs = schedule.getTimeNs();
       for (idleStrategy.reset(); nowNs < scheduledNs; nowNs = getScenarioTimeNs()) {
         idleStrategy.idle();
@@ -145,7 +145,7 @@ public final class AeronLoad implements EgressListener {
         int payloadLength = schedule.drawPayloadLength();
         order.putLong(0, scheduledNs);
         order.putLong(Long.BYTES, orderIndex);
-        OrderPayloads.write(0, orderIndex++, payload, payloadLength);
+        OrderPayloads.writePayload(0, orderIndex++, payload, payloadLength);
         while (cluster.offer(order, 0, ORDER_HEADER_LENGTH + payloadLength) < 0
             && !isPastDeadline()) {
           idleStrategy.idle();

@@ -68,7 +68,7 @@ public final class AeronNode implements ClusteredService {
                 config.archiveContext(),
                 config.consensusModuleContext());
         var _ = ClusteredServiceContainer.launch(config.clusteredServiceContext());
-        var _ = PageCacheEvictor.start(config.archiveContext().archiveDir().toPath())) {
+        var _ = PageCacheEvictor.startEvictor(config.archiveContext().archiveDir().toPath())) {
       System.in.transferTo(OutputStream.nullOutputStream());
     }
   }

@@ -49,7 +49,7 @@ public final class Comparison {
   /** {@code output} receives a line for each run. */
   public Comparison(Path scenarioFile, PrintWriter output) {
     this.scenarioFile = scenarioFile;
-    this.scenario = ScenarioParser.read(scenarioFile);
+    this.scenario = ScenarioParser.readScenario(scenarioFile);
     this.output = output;
   }
 

@@ -41,7 +41,7 @@ final class PageCacheEvictor implements Agent {
     this.archiveDirectory = archiveDirectory;
   }
 
-  static AgentRunner start(Path archiveDirectory) {
+  static AgentRunner startEvictor(Path archiveDirectory) {
     var runner =
         new AgentRunner(
             new SleepingMillisIdleStrategy(INTERVAL_MS),

@@ -1,15 +1,12 @@
 package org.bilbrook.bench.release;
 
-import java.time.Duration;
-import org.bilbrook.transport.Poller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.agrona.concurrent.Agent;
@@ -21,6 +18,7 @@ import org.bilbrook.server.launch.PortAllocator;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Poller;
 import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 

@@ -39,7 +39,8 @@ final class DeliveryTimes {
    *
    * @param startTimeNs the time from which the latency of a batch counts
    */
-  String summarize(int firstBatch, int endBatch, int receiverCount, IntToLongFunction startTimeNs) {
+  String summarizeBatches(
+      int firstBatch, int endBatch, int receiverCount, IntToLongFunction startTimeNs) {
     var spread = new Histogram(3);
     var latency = new Histogram(3);
     long lateCount = 0;

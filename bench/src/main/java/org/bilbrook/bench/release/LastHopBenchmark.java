@@ -70,16 +70,17 @@ public final class LastHopBenchmark {
   }
 
   /** Runs one variant, and returns a line of results. */
-  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException, InterruptedException {
+  public static String runBenchmark(ReleaseLoad load, Variant variant)
+      throws IOException, InterruptedException {
     var benchmark = new LastHopBenchmark(load, variant);
     try (var threads = new BenchmarkThreads(LocalTopology.createDefault())) {
-      return benchmark.measure(threads);
+      return benchmark.measureSpread(threads);
     } finally {
       CloseHelper.closeAll(benchmark.resources);
     }
   }
 
-  private String measure(BenchmarkThreads threads) throws IOException, InterruptedException {
+  private String measureSpread(BenchmarkThreads threads) throws IOException, InterruptedException {
     TlsMaterial material = threads.loadMaterial(SERVER_NAME);
     for (int i = 0; i < load.workerCount(); i++) {
       var sender = new Sender(material);
@@ -93,7 +94,7 @@ public final class LastHopBenchmark {
     threads.waitUntil(() -> finishedCount.get() == load.participantCount());
     threads.stopThreads();
     int firstBatch = (int) (load.warmupNs() / load.intervalNs()) + 1;
-    return times.summarize(
+    return times.summarizeBatches(
         firstBatch, batchCount + 1, load.participantCount(), this::getReleaseTimeNs);
   }
 

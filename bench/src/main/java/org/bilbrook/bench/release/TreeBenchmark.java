@@ -86,7 +86,8 @@ public final class TreeBenchmark {
   }
 
   /** Runs one variant, and returns a line of results. */
-  public static String runBenchmark(ReleaseLoad load, Variant variant) throws IOException, InterruptedException {
+  public static String runBenchmark(ReleaseLoad load, Variant variant)
+      throws IOException, InterruptedException {
     boolean isSingleParent =
         variant == Variant.TWO_LEVELS_SINGLE_PARENT || variant == Variant.STALLING_SINGLE_PARENT;
     boolean hasRoots =
@@ -98,11 +99,11 @@ public final class TreeBenchmark {
             .withSetting("release.hedge_parents", String.valueOf(!isSingleParent))
             .withSetting("release.trusted_hold", String.valueOf(variant == Variant.TRUSTED_HOLD));
     try (var threads = new BenchmarkThreads(topology)) {
-      return new TreeBenchmark(load, variant, threads).measure();
+      return new TreeBenchmark(load, variant, threads).measureSpread();
     }
   }
 
-  private String measure() throws IOException, InterruptedException {
+  private String measureSpread() throws IOException, InterruptedException {
     QueuedBatchDistributor leader =
         cluster.getNodes(NodeRole.REPLICA).stream().map(this::startReplica).toList().getFirst();
     leader.onLeadershipGained(1, 0);
@@ -122,7 +123,7 @@ public final class TreeBenchmark {
     String timing = leader.getStatus().timing().toString();
     threads.waitUntil(() -> clients.stream().allMatch(c -> c.getNextSequence() > committedCount));
     threads.stopThreads();
-    return times.summarize(
+    return times.summarizeBatches(
             firstBatch,
             committedCount + 1,
             load.participantCount(),

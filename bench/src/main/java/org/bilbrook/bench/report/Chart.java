@@ -81,7 +81,7 @@ final class Chart {
   }
 
   /** Renders nothing if there is no point. */
-  void render(Html html) {
+  void renderChart(Html html) {
     if (yRange.getCount() == 0) {
       return;
     }

@@ -41,7 +41,7 @@ public final class HtmlReport {
     this.details = report.details();
   }
 
-  public static void write(Report report, Path file) throws IOException {
+  public static void writeReport(Report report, Path file) throws IOException {
     Files.writeString(file, new HtmlReport(report).renderPage());
   }
 
@@ -61,8 +61,8 @@ public final class HtmlReport {
     renderFaults();
     renderCharts("Fairness", charts.createFairnessCharts());
     html.append("<h2>Clocks</h2><div class='charts'>");
-    charts.createLearnedErrorChart().render(html);
-    details.clockTraces().forEach(trace -> ReportCharts.createTraceChart(trace).render(html));
+    charts.createLearnedErrorChart().renderChart(html);
+    details.clockTraces().forEach(trace -> ReportCharts.createTraceChart(trace).renderChart(html));
     html.append("</div>\n");
     renderDetections();
     renderPromises();
@@ -121,7 +121,7 @@ public final class HtmlReport {
 
   private void renderCharts(String heading, List<Chart> charts) {
     html.append("<h2>%s</h2><div class='charts'>", heading);
-    charts.forEach(chart -> chart.render(html));
+    charts.forEach(chart -> chart.renderChart(html));
     html.append("</div>\n");
   }
 

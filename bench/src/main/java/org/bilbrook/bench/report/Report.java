@@ -168,7 +168,7 @@ public record Report(
   }
 
   public String formatSummary() {
-    return SummaryFormatter.format(this);
+    return SummaryFormatter.formatSummary(this);
   }
 
   public void writeJson(Path file) throws IOException {

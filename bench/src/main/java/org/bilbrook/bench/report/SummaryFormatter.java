@@ -19,7 +19,7 @@ final class SummaryFormatter {
     this.report = report;
   }
 
-  static String format(Report report) {
+  static String formatSummary(Report report) {
     var formatter = new SummaryFormatter(report);
     formatter.appendOrders();
     formatter.appendTimes();

@@ -22,12 +22,12 @@ final class CpuMonitor {
   /** Starts the measurement. */
   CpuMonitor(List<LocalNode> nodes) {
     this.nodes = nodes;
-    sample();
+    sampleUsage();
     cpuNsByName.replaceAll((_, _) -> 0L);
   }
 
   /** Adds the time since the previous sample; a killed node loses its last interval. */
-  void sample() {
+  void sampleUsage() {
     for (LocalNode node : nodes) {
       ProcessHandle.of(node.getPid()).ifPresent(process -> sampleProcess(node.getName(), process));
     }
@@ -35,7 +35,7 @@ final class CpuMonitor {
     lastSampleNs = System.nanoTime();
   }
 
-  String describe() {
+  String describeUsage() {
     double elapsedNs = (double) Math.max(1, lastSampleNs - startNs);
     long totalNs = cpuNsByName.values().stream().mapToLong(Long::longValue).sum();
     return String.format(

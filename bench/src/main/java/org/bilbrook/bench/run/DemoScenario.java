@@ -24,12 +24,12 @@ public final class DemoScenario {
   private DemoScenario() {}
 
   /** Returns the scenario for a machine with {@code coreCount} cores. */
-  public static Scenario create(int coreCount) throws IOException {
+  public static Scenario createScenario(int coreCount) throws IOException {
     Scenario base;
     try (InputStream input =
         Objects.requireNonNull(DemoScenario.class.getResourceAsStream(RESOURCE_NAME))) {
       base =
-          ScenarioParser.parse(
+          ScenarioParser.parseScenario(
               new String(input.readAllBytes(), StandardCharsets.UTF_8), RESOURCE_NAME);
     }
     int sizeIndex = 0;

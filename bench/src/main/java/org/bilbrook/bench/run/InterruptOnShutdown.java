@@ -19,7 +19,7 @@ public final class InterruptOnShutdown {
   private InterruptOnShutdown() {}
 
   /** Runs {@code task} on this thread and returns its exit status. */
-  public static int call(Callable<Integer> task) throws Exception {
+  public static int callTask(Callable<Integer> task) throws Exception {
     return new InterruptOnShutdown().callWithHook(task);
   }
 

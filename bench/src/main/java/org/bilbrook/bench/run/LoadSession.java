@@ -106,7 +106,7 @@ public final class LoadSession {
         Thread.sleep(POLL_INTERVAL);
       }
     }
-    drain(drainTarget);
+    drainClients(drainTarget);
     if (nodeControl != null) {
       summaryLines.add(StageMonitor.drainStages(nodeControl));
     }
@@ -138,7 +138,7 @@ public final class LoadSession {
       clock.sleepUntil(measurementStartNs + timeNs);
       LoadStatus status = load.getStatus();
       if (cpuMonitor != null) {
-        cpuMonitor.sample();
+        cpuMonitor.sampleUsage();
       }
       printProgress(previous, status, timeNs - previousNs, timeNs <= 0 ? " (warm-up)" : "");
       collectProblems();
@@ -147,7 +147,7 @@ public final class LoadSession {
       previousNs = timeNs;
     }
     if (cpuMonitor != null) {
-      summaryLines.add(cpuMonitor.describe());
+      summaryLines.add(cpuMonitor.describeUsage());
     }
     Histogram lateness = load.getFrameLateness();
     if (lateness.getTotalCount() > 0) {
@@ -163,7 +163,7 @@ public final class LoadSession {
     }
   }
 
-  private void drain(DrainTarget target) throws InterruptedException {
+  private void drainClients(DrainTarget target) throws InterruptedException {
     LoadStatus status = load.getStatus();
     long progressCount = target.getProgressCount(status);
     long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();

@@ -43,7 +43,7 @@ public final class LocalRun {
     this.output = output;
     workload = new Workload(scenario);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    layout = options.layoutOverride().apply(ThreadLayout.compute(workload, coreCount));
+    layout = options.layoutOverride().apply(ThreadLayout.computeLayout(workload, coreCount));
   }
 
   /**
@@ -56,7 +56,7 @@ public final class LocalRun {
         LocalCluster cluster = startCluster(directory.getPath())) {
       if (Rehearsal.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
         printLine("Warming up the load generator on a separate cluster");
-        RunResult rehearsal = Rehearsal.run(scenario);
+        RunResult rehearsal = Rehearsal.runRehearsal(scenario);
         if (rehearsal.report().hasViolation()) {
           return rehearsal;
         }
@@ -73,7 +73,7 @@ public final class LocalRun {
     options.settings().forEach(topology::withSetting);
     printLine(
         "Scenario %s, seed %d: starting %s in %s"
-            .formatted(scenario.name(), scenario.seed(), planner.describe(), directory));
+            .formatted(scenario.name(), scenario.seed(), planner.describeTopology(), directory));
     return LocalCluster.start(directory, topology);
   }
 
@@ -120,7 +120,7 @@ public final class LocalRun {
               status.participants().stream().map(ClientStatus::nodeName).toList());
       long spreadTargetNs =
           cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-      RunFacts facts = new RunFactsBuilder(workload, plan).build(spreadTargetNs, 0, 0);
+      RunFacts facts = new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, 0);
       try (var checker = new PromiseChecker(facts, options.sampleFile())) {
         try (load) {
           load.startRecording(checker);

@@ -33,7 +33,7 @@ final class Rehearsal {
   }
 
   /** Runs the rehearsal for {@code scenario}; its result counts if it shows a broken promise. */
-  static RunResult run(Scenario scenario) throws IOException, InterruptedException {
+  static RunResult runRehearsal(Scenario scenario) throws IOException, InterruptedException {
     var options = new RunOptions(null, null, _ -> LAYOUT, Map.of());
     RunResult result =
         new LocalRun(reduceScenario(scenario), options, new PrintWriter(Writer.nullWriter())).run();

@@ -38,7 +38,7 @@ public final class RunFactsBuilder {
   }
 
   /** Builds the facts; the arguments are described in {@link RunFacts}. */
-  public RunFacts build(long spreadTargetNs, long marketTimeOffsetNs, long timeUncertaintyNs) {
+  public RunFacts buildFacts(long spreadTargetNs, long marketTimeOffsetNs, long timeUncertaintyNs) {
     Scenario scenario = workload.getScenario();
     return new RunFacts(
         scenario.name(),

@@ -14,6 +14,6 @@ import org.bilbrook.bench.scenario.Workload;
 public record RunPlan(long measurementStartNs, List<String> ingressNames, List<String> relayNames) {
   /** Draws the faults' victims among the nodes that have clients. */
   public FaultPlan drawFaultPlan(Workload workload) {
-    return FaultPlan.draw(workload, ingressNames, relayNames);
+    return FaultPlan.drawPlan(workload, ingressNames, relayNames);
   }
 }

@@ -53,7 +53,7 @@ public record ThreadLayout(
    * they do not fit. Remaining cores go to the audience, because spread grows with the participants
    * per thread, and then to order entry. A relay worker and a participant thread form a pair.
    */
-  public static ThreadLayout compute(Workload workload, int coreCount) {
+  public static ThreadLayout computeLayout(Workload workload, int coreCount) {
     Scenario scenario = workload.getScenario();
     int gatewayCount = scenario.load().gatewayCount();
     int participantCount = scenario.participants().count();

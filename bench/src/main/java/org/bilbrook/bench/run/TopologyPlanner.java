@@ -59,7 +59,7 @@ final class TopologyPlanner {
     return retentionBytes == 0 ? topology : topology.withRetention(0, retentionBytes);
   }
 
-  String describe() {
+  String describeTopology() {
     return String.format(
         Locale.ROOT,
         "%d replicas, %d ingresses x %d threads, %d relays x %d threads%s",

@@ -17,13 +17,13 @@ final class ErrorTerm {
     startValues = new double[this.events.length];
     reportedStartValues = new double[this.events.length];
     for (int index = 0; index < this.events.length; index++) {
-      startValues[index] = evaluate(index - 1, this.events[index].startNs());
+      startValues[index] = evaluateTerm(index - 1, this.events[index].startNs());
       reportedStartValues[index] = evaluateReported(index - 1, this.events[index].startNs());
     }
   }
 
   double getValue(long timeNs) {
-    return evaluate(findEventIndex(timeNs), timeNs);
+    return evaluateTerm(findEventIndex(timeNs), timeNs);
   }
 
   /** Follows the value during and after a declared event; frozen during an undeclared one. */
@@ -50,11 +50,11 @@ final class ErrorTerm {
 
   private double evaluateReported(int index, long timeNs) {
     return index < 0 || events[index].declared()
-        ? evaluate(index, timeNs)
+        ? evaluateTerm(index, timeNs)
         : reportedStartValues[index];
   }
 
-  private double evaluate(int index, long timeNs) {
+  private double evaluateTerm(int index, long timeNs) {
     if (index < 0) {
       return initialValue;
     }

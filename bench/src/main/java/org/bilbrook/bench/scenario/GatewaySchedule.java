@@ -71,7 +71,7 @@ public final class GatewaySchedule {
   }
 
   /** Moves to the next arrival. */
-  public void advance() {
+  public void advanceSchedule() {
     if (raceTimeNs < basketTimeNs) {
       raceTimeNs = raceEntries.getTimeNs(++raceIndex);
     } else {

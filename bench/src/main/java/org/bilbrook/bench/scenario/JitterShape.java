@@ -22,7 +22,7 @@ public enum JitterShape {
   }
 
   /** Draws one value in {@code [getMinimum(), getMaximum()]}. */
-  public double draw(RandomGenerator random) {
+  public double drawJitter(RandomGenerator random) {
     double value =
         switch (this) {
           case GAUSSIAN -> random.nextGaussian();

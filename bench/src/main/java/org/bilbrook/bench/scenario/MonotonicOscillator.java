@@ -8,7 +8,7 @@ public record MonotonicOscillator(long originNs, double rateError) {
   private static final double MAX_RATE_ERROR = 50e-6;
   private static final long MIN_ORIGIN_NS = 1_000_000_000_000_000L;
 
-  static MonotonicOscillator draw(SeededRandom random) {
+  static MonotonicOscillator drawOscillator(SeededRandom random) {
     return new MonotonicOscillator(
         random.nextLong(MIN_ORIGIN_NS, 2 * MIN_ORIGIN_NS),
         random.nextDouble(-MAX_RATE_ERROR, MAX_RATE_ERROR));

@@ -1,8 +1,8 @@
 package org.bilbrook.bench.scenario;
 
-import org.bilbrook.core.SplitMix64;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.SplitMix64;
 
 /**
  * Generates and verifies payloads. A payload is the SplitMix64 stream keyed by the gateway and the
@@ -15,7 +15,8 @@ public final class OrderPayloads {
    * Writes the payload at offset 0 of {@code buffer}, whose capacity must be at least {@code
    * length} rounded up to a multiple of 8.
    */
-  public static void write(int gatewayId, long orderIndex, MutableDirectBuffer buffer, int length) {
+  public static void writePayload(
+      int gatewayId, long orderIndex, MutableDirectBuffer buffer, int length) {
     long state = deriveKey(gatewayId, orderIndex);
     for (int index = 0; index < length; index += Long.BYTES) {
       state += SplitMix64.GOLDEN_GAMMA;
@@ -26,7 +27,7 @@ public final class OrderPayloads {
   /**
    * Returns whether {@code length} bytes at {@code offset} are the start of that order's stream.
    */
-  public static boolean matches(
+  public static boolean matchesPayload(
       int gatewayId, long orderIndex, DirectBuffer buffer, int offset, int length) {
     long state = deriveKey(gatewayId, orderIndex);
     long difference = 0;

@@ -30,7 +30,8 @@ final class RaceEntries {
         int gatewayId = candidates[otherIndex];
         candidates[otherIndex] = candidates[index];
         candidates[index] = gatewayId;
-        entries[gatewayId].insert((long) startNs + random.nextLong(races.spreadNs() + 1), raceId);
+        entries[gatewayId].insertEntry(
+            (long) startNs + random.nextLong(races.spreadNs() + 1), raceId);
       }
       startNs += meanIntervalNs * random.nextExponential();
     }
@@ -46,7 +47,7 @@ final class RaceEntries {
     return raceIds.getInt(index);
   }
 
-  private void insert(long timeNs, int raceId) {
+  private void insertEntry(long timeNs, int raceId) {
     int index = timesNs.size();
     while (index > 0 && timesNs.getLong(index - 1) > timeNs) {
       index--;

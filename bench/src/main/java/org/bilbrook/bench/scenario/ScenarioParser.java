@@ -46,13 +46,13 @@ public final class ScenarioParser {
   }
 
   /** Reads {@code file}. */
-  public static Scenario read(Path file) {
-    return new ScenarioParser(TomlTable.read(file)).readScenario();
+  public static Scenario readScenario(Path file) {
+    return new ScenarioParser(TomlTable.readFile(file)).readScenario();
   }
 
   /** Parses {@code text}; errors name it {@code fileName}. */
-  public static Scenario parse(String text, String fileName) {
-    return new ScenarioParser(TomlTable.parse(text, fileName)).readScenario();
+  public static Scenario parseScenario(String text, String fileName) {
+    return new ScenarioParser(TomlTable.parseText(text, fileName)).readScenario();
   }
 
   private Scenario readScenario() {

@@ -2,6 +2,7 @@ package org.bilbrook.bench.scenario;
 
 import static org.bilbrook.core.SplitMix64.GOLDEN_GAMMA;
 import static org.bilbrook.core.SplitMix64.mixBits;
+
 import java.util.random.RandomGenerator;
 
 /**

@@ -74,14 +74,14 @@ public final class SimulatedClock {
   /** Draws what an order's stamp adds to the mean error: jitter and backdating. */
   public long drawStampDeviationNs(long timeNs) {
     return Math.round(
-        jitterDeviation.getValue(timeNs) * jitterShape.draw(stampRandom)
+        jitterDeviation.getValue(timeNs) * jitterShape.drawJitter(stampRandom)
             + backdating.getValue(timeNs));
   }
 
   /** Draws the whole error of a reading that is not an order's stamp. */
   public long drawProbeErrorNs(long timeNs) {
     return getMeanErrorNs(timeNs)
-        + Math.round(jitterDeviation.getValue(timeNs) * jitterShape.draw(probeRandom));
+        + Math.round(jitterDeviation.getValue(timeNs) * jitterShape.drawJitter(probeRandom));
   }
 
   /** Returns the margin times the largest error that the clock can reach, as far as declared. */

@@ -23,7 +23,7 @@ public final class SimulatedPath {
     return new SimulatedPath(0, 0, 0, new SeededRandom(0, "direct path", 0));
   }
 
-  static SimulatedPath draw(ClockGroup group, SeededRandom random) {
+  static SimulatedPath drawPath(ClockGroup group, SeededRandom random) {
     return new SimulatedPath(
         Math.round(group.uplinkDelayNs().draw(random)),
         Math.round(group.downlinkDelayNs().draw(random)),

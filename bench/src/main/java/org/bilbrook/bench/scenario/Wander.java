@@ -26,7 +26,7 @@ final class Wander {
     stepNs = Math.clamp((long) timeConstantNs / STEPS_PER_TIME_CONSTANT, MIN_STEP_NS, MAX_STEP_NS);
     decay = Math.exp(-stepNs / timeConstantNs);
     stepStartNs = startNs - stepNs;
-    endValueNs = clip(deviationNs * random.nextGaussian());
+    endValueNs = clipValue(deviationNs * random.nextGaussian());
     advanceStep();
   }
 
@@ -41,11 +41,11 @@ final class Wander {
     stepStartNs += stepNs;
     startValueNs = endValueNs;
     double innovationNs = deviationNs * Math.sqrt(1 - decay * decay) * random.nextGaussian();
-    endValueNs = clip(startValueNs * decay + innovationNs);
+    endValueNs = clipValue(startValueNs * decay + innovationNs);
     slope = (endValueNs - startValueNs) / stepNs;
   }
 
-  private double clip(double valueNs) {
+  private double clipValue(double valueNs) {
     return Math.clamp(valueNs, -CLIP_DEVIATIONS * deviationNs, CLIP_DEVIATIONS * deviationNs);
   }
 }

@@ -72,13 +72,14 @@ public final class Workload {
   }
 
   public SimulatedPath createGatewayPath(int gatewayId) {
-    return SimulatedPath.draw(getClockGroup(gatewayId), createRandom("gateway path", gatewayId));
+    return SimulatedPath.drawPath(
+        getClockGroup(gatewayId), createRandom("gateway path", gatewayId));
   }
 
   /** A slewed monotonic clock has no rate error of its own; the caller adds the slewed error. */
   public MonotonicOscillator createGatewayOscillator(int gatewayId) {
     MonotonicOscillator free =
-        MonotonicOscillator.draw(createRandom("gateway oscillator", gatewayId));
+        MonotonicOscillator.drawOscillator(createRandom("gateway oscillator", gatewayId));
     return getClockGroup(gatewayId).slewsMonotonicClock()
         ? new MonotonicOscillator(free.originNs(), 0)
         : free;
@@ -100,14 +101,15 @@ public final class Workload {
   /** Creates a path from the clock groups, or a direct one without {@code use_clock_groups}. */
   public SimulatedPath createParticipantPath(int participantIndex) {
     return scenario.participants().useClockGroups()
-        ? SimulatedPath.draw(
+        ? SimulatedPath.drawPath(
             participantGroups.get(participantIndex),
             createRandom("participant path", participantIndex))
         : SimulatedPath.createDirect();
   }
 
   public MonotonicOscillator createParticipantOscillator(int participantIndex) {
-    return MonotonicOscillator.draw(createRandom("participant oscillator", participantIndex));
+    return MonotonicOscillator.drawOscillator(
+        createRandom("participant oscillator", participantIndex));
   }
 
   /** Creates the stream for {@code purpose} of the client, event or fault at {@code index}. */

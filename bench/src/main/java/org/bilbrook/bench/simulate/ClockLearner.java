@@ -90,7 +90,7 @@ final class ClockLearner {
     long startNs = System.nanoTime();
     model = builder.buildModel(model, summaries).orElse(model);
     maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
-    prior = AsymmetryPrior.fit(prior, summaries);
+    prior = AsymmetryPrior.fitPrior(prior, summaries);
   }
 
   ClockStatus getStatus(int gatewayId) {

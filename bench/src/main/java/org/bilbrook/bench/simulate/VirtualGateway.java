@@ -72,7 +72,7 @@ final class VirtualGateway implements ClockSource {
       int firstIndex = window.getCount();
       while (schedule.getTimeNs() <= frameTimeNs) {
         stampArrival(window);
-        schedule.advance();
+        schedule.advanceSchedule();
       }
       sendFrame(window, firstIndex, learners);
     }

@@ -52,10 +52,10 @@ public final class CheckerBenchmark {
 
   public static void main(String[] args) throws IOException {
     int[] values = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
-    new CheckerBenchmark(values[0] / 1000, values[1], values[2]).measure(values[3]);
+    new CheckerBenchmark(values[0] / 1000, values[1], values[2]).measureThroughput(values[3]);
   }
 
-  private void measure(int durationSeconds) throws IOException {
+  private void measureThroughput(int durationSeconds) throws IOException {
     var facts =
         new RunFacts(
             "synthetic",
@@ -96,7 +96,7 @@ public final class CheckerBenchmark {
       long gatewaySequence = ++lastGatewaySequences[id];
       gatewaySequences[i] = gatewaySequence;
       sortedOrders[i] = id << 16 | i;
-      OrderPayloads.write(id, gatewaySequence, payload, PAYLOAD_LENGTH);
+      OrderPayloads.writePayload(id, gatewaySequence, payload, PAYLOAD_LENGTH);
       writer.addRecord(id, baseNs + i * MS / count, BOUND_NS, payload, 0, PAYLOAD_LENGTH);
     }
     // Gateways submit, and are answered, a frame at a time.

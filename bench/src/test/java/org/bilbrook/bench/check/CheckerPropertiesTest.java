@@ -44,7 +44,7 @@ class CheckerPropertiesTest {
     for (int i = 0; i < starts.length; i++) {
       starts[i] = (long) i + random.nextInt(50);
       long end = starts[i] + random.nextInt(20);
-      counter.add(starts[i], end);
+      counter.addInterval(starts[i], end);
       for (int earlier = 0; earlier < i; earlier++) {
         expectedCount += starts[earlier] > end ? 1 : 0;
       }

@@ -152,7 +152,7 @@ final class History {
         timeUncertaintyNs);
   }
 
-  Report check() {
+  Report checkHistory() {
     try (var checker = new PromiseChecker(createFacts(), sampleFile)) {
       recordFeed(checker.getFeedRecorder(), checker.createDeliveryRecorder());
       recordGateways(checker.createGatewayRecorder());
@@ -164,7 +164,7 @@ final class History {
 
   /** Returns the violation counters that are not zero. */
   Map<String, Long> findViolations() {
-    Map<String, Long> violations = new HashMap<>(check().violations());
+    Map<String, Long> violations = new HashMap<>(checkHistory().violations());
     violations.values().removeIf(count -> count == 0);
     return violations;
   }
@@ -225,7 +225,7 @@ final class History {
         order.sequence = order.sequence == 0 ? sequence : order.sequence;
         sequence++;
         long orderIndex = order.isPayloadCorrupt ? -1 : order.gatewaySequence;
-        OrderPayloads.write(order.gatewayId, orderIndex, payload, order.payloadLength);
+        OrderPayloads.writePayload(order.gatewayId, orderIndex, payload, order.payloadLength);
         writer.addRecord(
             order.gatewayId,
             order.correctedNs,

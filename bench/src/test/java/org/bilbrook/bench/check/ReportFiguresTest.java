@@ -37,7 +37,7 @@ class ReportFiguresTest {
     history.releaseBatch(history.submitOrder(0, -500 * MS)).deliveries[1].timeNs += 3 * MS;
     history.addRegularBatches(100, 0);
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertEquals(2_400, report.latencyUs().p50(), 3);
     assertEquals(2_800, report.latencyUs().max(), 3);
@@ -57,12 +57,12 @@ class ReportFiguresTest {
     history.addRegularBatches(10, 0);
     history.submitOrder(3, SECOND).outcome = Outcome.REFUSED;
     history.submitOrder(1, 6 * SECOND).outcome = Outcome.REFUSED;
-    Report report = history.check();
+    Report report = history.checkHistory();
     assertEquals(0, report.healthyRefusalShare());
     assertEquals(2_900, report.latencyUs().max(), 3);
 
     history.submitOrder(1, 9 * SECOND).outcome = Outcome.REFUSED;
-    report = history.check();
+    report = history.checkHistory();
 
     assertEquals(1.0 / 61, report.healthyRefusalShare(), 1e-12);
     assertEquals(1.0 / 21, report.maxGatewayRefusalShare(), 1e-12);
@@ -90,7 +90,7 @@ class ReportFiguresTest {
       }
     }
 
-    Report.Fairness fairness = history.check().fairness();
+    Report.Fairness fairness = history.checkHistory().fairness();
 
     assertEquals(0.875, fairness.accuracy());
     assertEquals(0.5, fairness.rawAccuracy());
@@ -114,7 +114,7 @@ class ReportFiguresTest {
           isDegradedFirst ? degraded : healthy, isDegradedFirst ? healthy : degraded);
     }
 
-    Report.Fairness fairness = history.check().fairness();
+    Report.Fairness fairness = history.checkHistory().fairness();
 
     assertNull(fairness.accuracy());
     assertEquals(0.5, fairness.minDegradedWinRatio());
@@ -123,12 +123,12 @@ class ReportFiguresTest {
 
   @Test
   void findsCalibrationErrorOnlyIfPublishedDistributionIsWrong() {
-    Report calibrated = createNoisyHistory(16_000).check();
+    Report calibrated = createNoisyHistory(16_000).checkHistory();
     assertEquals(0, calibrated.fairness().calibrationError(), 0.03);
     // Gaps are uniform, so tenths 1 and 4 hold gaps of 11.8 to 17.7 and of 0 to 3.4 µs.
     List<Report.CalibrationBin> bins = calibrated.details().calibration();
     assertEquals(3.38 / 5.93, (double) bins.get(4).pairCount() / bins.get(1).pairCount(), 0.05);
-    assertTrue(createNoisyHistory(4_000).check().fairness().calibrationError() > 0.2);
+    assertTrue(createNoisyHistory(4_000).checkHistory().fairness().calibrationError() > 0.2);
   }
 
   @Test
@@ -142,7 +142,7 @@ class ReportFiguresTest {
           recorder.onFlagChanged(1, true, START_NS + SECOND);
         };
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertEquals(80, report.maxDetectionMs());
     assertEquals(2, report.falseFlagCount());
@@ -159,7 +159,7 @@ class ReportFiguresTest {
     duringFailover.outcomeTimeNs = START_NS + SECOND + 300 * MS;
     duringRestart.outcomeTimeNs = START_NS + 8 * SECOND;
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertEquals(300, report.maxOutageMs());
     assertEquals(2_000, report.fullRestartMs());
@@ -174,7 +174,7 @@ class ReportFiguresTest {
     }
     history.batches.getFirst().deliveries[1].isLate = true;
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertEquals(52.7, report.maxCatchUpMs());
     assertEquals(0.05, report.healthyLateShare());
@@ -184,17 +184,17 @@ class ReportFiguresTest {
   void declaresRunVoidBelow99PercentOffered() {
     history.addRegularBatches(13, 0);
     history.eventsAfterOrders = recorder -> recorder.onNotSubmitted(0, START_NS);
-    assertFalse(history.check().isVoid());
+    assertFalse(history.checkHistory().isVoid());
 
     history.eventsBeforeOrders = history.eventsAfterOrders;
-    assertTrue(history.check().isVoid());
+    assertTrue(history.checkHistory().isVoid());
   }
 
   @Test
   void writesDocumentedKeysWithNullForMissingData(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("report.json");
 
-    history.addRegularBatches(2, 0).check().writeJson(file);
+    history.addRegularBatches(2, 0).checkHistory().writeJson(file);
 
     JsonNode root = new ObjectMapper().readTree(file.toFile());
     String expectedPointers =
@@ -221,13 +221,13 @@ class ReportFiguresTest {
   @Test
   void writesSelfContainedPageWithEscapedText(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("report.html");
-    HtmlReport.write(history.check(), file);
+    HtmlReport.writeReport(history.checkHistory(), file);
     assertTrue(Files.readString(file).contains("Void run"));
     history.faults.add(new RunFacts.Fault("<script>", START_NS, START_NS + MS, START_NS, false));
     history.addRegularBatches(300, 0).batches.getLast().orders.removeLast();
     history.submitOrder(0, 5 * SECOND).outcome = Outcome.REFUSED;
 
-    HtmlReport.write(history.check(), file);
+    HtmlReport.writeReport(history.checkHistory(), file);
 
     String page = Files.readString(file);
     assertTrue(page.contains("A promise was broken"));
@@ -250,7 +250,7 @@ class ReportFiguresTest {
       history.releaseBatch(orders);
     }
 
-    history.check();
+    history.checkHistory();
 
     List<String> lines = Files.readAllLines(history.sampleFile);
     assertEquals(SampleWriter.HEADER, lines.getFirst() + "\n");

@@ -32,7 +32,7 @@ class ViolationDetectionTest {
     history.submitOrder(1, 500 * MS).outcome = Outcome.REFUSED;
     history.addRegularBatches(200, SECOND);
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertFalse(report.hasViolation(), report.formatSummary());
     assertEquals(203 * 8, report.orders().acknowledged());
@@ -141,7 +141,7 @@ class ViolationDetectionTest {
     history.releaseBatch(secondBeyond, atBounds);
 
     assertViolation("true_time", 2);
-    assertEquals(3, history.check().reportedBoundInversions());
+    assertEquals(3, history.checkHistory().reportedBoundInversions());
   }
 
   @Test
@@ -155,7 +155,7 @@ class ViolationDetectionTest {
       history.releaseBatch(early, history.submitOrder(1, offsetNs));
     }
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertEquals(1, report.violations().get("true_time"));
     assertEquals(1, report.exemptTrueTimeInversions());
@@ -230,14 +230,14 @@ class ViolationDetectionTest {
               START_NS + 2 * SECOND);
         };
 
-    Report report = history.check();
+    Report report = history.checkHistory();
 
     assertFalse(report.hasViolation(), report.formatSummary());
     assertEquals(1, report.orders().fenced());
     assertEquals(0, report.orders().unresolved());
 
     history.releaseBatch(fenced);
-    assertTrue(history.check().hasViolation());
+    assertTrue(history.checkHistory().hasViolation());
   }
 
   @Test

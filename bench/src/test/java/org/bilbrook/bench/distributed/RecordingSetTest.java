@@ -31,7 +31,7 @@ class RecordingSetTest {
     recordEvents(expected);
     var actual = new CallLog();
 
-    RecordingSet.replay(recordFiles(), actual);
+    RecordingSet.replayRecordings(recordFiles(), actual);
 
     assertEquals(expected.calls, actual.calls);
   }
@@ -41,7 +41,8 @@ class RecordingSetTest {
     Path feedFile = recordFiles().getFirst();
     Files.write(feedFile, Arrays.copyOf(Files.readAllBytes(feedFile), 1_000));
 
-    assertThrows(EOFException.class, () -> RecordingSet.replay(List.of(feedFile), new CallLog()));
+    assertThrows(
+        EOFException.class, () -> RecordingSet.replayRecordings(List.of(feedFile), new CallLog()));
   }
 
   private List<Path> recordFiles() throws IOException, InterruptedException {

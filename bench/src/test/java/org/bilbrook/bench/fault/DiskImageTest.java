@@ -20,14 +20,14 @@ class DiskImageTest {
     Files.writeString(segment, "a");
     Files.writeString(data.resolve("snapshot"), "old");
     var image = new DiskImage(data, directory.resolve("image"));
-    image.update();
+    image.updateImage();
     Files.writeString(segment, "ab");
     Files.delete(data.resolve("snapshot"));
-    image.update();
+    image.updateImage();
     Files.writeString(segment, "abc");
 
     Files.move(data, directory.resolve("discarded"));
-    image.restore(keepsImage);
+    image.restoreDisk(keepsImage);
 
     assertEquals("ab", Files.readString(segment));
     assertFalse(Files.exists(data.resolve("snapshot")));

@@ -41,7 +41,7 @@ class ImpairedNetworkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void delaysEachDirectionSeparately(boolean isLagging) {
-    connect(isLagging, 0);
+    connectClient(isLagging, 0);
 
     long clientSendNs = timeline.getTimeNs();
     client.send(1, 8);
@@ -57,7 +57,7 @@ class ImpairedNetworkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsMessagesInOrderUnderJitter(boolean isLagging) {
-    connect(isLagging, 200_000);
+    connectClient(isLagging, 200_000);
 
     for (int value = 0; value < 2_000; value++) {
       client.send(value, 4 + value * 37 % 3_000);
@@ -74,7 +74,7 @@ class ImpairedNetworkTest {
 
   @Test
   void passesNothingDuringAPartitionAndLosesNothing() {
-    connect(true, 0);
+    connectClient(true, 0);
     network.setImpairment(Impairment.PARTITIONED);
 
     client.send(1, 8);
@@ -91,7 +91,7 @@ class ImpairedNetworkTest {
 
   @Test
   void hidesACloseAndAConnectUntilThePartitionEnds() {
-    connect(true, 0);
+    connectClient(true, 0);
     network.setImpairment(Impairment.PARTITIONED);
 
     client.connection.close("timeout");
@@ -111,7 +111,7 @@ class ImpairedNetworkTest {
 
   @Test
   void deliversThePeersCloseAfterItsLastMessage() {
-    connect(false, 0);
+    connectClient(false, 0);
 
     server.send(1, 8);
     server.connection.closeAfterFlush("done");
@@ -125,7 +125,7 @@ class ImpairedNetworkTest {
 
   @Test
   void failsEveryConnectionWhileDisconnected() {
-    connect(false, 0);
+    connectClient(false, 0);
 
     network.setImpairment(Impairment.DISCONNECTED);
     var retry = new Peer();
@@ -139,7 +139,7 @@ class ImpairedNetworkTest {
 
   @Test
   void boundsTheQueueDuringAPartition() {
-    connect(true, 0);
+    connectClient(true, 0);
     client.connection.setMaxQueuedBytes(1_500);
     network.setImpairment(Impairment.PARTITIONED);
 
@@ -149,7 +149,7 @@ class ImpairedNetworkTest {
 
   @Test
   void readsATenthOfTheEarlierRateAndThenCatchesUp() {
-    connect(false, 0);
+    connectClient(false, 0);
     sendOnePerMillisecond(200);
 
     network.setImpairment(Impairment.SLOW_READ);
@@ -168,7 +168,7 @@ class ImpairedNetworkTest {
     }
   }
 
-  private void connect(boolean isLagging, double meanJitterNs) {
+  private void connectClient(boolean isLagging, double meanJitterNs) {
     simulation.setDelay(0, 0);
     var path = new SimulatedPath(UPLINK_NS, DOWNLINK_NS, meanJitterNs, new SeededRandom(1, "", 0));
     var oscillator = new MonotonicOscillator(1_000_000_000_000L, 40e-6);

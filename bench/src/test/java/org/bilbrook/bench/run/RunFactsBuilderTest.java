@@ -83,6 +83,6 @@ class RunFactsBuilderTest {
             START_NS,
             IntStream.range(0, 10).mapToObj(gatewayId -> "ingress-" + gatewayId % 2).toList(),
             IntStream.range(0, 6).mapToObj(index -> "relay-" + index % 3).toList());
-    return new RunFactsBuilder(createWorkload("", "", tables), plan).build(2_000_000, 0, 0);
+    return new RunFactsBuilder(createWorkload("", "", tables), plan).buildFacts(2_000_000, 0, 0);
   }
 }

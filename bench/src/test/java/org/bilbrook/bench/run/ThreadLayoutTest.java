@@ -16,7 +16,7 @@ class ThreadLayoutTest {
   @ValueSource(strings = {"peak", "fanout", "full-scale", "many-gateways", "high-rate"})
   void leavesCoresForTheReplicasAndTheChecker(String scenarioName) {
     for (int coreCount = 16; coreCount <= 128; coreCount++) {
-      ThreadLayout layout = ThreadLayout.compute(readWorkload(scenarioName), coreCount);
+      ThreadLayout layout = ThreadLayout.computeLayout(readWorkload(scenarioName), coreCount);
 
       int busyCount =
           layout.gatewayThreadCount()
@@ -31,11 +31,12 @@ class ThreadLayoutTest {
   void usesTheSmallestRedundantLayoutOnTwoCores() throws IOException {
     var expected = new ThreadLayout(1, 2, 2, 1);
 
-    assertEquals(expected, ThreadLayout.compute(readWorkload("smoke"), 2));
-    assertEquals(expected, ThreadLayout.compute(new Workload(DemoScenario.create(2)), 2));
+    assertEquals(expected, ThreadLayout.computeLayout(readWorkload("smoke"), 2));
+    assertEquals(
+        expected, ThreadLayout.computeLayout(new Workload(DemoScenario.createScenario(2)), 2));
   }
 
   private static Workload readWorkload(String name) {
-    return new Workload(ScenarioParser.read(Path.of("..", "scenarios", name + ".toml")));
+    return new Workload(ScenarioParser.readScenario(Path.of("..", "scenarios", name + ".toml")));
   }
 }

@@ -42,14 +42,15 @@ class ScenarioParserTest {
   void readsEveryScenarioInTheRepository() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("..", "scenarios"))) {
       for (Path file : files.toList()) {
-        assertEquals(file.getFileName().toString(), ScenarioParser.read(file).name() + ".toml");
+        assertEquals(
+            file.getFileName().toString(), ScenarioParser.readScenario(file).name() + ".toml");
       }
     }
   }
 
   @Test
   void convertsUnitsAndAppliesDefaults() {
-    Scenario scenario = ScenarioParser.parse(TEXT, "test.toml");
+    Scenario scenario = ScenarioParser.parseScenario(TEXT, "test.toml");
 
     assertEquals(20_000_000_000L, scenario.durationNs());
     assertEquals(new IntRange(1, 4), scenario.load().basketOrders());
@@ -93,7 +94,8 @@ class ScenarioParserTest {
   void namesTheInvalidKey(String original, String replacement, String expectedMessage) {
     String text = TEXT.replace(original, replacement.replace("\\n", "\n"));
 
-    var error = assertThrows(ConfigException.class, () -> ScenarioParser.parse(text, "test.toml"));
+    var error =
+        assertThrows(ConfigException.class, () -> ScenarioParser.parseScenario(text, "test.toml"));
 
     assertTrue(error.getMessage().startsWith("test.toml:"), error.getMessage());
     assertTrue(error.getMessage().contains(expectedMessage), error.getMessage());

@@ -30,7 +30,7 @@ class SimulatedClockTest {
     var random = new SeededRandom(1, "test", 0);
     var statistics = new DescriptiveStatistics();
     for (int count = 0; count < 200_000; count++) {
-      statistics.addValue(shape.draw(random));
+      statistics.addValue(shape.drawJitter(random));
     }
 
     assertEquals(0, statistics.getMean(), 0.015);

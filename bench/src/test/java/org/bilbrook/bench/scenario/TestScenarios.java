@@ -28,7 +28,8 @@ public final class TestScenarios {
   }
 
   public static Workload createWorkload(String loadKeys, String clockKeys, String tables) {
-    return new Workload(ScenarioParser.parse(createText(loadKeys, clockKeys, tables), "test.toml"));
+    return new Workload(
+        ScenarioParser.parseScenario(createText(loadKeys, clockKeys, tables), "test.toml"));
   }
 
   /** Returns a {@code [[clock_events]]} table for gateway 0. */

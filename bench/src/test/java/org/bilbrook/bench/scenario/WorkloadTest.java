@@ -105,22 +105,22 @@ class WorkloadTest {
   void detectsAChangeInAnyByteOfAPayload() {
     var buffer = new UnsafeBuffer(new byte[48]);
     for (int length = 1; length <= 41; length++) {
-      OrderPayloads.write(7, 99, buffer, length);
-      assertTrue(OrderPayloads.matches(7, 99, buffer, 0, length));
+      OrderPayloads.writePayload(7, 99, buffer, length);
+      assertTrue(OrderPayloads.matchesPayload(7, 99, buffer, 0, length));
       for (int index = 0; index < length; index++) {
         buffer.putByte(index, (byte) ~buffer.getByte(index));
-        assertFalse(OrderPayloads.matches(7, 99, buffer, 0, length));
+        assertFalse(OrderPayloads.matchesPayload(7, 99, buffer, 0, length));
         buffer.putByte(index, (byte) ~buffer.getByte(index));
       }
     }
-    assertFalse(OrderPayloads.matches(7, 100, buffer, 0, 41));
-    assertFalse(OrderPayloads.matches(8, 99, buffer, 0, 41));
+    assertFalse(OrderPayloads.matchesPayload(7, 100, buffer, 0, 41));
+    assertFalse(OrderPayloads.matchesPayload(8, 99, buffer, 0, 41));
   }
 
   private static List<Arrival> listArrivals(Workload workload, int gatewayId) {
     List<Arrival> arrivals = new ArrayList<>();
     GatewaySchedule schedule = workload.createSchedule(gatewayId);
-    for (; schedule.getTimeNs() != GatewaySchedule.END; schedule.advance()) {
+    for (; schedule.getTimeNs() != GatewaySchedule.END; schedule.advanceSchedule()) {
       arrivals.add(
           new Arrival(
               gatewayId, schedule.getTimeNs(), schedule.getOrderCount(), schedule.getRaceId()));

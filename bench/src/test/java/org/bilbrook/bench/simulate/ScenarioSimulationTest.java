@@ -100,6 +100,6 @@ class ScenarioSimulationTest {
         CLOCK_GROUP.formatted("skew_early", jitterUs)
             + CLOCK_GROUP.formatted("skew_late", jitterUs);
     return ScenarioSimulation.runScenario(
-        ScenarioParser.parse(SCENARIO + clocks + events, "test.toml"));
+        ScenarioParser.parseScenario(SCENARIO + clocks + events, "test.toml"));
   }
 }

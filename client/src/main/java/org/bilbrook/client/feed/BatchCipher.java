@@ -46,13 +46,14 @@ public final class BatchCipher {
     for (int i = 0; i < WARM_UP_CALL_COUNT; i++) {
       key[0] = (byte) i;
       int length = WARM_UP_LENGTH - i * 7 % WARM_UP_LENGTH;
-      cipher.encrypt(key, plaintext, length, ciphertext, 0);
-      cipher.decrypt(key, ciphertext, length + TAG_LENGTH, plaintext);
+      cipher.encryptBatch(key, plaintext, length, ciphertext, 0);
+      cipher.decryptBatch(key, ciphertext, length + TAG_LENGTH, plaintext);
     }
   }
 
   /** Writes {@code length + TAG_LENGTH} bytes to {@code output}. {@code key} must be new. */
-  public void encrypt(byte[] key, byte[] plaintext, int length, byte[] output, int outputOffset) {
+  public void encryptBatch(
+      byte[] key, byte[] plaintext, int length, byte[] output, int outputOffset) {
     try {
       cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), PARAMETERS);
       cipher.doFinal(plaintext, 0, length, output, outputOffset);
@@ -66,7 +67,7 @@ public final class BatchCipher {
    *
    * @return false if {@code ciphertext} was altered or belongs to another key
    */
-  public boolean decrypt(byte[] key, byte[] ciphertext, int length, byte[] output) {
+  public boolean decryptBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
     if (length < TAG_LENGTH) {
       return false;
     }

@@ -38,7 +38,7 @@ public final class CiphertextChannel implements ConnectionHandler {
     for (int i = 0; i < AttachEncoder.ticketLength(); i++) {
       attach.ticket(i, reply.ticket(i));
     }
-    codec.send(connection, attach);
+    codec.sendMessage(connection, attach);
   }
 
   /** Returns {@code port} on the host at the other end of {@code connection}, without a lookup. */

@@ -123,13 +123,13 @@ public final class FeedCodec {
   }
 
   /** Sends the message that {@code encoder} has written since {@link #startMessage}. */
-  public boolean send(Connection connection, MessageEncoderFlyweight encoder) {
+  public boolean sendMessage(Connection connection, MessageEncoderFlyweight encoder) {
     return connection.send(sendBuffer, 0, HEADER_LENGTH + encoder.encodedLength());
   }
 
   /** Tells the peer why the connection ends, and closes it. */
-  public void reject(Connection connection, Status status, String reason) {
-    send(connection, startMessage(new RejectEncoder()).status(status).reason(reason));
+  public void rejectConnection(Connection connection, Status status, String reason) {
+    sendMessage(connection, startMessage(new RejectEncoder()).status(status).reason(reason));
     connection.closeAfterFlush(reason);
   }
 }

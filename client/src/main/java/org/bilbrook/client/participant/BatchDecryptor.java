@@ -22,10 +22,10 @@ public final class BatchDecryptor {
   }
 
   /** Returns the batch, valid until the next call, or null if authentication fails. */
-  @Nullable BatchView decrypt(byte[] key, Ciphertext ciphertext) {
+  @Nullable BatchView decryptBatch(byte[] key, Ciphertext ciphertext) {
     int length = ciphertext.getLength();
     plaintext.checkLimit(length);
-    return cipher.decrypt(key, ciphertext.getBytes(), length, plaintext.byteArray())
+    return cipher.decryptBatch(key, ciphertext.getBytes(), length, plaintext.byteArray())
         ? batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH)
         : null;
   }

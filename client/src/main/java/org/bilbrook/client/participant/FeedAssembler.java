@@ -114,7 +114,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
       BatchView batch =
           key.ciphertextId == heldCiphertextId
               ? heldBatch
-              : decryptor.decrypt(key.bytes, ciphertext);
+              : decryptor.decryptBatch(key.bytes, ciphertext);
       if (batch == null) {
         liveBuffer.removeKey();
       } else if (key.isHeld && getRemainingHoldNs(key, clock.nanoTime()) > 0) {
@@ -199,7 +199,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
   }
 
   /** Ends all deliveries. Thread-safe. */
-  void stop() {
+  void stopFeed() {
     isStopped = true;
   }
 

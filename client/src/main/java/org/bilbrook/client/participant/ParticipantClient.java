@@ -173,7 +173,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   @Override
   public void close() {
     EventLoop loop = eventLoop;
-    assembler.stop();
+    assembler.stopFeed();
     if (loop == null) {
       onClose();
     } else {
@@ -237,7 +237,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   }
 
   private void closeFeed(String reason) {
-    assembler.stop();
+    assembler.stopFeed();
     closeStandby(reason);
     if (session != null) {
       session.close(reason);

@@ -200,7 +200,7 @@ final class RelaySession implements ConnectionHandler {
 
   private void sendLogon(Connection target) {
     var logon = codec.startMessage(new LogonEncoder());
-    codec.send(target, logon.firm(credentials.firm()).token(credentials.token()));
+    codec.sendMessage(target, logon.firm(credentials.firm()).token(credentials.token()));
   }
 
   private void onLogonReply(LogonReplyDecoder reply) {
@@ -276,7 +276,7 @@ final class RelaySession implements ConnectionHandler {
         .sampleProbe()
         .encode(
             codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
-    codec.send(connection, progressEncoder);
+    codec.sendMessage(connection, progressEncoder);
     connection.flush();
     hasFreshEcho = false;
     boolean isInitial = progressCount++ < INITIAL_PROGRESS_COUNT;

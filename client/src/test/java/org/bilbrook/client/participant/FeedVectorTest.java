@@ -42,7 +42,7 @@ class FeedVectorTest {
     codec.getMessage().getBytes(codec.getBodyOffset(), ciphertext.reset(id, length), 0, length);
     var decryptor = new BatchDecryptor();
 
-    BatchView batch = decryptor.decrypt(key.bytes, ciphertext);
+    BatchView batch = decryptor.decryptBatch(key.bytes, ciphertext);
 
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(
@@ -62,7 +62,7 @@ class FeedVectorTest {
             batch.getGatewayId(1),
             batch.getBuffer().getStringWithoutLengthAscii(batch.getFirstPayloadOffset(), 4)));
     ciphertext.getBytes()[0] ^= 1;
-    assertNull(decryptor.decrypt(key.bytes, ciphertext));
+    assertNull(decryptor.decryptBatch(key.bytes, ciphertext));
   }
 
   private <T extends MessageDecoderFlyweight> T readMessage(String name, T decoder)

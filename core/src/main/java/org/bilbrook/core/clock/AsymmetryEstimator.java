@@ -55,7 +55,7 @@ final class AsymmetryEstimator {
   /**
    * Keeps an earlier session's split, so that reconnecting does not turn an error into asymmetry.
    */
-  void inherit(PathEvidence path) {
+  void inheritPath(PathEvidence path) {
     isInherited = true;
     asymmetryNs = (double) path.asymmetryNs();
     splitOffsetNs = asymmetryNs;

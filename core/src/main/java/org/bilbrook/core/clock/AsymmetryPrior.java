@@ -66,7 +66,8 @@ public final class AsymmetryPrior {
    *
    * @param previous the prior in force, or {@link #INITIAL}; returned if too few gateways report
    */
-  public static AsymmetryPrior fit(AsymmetryPrior previous, Collection<ClockSummary> summaries) {
+  public static AsymmetryPrior fitPrior(
+      AsymmetryPrior previous, Collection<ClockSummary> summaries) {
     return AsymmetryPriorFitter.fitPrior(previous, summaries);
   }
 

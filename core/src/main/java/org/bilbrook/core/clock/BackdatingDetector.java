@@ -53,7 +53,7 @@ final class BackdatingDetector {
     return excessNs;
   }
 
-  void restore(double restoredExcessNs) {
+  void restoreState(double restoredExcessNs) {
     excessNs = restoredExcessNs;
     Arrays.fill(recentExcessesNs, restoredExcessNs);
   }
@@ -62,7 +62,7 @@ final class BackdatingDetector {
     if (minAgeNs < TOLERANCE_NS) {
       suspectCount = 0;
       if (excessNs > 0 && ++freshCount >= RECOVERY_INTERVAL_COUNT) {
-        restore(0);
+        restoreState(0);
       }
     } else if (minAgeNs < maxAgeNs && maxOverlapNs > TOLERANCE_NS) {
       freshCount = 0;

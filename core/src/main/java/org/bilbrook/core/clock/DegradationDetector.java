@@ -61,7 +61,7 @@ final class DegradationDetector {
   }
 
   /** Resumes with a status from another ingress. Recovery times start at the next probe. */
-  void restore(ClockStatus status) {
+  void restoreState(ClockStatus status) {
     isRefuted = status == ClockStatus.BOUND_REFUTED;
     isNoisy = status == ClockStatus.HIGH_DEVIATION;
     isOnProbation |= status.isDegraded();

@@ -118,7 +118,7 @@ final class EnvelopeFit {
    */
   void refineLine(TransitHistory history, int blockCount, double nowNs) {
     if (blockCount > SCATTER_RANK) {
-      measure(history, blockCount, rate, nowNs);
+      measureEnvelope(history, blockCount, rate, nowNs);
       double precision = uplink.timeMoment + downlink.timeMoment + ratePriorPrecision;
       double step =
           (uplink.crossMoment + downlink.crossMoment - rate * ratePriorPrecision) / precision;
@@ -157,7 +157,7 @@ final class EnvelopeFit {
   }
 
   private void fitOffset(TransitHistory history, int blockCount, double nowNs) {
-    measure(history, blockCount, rate, nowNs);
+    measureEnvelope(history, blockCount, rate, nowNs);
     timeNs = nowNs;
     offsetNs = (downlink.getFloorNs() - uplink.getFloorNs()) / 2;
     halfRoundTripNs = (uplink.lowestNs[0] + downlink.lowestNs[0]) / 2;
@@ -170,7 +170,8 @@ final class EnvelopeFit {
     }
   }
 
-  private void measure(TransitHistory history, int blockCount, double trialRate, double nowNs) {
+  private void measureEnvelope(
+      TransitHistory history, int blockCount, double trialRate, double nowNs) {
     uplink.measure(history.uplink(), blockCount, trialRate, nowNs);
     downlink.measure(history.downlink(), blockCount, trialRate, nowNs);
   }
@@ -178,7 +179,7 @@ final class EnvelopeFit {
   /** Returns a value that is lowest when many minima lie close to both envelopes. */
   private double computeMisfit(
       TransitHistory history, int blockCount, double trialRate, double nowNs) {
-    measure(history, blockCount, trialRate, nowNs);
+    measureEnvelope(history, blockCount, trialRate, nowNs);
     return (1 + trialRate * trialRate * ratePriorPrecision)
         / (uplink.weightSum + downlink.weightSum);
   }

@@ -59,13 +59,13 @@ public final class GatewayClockEstimator {
   }
 
   /** Resumes from a summary that any ingress created. Call it after {@link #startSession()}. */
-  public void restore(ClockSummary summary) {
+  public void restoreState(ClockSummary summary) {
     if (summary.status() == ClockStatus.COLD) {
       return;
     }
-    estimator.jitter.restore(summary.jitterKnotsNs());
-    degradation.restore(summary.status());
-    backdating.restore(summary.backdatingExcessNs());
+    estimator.jitter.restoreState(summary.jitterKnotsNs());
+    degradation.restoreState(summary.status());
+    backdating.restoreState(summary.backdatingExcessNs());
     inheritPath(summary.path());
     decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_HORIZON_NS / 1e9;
     status = summary.status();
@@ -191,7 +191,7 @@ public final class GatewayClockEstimator {
   private void inheritPath(PathEvidence path) {
     estimator.setRefuted(degradation.isRefuted());
     if (degradation.isRefuted() && path.halfRoundTripNs() > 0) {
-      estimator.asymmetry.inherit(path);
+      estimator.asymmetry.inheritPath(path);
     }
   }
 

@@ -72,7 +72,7 @@ final class JitterModel {
   }
 
   /** Replaces the model with the distribution that {@code knotsNs} describes. */
-  void restore(int[] knotsNs) {
+  void restoreState(int[] knotsNs) {
     double variance = 0;
     for (int index = 0; index < INTERVAL_COUNT; index++) {
       double lowNs = knotsNs[index];

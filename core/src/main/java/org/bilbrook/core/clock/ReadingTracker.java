@@ -66,7 +66,7 @@ final class ReadingTracker {
       restartAt(differenceNs);
       return;
     }
-    predict(elapsedNs);
+    predictState(elapsedNs);
     residualNs = differenceNs - offsetNs;
     double residualVariance = offsetVariance + Numbers.square(jitter.getDeviationNs());
     double score = residualNs / Math.sqrt(residualVariance);
@@ -82,7 +82,7 @@ final class ReadingTracker {
     jitter.addDifference(changeNs, elapsedNs);
     if (!isOutlier) {
       jitter.addResidual(residualNs, score);
-      correct(residualVariance);
+      correctState(residualVariance);
       detectChange(Numbers.clampMagnitude(score, 3), residualVariance);
     }
   }
@@ -118,14 +118,14 @@ final class ReadingTracker {
     fallScore = 0;
   }
 
-  private void predict(double elapsedNs) {
+  private void predictState(double elapsedNs) {
     offsetNs += rate * elapsedNs;
     offsetVariance += elapsedNs * (2 * covariance + elapsedNs * rateVariance + OFFSET_DIFFUSION);
     covariance += elapsedNs * rateVariance;
     rateVariance += elapsedNs * RATE_DIFFUSION;
   }
 
-  private void correct(double residualVariance) {
+  private void correctState(double residualVariance) {
     double offsetGain = offsetVariance / residualVariance;
     double rateGain = covariance / residualVariance;
     offsetNs += offsetGain * residualNs;

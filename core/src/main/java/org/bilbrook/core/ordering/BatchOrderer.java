@@ -1,6 +1,7 @@
 package org.bilbrook.core.ordering;
 
 import static org.bilbrook.core.SplitMix64.mixBits;
+
 import java.util.Arrays;
 import org.bilbrook.protocol.Limits;
 

@@ -71,10 +71,10 @@ final class OffsetSolver {
    * @param weights positive importance of each shape; selects among the optimal solutions
    */
   static Solution solveOffsets(MedianTable table, double[] weights) {
-    return new OffsetSolver(table).solve(weights);
+    return new OffsetSolver(table).solveConstraints(weights);
   }
 
-  private Solution solve(double[] weights) {
+  private Solution solveConstraints(double[] weights) {
     int[] start = fitLeastSquares(weights);
     // The first relaxation finds the level. It also drags locations around cycles, so it is redone.
     relaxConstraints(start.clone(), false);

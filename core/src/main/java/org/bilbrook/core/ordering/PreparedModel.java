@@ -68,15 +68,17 @@ public final class PreparedModel {
   /** Returns the model of a new cluster, in which every gateway uses the default entry. */
   public static PreparedModel createInitial() {
     int[] knotsNs = ResidualQuantiles.computeNormalQuantiles(DEFAULT_DEVIATION_NS);
-    return prepare(new Model(500_000, new GatewayModel(0, 0, 0, knotsNs), Map.of()));
+    return prepareModel(new Model(500_000, new GatewayModel(0, 0, 0, knotsNs), Map.of()));
   }
 
   /** Prepares {@code model} from nothing. */
-  public static PreparedModel prepare(Model model) {
+  public static PreparedModel prepareModel(Model model) {
     return new PreparedModel(model, MedianTable.EMPTY);
   }
 
-  /** Returns the same as {@link #prepare}, but reuses the work for shapes that are unchanged. */
+  /**
+   * Returns the same as {@link #prepareModel}, but reuses the work for shapes that are unchanged.
+   */
   public PreparedModel prepareNext(Model nextModel) {
     return new PreparedModel(nextModel, medianTable);
   }

@@ -125,7 +125,7 @@ class AsymmetryPriorTest {
     gateways.get(0).runUntil(1);
 
     assertSame(
-        prior, AsymmetryPrior.fit(prior, List.of(gateways.get(0).estimator.createSummary())));
+        prior, AsymmetryPrior.fitPrior(prior, List.of(gateways.get(0).estimator.createSummary())));
   }
 
   @Test
@@ -159,7 +159,7 @@ class AsymmetryPriorTest {
       timeS += 0.5;
       gateways.forEach(gateway -> gateway.runUntil(timeS));
       byte[] bytes =
-          AsymmetryPrior.fit(
+          AsymmetryPrior.fitPrior(
                   prior,
                   gateways.stream().map(gateway -> gateway.estimator.createSummary()).toList())
               .encode();

@@ -157,7 +157,7 @@ class ClockDegradationTest {
     ClockSummary summary = gateway.estimator.createSummary();
     gateway.estimator = new GatewayClockEstimator(2, ClockSettings.DEFAULTS);
     gateway.estimator.startSession();
-    gateway.estimator.restore(summary);
+    gateway.estimator.restoreState(summary);
     gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
     gateway.clearStatistics();
     gateway.runUntil(20);

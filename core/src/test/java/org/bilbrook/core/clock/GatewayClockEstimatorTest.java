@@ -213,7 +213,7 @@ class GatewayClockEstimatorTest {
 
     GatewayClockEstimator successor = new GatewayClockEstimator(9, ClockSettings.DEFAULTS);
     successor.startSession();
-    successor.restore(decoded);
+    successor.restoreState(decoded);
 
     assertEquals(ClockStatus.HEALTHY, successor.getStatus());
     for (int index = 1; index < ClockSummary.KNOT_COUNT - 1; index++) {

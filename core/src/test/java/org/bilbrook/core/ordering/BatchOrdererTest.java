@@ -147,7 +147,8 @@ class BatchOrdererTest {
     Map<Integer, GatewayModel> entries = new HashMap<>();
     model.getEntries().forEach((gatewayId, entry) -> entries.put(gatewayId ^ mask, entry));
     var relabelled =
-        PreparedModel.prepare(new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries));
+        PreparedModel.prepareModel(
+            new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries));
     long[] input =
         LongStream.range(0, 1000)
             .map(i -> packEntry(50 * i, random.nextInt(GATEWAY_COUNT)))

@@ -60,6 +60,6 @@ public class ModelBuilderBenchmark {
 
   @Benchmark
   public PreparedModel prepareModel() {
-    return PreparedModel.prepare(model.getModel());
+    return PreparedModel.prepareModel(model.getModel());
   }
 }

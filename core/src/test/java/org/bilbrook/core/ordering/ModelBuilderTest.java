@@ -98,7 +98,7 @@ class ModelBuilderTest {
   @Test
   void newBuilderKeepsTheEntriesOfGatewaysWithoutASummary() {
     summaries.set(0, createSummary(0, ClockStatus.HIGH_DEVIATION, computeNormalQuantiles(90_000)));
-    PreparedModel logged = PreparedModel.prepare(buildNext(first).getModel());
+    PreparedModel logged = PreparedModel.prepareModel(buildNext(first).getModel());
     var newcomer = createSummary(900, ClockStatus.HEALTHY, computeNormalQuantiles(3_000));
 
     PreparedModel next = new ModelBuilder().buildModel(logged, List.of(newcomer)).orElseThrow();
@@ -112,7 +112,7 @@ class ModelBuilderTest {
   void cachedTablesEqualThoseThatAParticipantComputes() {
     summaries.set(9, createSummary(9, ClockStatus.HEALTHY, TestClocks.drawKnots(random, 30_000)));
     PreparedModel cached = buildNext(first);
-    PreparedModel fresh = PreparedModel.prepare(cached.getModel());
+    PreparedModel fresh = PreparedModel.prepareModel(cached.getModel());
 
     for (int row = 0; row <= GATEWAY_COUNT; row++) {
       assertEquals(fresh.getMovementBoundNs(row), cached.getMovementBoundNs(row));

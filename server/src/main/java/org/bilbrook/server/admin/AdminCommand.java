@@ -11,7 +11,7 @@ public interface AdminCommand {
    * @return a record, map, list or scalar, which the operator receives as JSON
    * @throws Exception whose message the operator receives
    */
-  Object execute(Map<String, String> arguments) throws Exception;
+  Object executeCommand(Map<String, String> arguments) throws Exception;
 
   /** Returns a required argument, or throws {@link IllegalArgumentException}. */
   static String getArgument(Map<String, String> arguments, String name) {

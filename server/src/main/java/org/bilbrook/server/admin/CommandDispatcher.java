@@ -81,7 +81,7 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
     }
     try {
       Object result =
-          command.execute(
+          command.executeCommand(
               AdminJson.MAPPER.readValue(arguments, new TypeReference<Map<String, String>>() {}));
       byte[] body = AdminJson.MAPPER.writeValueAsBytes(result);
       pendingReplies.add(() -> codec.sendReply(connection, requestId, false, body));

@@ -7,14 +7,14 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.bilbrook.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable version of the list of firms.
  *
  * <p>A worker compares the current instance with the last one that it saw, by reference. After a
- * change it calls {@link #revalidate} for each session, and ends those for which that returns null.
+ * change it calls {@link #revalidateFirm} for each session, and ends those for which that returns
+ * null.
  */
 public final class FirmRegistry {
   /** The registry of a node that has not yet heard from the leader. */
@@ -67,7 +67,7 @@ public final class FirmRegistry {
   }
 
   /** Returns the firm, or null if {@code name} is unknown or revoked or {@code token} is wrong. */
-  public @Nullable Firm authenticate(String name, String token) {
+  public @Nullable Firm authenticateFirm(String name, String token) {
     return findAuthorizedFirm(name, hashToken(token));
   }
 
@@ -75,7 +75,7 @@ public final class FirmRegistry {
    * Returns the current entry, with current limits, for a firm that an earlier registry
    * authenticated, or null if it has since been revoked or given a new token.
    */
-  public @Nullable Firm revalidate(Firm authenticatedFirm) {
+  public @Nullable Firm revalidateFirm(Firm authenticatedFirm) {
     return findAuthorizedFirm(authenticatedFirm.name(), authenticatedFirm.tokenHash());
   }
 

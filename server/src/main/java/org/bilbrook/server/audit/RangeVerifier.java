@@ -100,7 +100,7 @@ final class RangeVerifier {
       model = null;
       return Optional.empty();
     }
-    model = model == null ? PreparedModel.prepare(next.get()) : model.prepareNext(next.get());
+    model = model == null ? PreparedModel.prepareModel(next.get()) : model.prepareNext(next.get());
     double probability = model.computeMaxOverriddenProbability();
     return probability <= next.get().getThreshold() + THRESHOLD_TOLERANCE
         ? Optional.empty()

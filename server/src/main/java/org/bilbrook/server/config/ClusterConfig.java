@@ -35,12 +35,12 @@ public final class ClusterConfig {
 
   /** Reads {@code file}; call {@link #rejectUnknownKeys} once all settings have been read. */
   public static ClusterConfig load(Path file) {
-    return new ClusterConfig(TomlTable.read(file), file);
+    return new ClusterConfig(TomlTable.readFile(file), file);
   }
 
   /** Parses {@code text} as if it were the contents of {@code file}. */
   public static ClusterConfig parse(String text, Path file) {
-    return new ClusterConfig(TomlTable.parse(text, file.toString()), file);
+    return new ClusterConfig(TomlTable.parseText(text, file.toString()), file);
   }
 
   public String getName() {

@@ -44,9 +44,9 @@ public final class TomlTable {
   }
 
   /** Reads the root table of {@code file}. */
-  public static TomlTable read(Path file) {
+  public static TomlTable readFile(Path file) {
     try {
-      return parse(Files.readString(file), file.toString());
+      return parseText(Files.readString(file), file.toString());
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + ": no such file", e);
     } catch (CharacterCodingException e) {
@@ -57,7 +57,7 @@ public final class TomlTable {
   }
 
   /** Parses {@code text}; errors name it {@code fileName}. */
-  public static TomlTable parse(String text, String fileName) {
+  public static TomlTable parseText(String text, String fileName) {
     TomlParseResult result =
         Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
     if (result.hasErrors()) {

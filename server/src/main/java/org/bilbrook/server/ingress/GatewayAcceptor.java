@@ -112,7 +112,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, unavailableReason);
       return;
     }
-    Firm firm = registry.get().authenticate(logon.firmName(), logon.token());
+    Firm firm = registry.get().authenticateFirm(logon.firmName(), logon.token());
     if (firm == null) {
       String reason = "firm " + logon.firmName() + " is unknown or revoked, or the token is wrong";
       rejectConnection(connection, DisconnectCode.NOT_AUTHENTICATED, reason);

@@ -107,7 +107,7 @@ final class SessionTable {
     var summary = new UnsafeBuffer();
     message.wrapSummary(summary);
     if (summary.capacity() > 0) {
-      session.estimator.restore(ClockSummary.decode(summary, 0, summary.capacity()));
+      session.estimator.restoreState(ClockSummary.decode(summary, 0, summary.capacity()));
     }
     session.clockStatus = session.estimator.getStatus();
     config.marketClock().advanceTo(session.closedThroughNs);
@@ -139,7 +139,7 @@ final class SessionTable {
   /** Applies changed rate limits, and closes the sessions of revoked credentials. */
   void applyRegistry(FirmRegistry registry, long nowNs) {
     for (GatewaySession session : List.copyOf(sessions)) {
-      Firm firm = registry.revalidate(session.firm);
+      Firm firm = registry.revalidateFirm(session.firm);
       if (firm == null) {
         disconnect(
             session, DisconnectCode.NOT_AUTHENTICATED, "the credentials were revoked", nowNs);

@@ -73,7 +73,7 @@ public final class LocalTopology {
     return this;
   }
 
-  /** Replaces {@link NodeMain} by a class that passes its arguments to {@link NodeMain#run}. */
+  /** Replaces {@link NodeMain} by a class that passes its arguments to {@link NodeMain#runNode}. */
   public LocalTopology withMainClass(Class<?> nodeMainClass) {
     mainClass = nodeMainClass;
     return this;

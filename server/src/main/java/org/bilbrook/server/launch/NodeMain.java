@@ -22,11 +22,11 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    run(arguments, UnaryOperator.identity());
+    runNode(arguments, UnaryOperator.identity());
   }
 
   /** Runs the node with {@code networkDecorator} applied to each of its networks. */
-  public static void run(String[] arguments, UnaryOperator<Network> networkDecorator) {
+  public static void runNode(String[] arguments, UnaryOperator<Network> networkDecorator) {
     Thread.ofPlatform().name("parent-monitor").daemon().start(NodeMain::haltAtEndOfInput);
     try {
       ClusterConfig cluster = SettingsTables.loadCluster(Path.of(arguments[0]));

@@ -71,8 +71,8 @@ final class FirmAcceptor {
     registryVersion = registry.getVersion();
     firmsByConnection.forEach(
         (connection, firm) -> {
-          if (registry.revalidate(firm) == null && !connection.isClosed()) {
-            reject(
+          if (registry.revalidateFirm(firm) == null && !connection.isClosed()) {
+            rejectConnection(
                 connection,
                 Status.UNAUTHORIZED,
                 "the credentials of firm " + firm.name() + " have been revoked or replaced");
@@ -88,7 +88,7 @@ final class FirmAcceptor {
   private void onFirstMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     if (codec.hasOtherVersion(buffer, offset, length)) {
-      reject(
+      rejectConnection(
           connection,
           Status.UNSUPPORTED_VERSION,
           "this relay implements feed protocol version " + LogonDecoder.SCHEMA_VERSION);
@@ -101,7 +101,7 @@ final class FirmAcceptor {
       firmName = logon.firm();
       token = logon.token();
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      reject(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
+      rejectConnection(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
       return;
     }
     logOn(connection, firmName, token);
@@ -109,13 +109,15 @@ final class FirmAcceptor {
 
   private void logOn(Connection connection, String firmName, String token) {
     FirmRegistry registry = registrySupplier.get();
-    Firm firm = registry.authenticate(firmName, token);
+    Firm firm = registry.authenticateFirm(firmName, token);
     if (!registry.isLoaded()) {
-      codec.reject(connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
+      codec.rejectConnection(
+          connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
     } else if (firm == null) {
-      reject(connection, Status.UNAUTHORIZED, "unknown firm, or wrong or revoked token");
+      rejectConnection(connection, Status.UNAUTHORIZED, "unknown firm, or wrong or revoked token");
     } else if (!firm.hasRole(FirmRole.PARTICIPANT)) {
-      reject(connection, Status.UNAUTHORIZED, "firm " + firmName + " is not a participant");
+      rejectConnection(
+          connection, Status.UNAUTHORIZED, "firm " + firmName + " is not a participant");
     } else if (admitConnection(connection, firm)) {
       logonTimer.remove(connection);
       firmsByConnection.put(connection, firm);
@@ -134,15 +136,15 @@ final class FirmAcceptor {
       return true;
     }
     boolean isAdmitted = overflowPolicy == OverflowPolicy.CLOSE_OLDEST;
-    reject(
+    rejectConnection(
         isAdmitted ? existing.getFirst() : connection,
         Status.TOO_MANY_CONNECTIONS,
         "firm %s has %d connections to this port".formatted(firm.name(), existing.size()));
     return isAdmitted;
   }
 
-  private void reject(Connection connection, Status status, String reason) {
+  private void rejectConnection(Connection connection, Status status, String reason) {
     LOGGER.info("rejected the participant at {}: {}", connection.getRemoteAddress(), reason);
-    codec.reject(connection, status, reason);
+    codec.rejectConnection(connection, status, reason);
   }
 }

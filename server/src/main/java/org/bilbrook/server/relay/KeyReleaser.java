@@ -119,7 +119,7 @@ final class KeyReleaser {
         return sendCiphertext();
       }
       measurements.recordReadiness(key, nowNs);
-      plan.prepare(key, sessions);
+      plan.preparePlan(key, sessions);
       isPlanned = true;
     }
     return sendDueKeys(key, nowNs);

@@ -44,7 +44,7 @@ final class LookupQueue {
       BatchLookup lookup = iterator.next();
       if (lookup.getBatchNumber() == batchNumber) {
         iterator.remove();
-        lookup.complete(batchNumber);
+        lookup.completeLookup(batchNumber);
       }
     }
   }

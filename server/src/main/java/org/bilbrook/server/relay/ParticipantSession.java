@@ -150,7 +150,7 @@ final class ParticipantSession implements ConnectionHandler {
         .hold(settings.trustedHold() && marketClock.isSynchronized())
         .relayDegraded(isRelayDegraded);
     encodeRelayTime(encoder.relayTime(), nowNs);
-    codec.send(connection, encoder);
+    codec.sendMessage(connection, encoder);
     hasSentKey = true;
     return isLate;
   }
@@ -176,7 +176,7 @@ final class ParticipantSession implements ConnectionHandler {
           codec.startMessage(codecs.heartbeat).releasedBatchNumber(settledBatchNumber);
       encoder.flags().clear().relayDegraded(isRelayDegraded);
       encodeRelayTime(encoder.relayTime(), marketClock.getTimeNs());
-      codec.send(connection, encoder);
+      codec.sendMessage(connection, encoder);
       connection.flush();
     }
     hasSentKey = false;

@@ -80,7 +80,7 @@ public final class RelayReplayAgent implements Agent {
     }
 
     @Override
-    public void charge(int byteCount, long nowNs) {
+    public void chargeBytes(int byteCount, long nowNs) {
       long costNs = byteCount * TimeUnit.SECONDS.toNanos(1) / node.settings().replayRateBytes();
       nextSendTimeNs = (nextSendTimeNs - nowNs > 0 ? nextSendTimeNs : nowNs) + costNs;
     }

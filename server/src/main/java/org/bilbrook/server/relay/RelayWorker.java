@@ -117,7 +117,7 @@ public final class RelayWorker implements Agent {
             node,
             connection,
             firm,
-            fanout.subscribe(connection, false),
+            fanout.addSubscription(connection, false),
             codecs,
             recorder,
             this::removeSession);
@@ -127,7 +127,7 @@ public final class RelayWorker implements Agent {
 
   private void removeSession(ParticipantSession session) {
     sessions.remove(session);
-    fanout.unsubscribe(session.getSubscription());
+    fanout.removeSubscription(session.getSubscription());
   }
 
   private boolean hasLeader(long nowNs) {
@@ -216,14 +216,14 @@ public final class RelayWorker implements Agent {
   private final class Upstream implements ParentLinks.Receiver {
     @Override
     public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-      fanout.enqueue(ciphertextId, buffer, offset, length);
+      fanout.enqueueCiphertext(ciphertextId, buffer, offset, length);
     }
 
     @Override
     public void onKey(TreeKeyDecoder key, DirectBuffer message) {
       if (key.batchNumber() > lastKeyBatchNumber) {
         lastKeyBatchNumber = key.batchNumber();
-        children.broadcast(message, 0, message.capacity());
+        children.broadcastMessage(message, 0, message.capacity());
         releaser.addKey(key);
       }
     }

@@ -105,9 +105,9 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     switch (status) {
       case OK -> {
         long batchNumber = lookup.getBatchNumber();
-        removeLookup().complete(batchNumber == 0 ? nextBatchNumber : batchNumber);
+        removeLookup().completeLookup(batchNumber == 0 ? nextBatchNumber : batchNumber);
       }
-      case BEYOND_END -> removeLookup().fail(status, reason);
+      case BEYOND_END -> removeLookup().failLookup(status, reason);
       case BEFORE_START -> {
         expiredCount++;
         expiredReason = reason;
@@ -124,12 +124,12 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     long batchNumber = lookup.getBatchNumber();
     ReplayClient replica = replicas.get(replicaIndex);
     if (cache.contains(batchNumber)) {
-      removeLookup().complete(batchNumber);
+      removeLookup().completeLookup(batchNumber);
     } else if (attemptCount == replicas.size()) {
       // One replica may lack history because it is being restored, so it takes a majority.
       boolean isExpired = laggingCount == 0 && expiredCount > replicas.size() / 2;
       removeLookup()
-          .fail(
+          .failLookup(
               isExpired ? Status.BEFORE_START : Status.UNAVAILABLE,
               isExpired ? expiredReason : "no replica can supply this position now");
     } else if (replica.isReady()) {

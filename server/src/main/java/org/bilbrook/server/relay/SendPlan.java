@@ -1,9 +1,9 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.core.SplitMix64;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.bilbrook.core.SplitMix64;
 
 /**
  * When each participant of a worker is sent one key.
@@ -23,7 +23,7 @@ final class SendPlan {
   private int position;
 
   /** Plans the key for the sessions that get its ciphertext. */
-  void prepare(PendingKey key, List<ParticipantSession> candidates) {
+  void preparePlan(PendingKey key, List<ParticipantSession> candidates) {
     if (entries.length < candidates.size()) {
       entries = new long[2 * candidates.size()];
     }

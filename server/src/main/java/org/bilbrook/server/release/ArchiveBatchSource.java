@@ -54,7 +54,7 @@ final class ArchiveBatchSource implements BatchSource {
         failAsMissing(lookup, lookup.getBatchNumber());
       }
     } catch (CorruptLogException | UncheckedIOException e) {
-      lookup.fail(Status.UNAVAILABLE, "this replica cannot read its log");
+      lookup.failLookup(Status.UNAVAILABLE, "this replica cannot read its log");
     }
   }
 
@@ -63,7 +63,7 @@ final class ArchiveBatchSource implements BatchSource {
     long lastBatchNumber = lookup.getLastBatchNumber();
     EntryView found = archive.readBatchWithSequence(sequence);
     if (found != null && found.getBatchNumber() <= lastBatchNumber) {
-      lookup.complete(found.getBatchNumber());
+      lookup.completeLookup(found.getBatchNumber());
       return;
     }
     long endSequence = 1;
@@ -76,18 +76,18 @@ final class ArchiveBatchSource implements BatchSource {
       endSequence = last.getNextSequence();
     }
     if (sequence > endSequence) {
-      lookup.fail(
+      lookup.failLookup(
           Status.BEYOND_END,
           "sequence number %d is beyond the next one to be released, %d"
               .formatted(sequence, endSequence));
     } else if (sequence == endSequence) {
-      lookup.complete(lastBatchNumber + 1);
+      lookup.completeLookup(lastBatchNumber + 1);
     } else {
       EntryView first = archive.readFirstBatch();
       if (first != null && sequence < first.getFirstSequence()) {
         failAsExpired(lookup, "sequence number " + sequence, first);
       } else {
-        lookup.fail(Status.UNAVAILABLE, "sequence number " + sequence + " cannot be read");
+        lookup.failLookup(Status.UNAVAILABLE, "sequence number " + sequence + " cannot be read");
       }
     }
   }
@@ -97,12 +97,13 @@ final class ArchiveBatchSource implements BatchSource {
     if (first != null && batchNumber < first.getBatchNumber()) {
       failAsExpired(lookup, "batch " + batchNumber, first);
     } else {
-      lookup.fail(Status.UNAVAILABLE, "this replica does not have batch " + batchNumber + " yet");
+      lookup.failLookup(
+          Status.UNAVAILABLE, "this replica does not have batch " + batchNumber + " yet");
     }
   }
 
   private static void failAsExpired(BatchLookup lookup, String position, EntryView first) {
-    lookup.fail(
+    lookup.failLookup(
         Status.BEFORE_START,
         "%s is not retained; the log starts at sequence number %d"
             .formatted(position, first.getFirstSequence()));

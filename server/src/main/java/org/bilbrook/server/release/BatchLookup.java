@@ -37,13 +37,13 @@ public final class BatchLookup {
   }
 
   /** Completes the lookup with the batch that was loaded or located. */
-  public void complete(long foundBatchNumber) {
+  public void completeLookup(long foundBatchNumber) {
     batchNumber = foundBatchNumber;
     status = Status.OK;
   }
 
   /** Completes the lookup with an error. */
-  public void fail(Status errorStatus, String errorReason) {
+  public void failLookup(Status errorStatus, String errorReason) {
     status = errorStatus;
     reason = errorReason;
   }

@@ -41,7 +41,7 @@ public final class ChildRelays {
   }
 
   /** Writes one message to every child now. */
-  public void broadcast(DirectBuffer buffer, int offset, int length) {
+  public void broadcastMessage(DirectBuffer buffer, int offset, int length) {
     for (int i = 0; i < children.size(); i++) {
       Connection connection = children.get(i).connection;
       if (connection.send(buffer, offset, length)) {
@@ -55,7 +55,8 @@ public final class ChildRelays {
   /** Sends a heartbeat, and closes the connections of silent children. */
   public void sendHeartbeat(long term, long releasedBatchNumber, long nowNs) {
     codec.startMessage(heartbeatEncoder).term(term).releasedBatchNumber(releasedBatchNumber);
-    broadcast(codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + heartbeatEncoder.encodedLength());
+    broadcastMessage(
+        codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + heartbeatEncoder.encodedLength());
     for (Child child : children) {
       if (nowNs - child.lastReportTimeNs > IDLE_TIMEOUT_NS) {
         child.connection.close("the relay sends no report");
@@ -109,7 +110,7 @@ public final class ChildRelays {
       node.requireRelay(connection);
       this.connection = connection;
       connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
-      subscription = fanout.subscribe(connection, true);
+      subscription = fanout.addSubscription(connection, true);
     }
 
     @Override
@@ -129,7 +130,7 @@ public final class ChildRelays {
     @Override
     public void onClosed(Connection closed, String reason) {
       children.remove(this);
-      fanout.unsubscribe(subscription);
+      fanout.removeSubscription(subscription);
     }
   }
 }

@@ -58,7 +58,7 @@ public final class CiphertextFanout {
   }
 
   /** Issues a ticket, and sends it on {@code keyConnection} in a {@code LogonReply}. */
-  public Subscription subscribe(Connection keyConnection, boolean isRelay) {
+  public Subscription addSubscription(Connection keyConnection, boolean isRelay) {
     var ticket = new UUID(node.random().nextLong(), node.random().nextLong());
     var subscription = new Subscription(ticket, keyConnection);
     subscriptionsByTicket.put(ticket, subscription);
@@ -72,12 +72,12 @@ public final class CiphertextFanout {
     int ticketOffset = FeedCodec.HEADER_LENGTH + LogonReplyEncoder.ticketEncodingOffset();
     codec.getSendBuffer().putLong(ticketOffset, ticket.getMostSignificantBits());
     codec.getSendBuffer().putLong(ticketOffset + Long.BYTES, ticket.getLeastSignificantBits());
-    codec.send(keyConnection, reply);
+    codec.sendMessage(keyConnection, reply);
     return subscription;
   }
 
   /** Voids the ticket and closes the data connection. */
-  public void unsubscribe(Subscription subscription) {
+  public void removeSubscription(Subscription subscription) {
     subscriptionsByTicket.remove(subscription.ticket);
     relays.remove(subscription);
     participants.remove(subscription);
@@ -85,7 +85,7 @@ public final class CiphertextFanout {
   }
 
   /** Copies a ciphertext, unless it is a duplicate or older than one that was already queued. */
-  public void enqueue(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+  public void enqueueCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
     if (ciphertextId > lastQueuedId
         && ring.append(
             ciphertextId, buffer, offset, length, node.getMonotonicTimeNs(), roundStartPosition)) {
@@ -174,10 +174,10 @@ public final class CiphertextFanout {
 
   private ConnectionHandler accept(Connection connection) {
     logonTimer.add(connection, node.getMonotonicTimeNs());
-    return this::attach;
+    return this::attachConnection;
   }
 
-  private void attach(
+  private void attachConnection(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     codec.readMessage(new AttachDecoder(), buffer, offset, length);
     DirectBuffer message = codec.getMessage();
@@ -190,7 +190,7 @@ public final class CiphertextFanout {
       return;
     }
     logonTimer.remove(connection);
-    subscription.attach(connection);
+    subscription.attachConnection(connection);
     connection.setHandler(
         new ConnectionHandler() {
           @Override

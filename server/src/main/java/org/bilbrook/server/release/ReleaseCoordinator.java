@@ -84,8 +84,8 @@ final class ReleaseCoordinator {
     node.random().nextBytes(proposal.key);
     int ciphertextLength = length + BatchCipher.TAG_LENGTH;
     ciphertext.checkLimit(ciphertextLength);
-    cipher.encrypt(proposal.key, batch, length, ciphertext.byteArray(), 0);
-    fanout.enqueue(proposal.ciphertextId, ciphertext, 0, ciphertextLength);
+    cipher.encryptBatch(proposal.key, batch, length, ciphertext.byteArray(), 0);
+    fanout.enqueueCiphertext(proposal.ciphertextId, ciphertext, 0, ciphertextLength);
   }
 
   void onCommitted(long batchNumber) {
@@ -166,7 +166,7 @@ final class ReleaseCoordinator {
         .releaseTimeNs(releaseTimeNs)
         .sendWindowNs(schedule.getSendWindowNs())
         .shuffleSeed(proposal.shuffleSeed);
-    children.broadcast(
+    children.broadcastMessage(
         codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + keyEncoder.encodedLength());
   }
 

@@ -9,7 +9,7 @@ public interface ReplayAccount {
     return true;
   }
 
-  default void charge(int byteCount, long nowNs) {}
+  default void chargeBytes(int byteCount, long nowNs) {}
 
   /** Records a finished reply, which may have no batch. */
   default void recordReply(long firstBatchNumber, long batchCount) {}

@@ -153,7 +153,7 @@ final class ReplaySession implements ConnectionHandler {
           length)) {
         break;
       }
-      account.charge(length, nowNs);
+      account.chargeBytes(length, nowNs);
       sentLength += length;
       remainingLength -= length;
       nextBatchNumber++;
@@ -180,7 +180,7 @@ final class ReplaySession implements ConnectionHandler {
   /** A lookup can cost a search on disk, so it is charged like a full turn. */
   private BatchLookup startLookup(long batchNumber, long limit, long nowNs) {
     var started = new BatchLookup(batchNumber, fromSequence, limit);
-    account.charge(TURN_LENGTH, nowNs);
+    account.chargeBytes(TURN_LENGTH, nowNs);
     source.startLookup(started);
     return started;
   }
@@ -205,7 +205,7 @@ final class ReplaySession implements ConnectionHandler {
     isActive = false;
     account.recordReply(firstBatchNumber, nextBatchNumber - firstBatchNumber);
     codec.startMessage(endEncoder).nextBatchNumber(nextBatchNumber).status(status).reason(reason);
-    codec.send(connection, endEncoder);
+    codec.sendMessage(connection, endEncoder);
     return 1;
   }
 }

@@ -51,7 +51,7 @@ public final class Subscription {
         && (firstCiphertextId != SUSPENDED || dataConnection.getQueuedBytes() == 0);
   }
 
-  void attach(Connection connection) {
+  void attachConnection(Connection connection) {
     dataConnection = connection;
   }
 

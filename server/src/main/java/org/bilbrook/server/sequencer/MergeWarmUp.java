@@ -38,7 +38,7 @@ final class MergeWarmUp {
 
   private MergeWarmUp() {}
 
-  static void run() {
+  static void runWarmUp() {
     var warmUp = new MergeWarmUp();
     for (long slot = 1; slot <= BATCH_COUNT; slot++) {
       for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {

@@ -135,7 +135,7 @@ final class ModelUpdater {
                       .buildModel(current.prepared(), latest)
                       .map(PublishableModel::new)
                       .orElse(current),
-                  shouldFitPrior ? AsymmetryPrior.fit(currentPrior, latest) : null);
+                  shouldFitPrior ? AsymmetryPrior.fitPrior(currentPrior, latest) : null);
             },
             executor);
   }

@@ -42,7 +42,7 @@ final class RunBuffer {
   /** Appends a run without records, times or a bound. */
   Run addRun(int gatewayId, @Nullable RefusalReason reason, int orderCount) {
     if (count == runs.length) {
-      grow();
+      growArrays();
     }
     Run run = getRun(count++);
     run.gatewayId = gatewayId;
@@ -72,7 +72,7 @@ final class RunBuffer {
     records.removeBefore(count == 0 ? records.getTailPosition() : getRun(0).recordPosition);
   }
 
-  private void grow() {
+  private void growArrays() {
     Run[] larger = new Run[Math.max(INITIAL_CAPACITY, 2 * runs.length)];
     for (int i = 0; i < larger.length; i++) {
       larger[i] = i < count ? getRun(i) : new Run();

@@ -53,7 +53,7 @@ final class SourceLink {
 
   void sendHeartbeat(long leaderTerm) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
-    send(message, encoder.leaderTerm(leaderTerm).limit());
+    sendMessage(message, encoder.leaderTerm(leaderTerm).limit());
   }
 
   void sendSourceAccepted(long term, List<Integer> gatewayIds, SessionTable sessions) {
@@ -62,7 +62,7 @@ final class SourceLink {
     for (int gatewayId : gatewayIds) {
       group.next().gatewayId(gatewayId).sessionId(sessions.getSession(gatewayId).sessionId());
     }
-    send(message, encoder.limit());
+    sendMessage(message, encoder.limit());
     resolvedFragmentNumber = 0;
     sentFragmentNumber = 0;
   }
@@ -84,17 +84,17 @@ final class SourceLink {
             .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
             .closedThroughNs(closedThroughNs)
             .putSummary(summary, 0, summary.length);
-    send(message, encoder.limit());
+    sendMessage(message, encoder.limit());
   }
 
   void sendSessionClosed(int gatewayId, long sessionId, CloseReason reason) {
     var encoder = new SessionClosedEncoder().wrapAndApplyHeader(message, 0, header);
-    send(message, encoder.gatewayId(gatewayId).sessionId(sessionId).reason(reason).limit());
+    sendMessage(message, encoder.gatewayId(gatewayId).sessionId(sessionId).reason(reason).limit());
   }
 
   void sendPrior(byte[] prior) {
     var encoder = new AsymmetryPriorUpdateEncoder().wrapAndApplyHeader(message, 0, header);
-    send(message, encoder.putPrior(prior, 0, prior.length).limit());
+    sendMessage(message, encoder.putPrior(prior, 0, prior.length).limit());
   }
 
   /** Sets the progress that the next outcomes message reports. */
@@ -118,13 +118,13 @@ final class SourceLink {
           .wrapAndApplyHeader(outcomes, 0, header)
           .resolvedFragmentNumber(resolvedFragmentNumber)
           .commitIndex(commitIndex);
-      send(outcomes, outcomesLength);
+      sendMessage(outcomes, outcomesLength);
       outcomesLength = OUTCOMES_HEADER_LENGTH;
       sentFragmentNumber = resolvedFragmentNumber;
     }
   }
 
-  private void send(DirectBuffer buffer, int length) {
+  private void sendMessage(DirectBuffer buffer, int length) {
     if (!connection.send(buffer, 0, length) && !connection.isClosed()) {
       connection.close("the send queue to source " + sourceId + " is full");
     }

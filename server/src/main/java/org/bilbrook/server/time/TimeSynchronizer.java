@@ -172,7 +172,7 @@ public final class TimeSynchronizer implements Agent {
     ReplicaTime reference = selectReference(candidates, clock.toMarketTimeNs(nowNs));
     referenceIndex = reference == null ? -1 : reference.index();
     if (reference == null && !clock.isInitialized()) {
-      bootstrap(replicas, nowNs);
+      bootstrapTime(replicas, nowNs);
     } else if (reference == null) {
       clock.setQuality(
           clock.isSynchronized() || ownIndex != NOT_A_REPLICA,
@@ -240,7 +240,7 @@ public final class TimeSynchronizer implements Agent {
   }
 
   /** Starts market time on the first replica of a majority in which none has it. */
-  private void bootstrap(List<ReplicaTime> replicas, long nowNs) {
+  private void bootstrapTime(List<ReplicaTime> replicas, long nowNs) {
     long delayNs =
         replicas.size() == replicaCount ? MIN_BOOTSTRAP_DELAY_NS : PARTIAL_BOOTSTRAP_DELAY_NS;
     if (replicas.size() <= replicaCount / 2

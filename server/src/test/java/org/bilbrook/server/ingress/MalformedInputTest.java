@@ -23,7 +23,7 @@ class MalformedInputTest {
   @Test
   void acceptsFrameEncodedFromTheDocumentation() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
-    gateway.send(gateway.createFrame(0, 1024));
+    gateway.sendMessage(gateway.createFrame(0, 1024));
     fixture.runUntil(() -> gateway.outcomesMessageCount > 0);
 
     assertEquals(2, fixture.leader.readFeed().size());
@@ -54,7 +54,7 @@ class MalformedInputTest {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     int[] payloadLengths = new int[33];
     Arrays.fill(payloadLengths, 1024);
-    gateway.send(gateway.createFrame(payloadLengths));
+    gateway.sendMessage(gateway.createFrame(payloadLengths));
     fixture.runMilliseconds(5);
 
     assertTrue(gateway.connection.isClosed());
@@ -76,7 +76,7 @@ class MalformedInputTest {
   void disconnectsGatewayThatConfirmsNoOutcome() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     for (int count = 0; count < 110; count++) {
-      gateway.send(gateway.createFrame(8));
+      gateway.sendMessage(gateway.createFrame(8));
       fixture.runMilliseconds(100);
     }
 
@@ -87,7 +87,7 @@ class MalformedInputTest {
   void throttlesLogonsAndShortFrames() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     for (int count = 0; count < 30_000; count++) {
-      gateway.send(gateway.createFrame());
+      gateway.sendMessage(gateway.createFrame());
     }
     assertDisconnected(gateway, THROTTLED, "short frames a second");
 
@@ -105,10 +105,10 @@ class MalformedInputTest {
     for (int round = 0; round < 300; round++) {
       int gatewayId = 10 + round % 50;
       RawGateway anonymous = new RawGateway(fixture);
-      anonymous.send(mutateMessage(RawGateway.createLogon(9, round), random));
+      anonymous.sendMessage(mutateMessage(RawGateway.createLogon(9, round), random));
       RawGateway gateway = new RawGateway(fixture).logOn(gatewayId);
       for (int count = 0; count < 20 && !gateway.connection.isClosed(); count++) {
-        gateway.send(mutateMessage(gateway.createFrame(random.nextInt(9), 3), random));
+        gateway.sendMessage(mutateMessage(gateway.createFrame(random.nextInt(9), 3), random));
         fixture.simulation.runFor(300_000);
       }
       anonymous.connection.close("end of round");
@@ -136,13 +136,13 @@ class MalformedInputTest {
 
   private void assertLogonError(ByteBuffer message, String expectedText) {
     var gateway = new RawGateway(fixture);
-    gateway.send(message);
+    gateway.sendMessage(message);
     assertDisconnected(gateway, PROTOCOL_ERROR, expectedText);
   }
 
   private void assertFrameError(Function<RawGateway, ByteBuffer> message, String expectedText) {
     RawGateway gateway = new RawGateway(fixture).logOn(nextGatewayId++);
-    gateway.send(message.apply(gateway));
+    gateway.sendMessage(message.apply(gateway));
     assertDisconnected(gateway, PROTOCOL_ERROR, expectedText);
   }
 

@@ -57,12 +57,12 @@ final class RawGateway implements ConnectionHandler {
   }
 
   RawGateway logOn(int gatewayId) {
-    send(createLogon(gatewayId, fixture.simulation.getRandom().nextLong()));
+    sendMessage(createLogon(gatewayId, fixture.simulation.getRandom().nextLong()));
     fixture.runUntil(() -> nextGatewaySequence > 0 || connection.isClosed());
     return this;
   }
 
-  void send(ByteBuffer message) {
+  void sendMessage(ByteBuffer message) {
     connection.send(new UnsafeBuffer(message), 0, message.limit());
   }
 

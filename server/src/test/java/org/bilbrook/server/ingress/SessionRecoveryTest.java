@@ -54,9 +54,9 @@ class SessionRecoveryTest {
 
   @Test
   void movesGatewaysOffIngressThatCannotReachReplicas() {
-    assertGatewaysMove(it -> it.simulation.partition("ingress0", "replica0"));
+    assertGatewaysMove(it -> it.simulation.partitionHosts("ingress0", "replica0"));
 
-    fixture.simulation.heal();
+    fixture.simulation.healPartitions();
     fixture.runUntil(() -> fixture.workers[0].getStatus().isReady());
     SimulatedGateway gateway = fixture.logOn(10);
     gateway.submitOrder(0);
@@ -70,7 +70,7 @@ class SessionRecoveryTest {
     fixture.startTrading(2, 2000);
     fixture.simulation.partitionOneWay("ingress0", "replica0");
     fixture.runMilliseconds(250);
-    fixture.simulation.heal();
+    fixture.simulation.healPartitions();
     fixture.runMilliseconds(100);
     fixture.drainAndVerify();
 
@@ -117,12 +117,12 @@ class SessionRecoveryTest {
   void clientThatMissedItsFencingDoesNotDisplaceSuccessor() {
     fixture.startTrading(1, 2000);
     SimulatedGateway first = fixture.gateways.getFirst();
-    fixture.simulation.isolate("gateway0");
+    fixture.simulation.isolateHost("gateway0");
     fixture.runMilliseconds(300);
     SimulatedGateway second = fixture.logOn(0);
     second.setOrderRate(2000);
 
-    fixture.simulation.heal();
+    fixture.simulation.healPartitions();
     fixture.runUntil(() -> first.client.getState().isFinal());
     fixture.drainAndVerify();
 
@@ -192,7 +192,7 @@ class SessionRecoveryTest {
         boolean isOutbound = random.nextBoolean();
         faulty.simulation.partitionOneWay(isOutbound ? host : "*", isOutbound ? "*" : host);
         faulty.runMilliseconds(durationMs);
-        faulty.simulation.heal();
+        faulty.simulation.healPartitions();
       }
     }
   }

@@ -1,11 +1,11 @@
 package org.bilbrook.server.launch;
 
-import org.bilbrook.transport.Poller;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.bilbrook.transport.Poller;
 import org.junit.jupiter.api.Test;
 
 class ProcessWatchdogTest {
@@ -38,7 +38,8 @@ class ProcessWatchdogTest {
       assertTrue(isRunning(child));
       parent.destroyForcibly();
 
-      assertTrue(Poller.waitUntil(() -> !isRunning(child), TIMEOUT), "the child outlived its parent");
+      assertTrue(
+          Poller.waitUntil(() -> !isRunning(child), TIMEOUT), "the child outlived its parent");
     } finally {
       child.destroyForcibly();
     }

@@ -64,7 +64,7 @@ class DiskFaultTest {
     assertInstanceOf(UncheckedIOException.class, leader.getFailure());
 
     leader.getDisk().setFailing(false);
-    cluster.start(leader);
+    cluster.startReplica(leader);
     cluster.verifyCompleteHistory();
   }
 
@@ -73,7 +73,7 @@ class DiskFaultTest {
     for (int round = 0; round < 10; round++) {
       first.getDisk().schedulePowerLoss(1);
       cluster.runUntil(() -> !first.isRunning());
-      cluster.start(first);
+      cluster.startReplica(first);
       assertTrue(cluster.getStatus(first).intact());
       cluster.awaitCommits(20);
     }
@@ -86,7 +86,7 @@ class DiskFaultTest {
     setFreeBytes(second, 3 * RESERVED_BYTES / 2);
     cluster.runUntil(() -> leader.getLog().isSpaceExhausted());
     cluster.runForMs(1000);
-    assertTrue(cluster.getApplication(leader).propose(100), "the halt itself must fit");
+    assertTrue(cluster.getApplication(leader).proposeEntry(100), "the halt itself must fit");
     assertNull(first.getFailure());
     assertNull(second.getFailure());
 
@@ -141,7 +141,7 @@ class DiskFaultTest {
     flipBit(first, SEGMENT_LENGTH + 100);
     flipBit(first, 2 * SEGMENT_LENGTH + 1);
     flipBit(second, 2 * SEGMENT_LENGTH - 1);
-    second.getDisk().delete(LogFiles.getSegmentName(0));
+    second.getDisk().deleteFile(LogFiles.getSegmentName(0));
 
     cluster.replicas.forEach(replica -> replica.getLog().getHistoryAgent().requestScrub());
     cluster.runUntil(
@@ -157,7 +157,7 @@ class DiskFaultTest {
     for (String name : new String[] {"even.snapshot", "odd.snapshot", LogFiles.METADATA_NAME}) {
       first.crash();
       first.getDisk().flipBit(name, 10);
-      cluster.start(first);
+      cluster.startReplica(first);
       assertFalse(cluster.getStatus(first).intact());
       cluster.awaitCommits(100);
       cluster.verifyCompleteHistory();

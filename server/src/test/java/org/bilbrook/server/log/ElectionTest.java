@@ -51,9 +51,9 @@ class ElectionTest {
     cluster.runForMs(3000);
     first.setPaused(false);
     cluster.runForMs(500);
-    cluster.simulation.isolate(second.getName());
+    cluster.simulation.isolateHost(second.getName());
     cluster.runForMs(3000);
-    cluster.simulation.heal();
+    cluster.simulation.healPartitions();
     // Two followers without a leader at the same time would rightly elect one.
     cluster.awaitConvergence();
     cluster.simulation.resetConnections(first.getName());
@@ -91,13 +91,13 @@ class ElectionTest {
         isOutboundBlocked ? leader.getName() : "*", isOutboundBlocked ? "*" : leader.getName());
 
     assertTrue(cluster.awaitCommits(60) < 5 * TIMEOUT_MS);
-    cluster.simulation.heal();
+    cluster.simulation.healPartitions();
     cluster.verifyCompleteHistory();
   }
 
   @Test
   void followerThatCannotReachLeaderDoesNotDeposeIt() {
-    cluster.simulation.partition(leader.getName(), first.getName());
+    cluster.simulation.partitionHosts(leader.getName(), first.getName());
 
     cluster.awaitCommits(1000);
     assertEquals(term, cluster.getStatus(leader).term());
@@ -117,16 +117,16 @@ class ElectionTest {
 
   @Test
   void formerLeaderWithUnreplicatedTailRestartsWhileThirdReplicaLags() {
-    cluster.simulation.partition(leader.getName(), second.getName());
+    cluster.simulation.partitionHosts(leader.getName(), second.getName());
     cluster.awaitCommits(20);
-    cluster.simulation.isolate(leader.getName());
+    cluster.simulation.isolateHost(leader.getName());
     cluster.runForMs(60);
     assertTrue(cluster.getStatus(leader).lastIndex() > cluster.getStatus(first).lastIndex());
     assertTrue(cluster.getStatus(first).lastIndex() > cluster.getStatus(second).lastIndex());
 
-    cluster.restart(leader);
+    cluster.restartReplica(leader);
     cluster.awaitCommits(5);
-    cluster.simulation.heal();
+    cluster.simulation.healPartitions();
 
     assertEquals(first, cluster.findLeader());
     cluster.verifyCompleteHistory();
@@ -139,17 +139,17 @@ class ElectionTest {
     List<SimulatedReplica> followers = five.listFollowers();
     followers.stream()
         .skip(1)
-        .forEach(r -> five.simulation.partition(oldLeader.getName(), r.getName()));
+        .forEach(r -> five.simulation.partitionHosts(oldLeader.getName(), r.getName()));
     five.runForMs(60);
     assertTrue(
         five.getStatus(followers.get(0)).lastIndex()
             > five.getStatus(followers.get(1)).lastIndex());
 
     oldLeader.crash();
-    five.restart(followers.get(0));
+    five.restartReplica(followers.get(0));
     five.awaitCommits(10);
-    five.simulation.heal();
-    five.start(oldLeader);
+    five.simulation.healPartitions();
+    five.startReplica(oldLeader);
 
     five.verifyCompleteHistory();
   }
@@ -171,7 +171,7 @@ class ElectionTest {
   @Test
   void replicaDoesNotStandBeforeItsApplicationRuns() {
     var starting = new SimulatedLogCluster(1, 3, SETTINGS);
-    starting.replicas.forEach(starting::start);
+    starting.replicas.forEach(starting::startReplica);
     starting.replicas.stream().limit(2).forEach(r -> starting.setApplicationStalled(r, true));
 
     starting.awaitCommits(10);
@@ -181,7 +181,7 @@ class ElectionTest {
 
   @Test
   void leaderWithStalledApplicationResigns() {
-    cluster.runUntil(() -> cluster.getApplication(leader).propose(10));
+    cluster.runUntil(() -> cluster.getApplication(leader).proposeEntry(10));
     cluster.setApplicationStalled(leader, true);
 
     cluster.awaitCommits(20);
@@ -193,11 +193,11 @@ class ElectionTest {
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(20);
     int expectedCount = cluster.history.getCommitCount() + 2;
-    assertTrue(cluster.getApplication(leader).propose(100));
-    assertTrue(cluster.getApplication(leader).propose(100));
+    assertTrue(cluster.getApplication(leader).proposeEntry(100));
+    assertTrue(cluster.getApplication(leader).proposeEntry(100));
 
     leader.getLog().getConsensus().transferLeadership(second.getName());
-    assertFalse(cluster.getApplication(leader).propose(100));
+    assertFalse(cluster.getApplication(leader).proposeEntry(100));
     cluster.runUntil(() -> cluster.getApplication(second).isLeader());
 
     assertEquals(expectedCount, cluster.getApplication(second).getCommitCount());

@@ -27,7 +27,7 @@ class LogSimulationTest {
         .forEach(
             seed -> {
               try {
-                new RandomFaultRun(seed, replicaCount, PlantedBug.NONE).run();
+                new RandomFaultRun(seed, replicaCount, PlantedBug.NONE).runFaults();
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + ", " + replicaCount + " replicas", e);
               }
@@ -36,8 +36,8 @@ class LogSimulationTest {
 
   @Test
   void replaysSeedExactly() {
-    CommitHistory first = new RandomFaultRun(7, 3, PlantedBug.NONE).run();
-    CommitHistory second = new RandomFaultRun(7, 3, PlantedBug.NONE).run();
+    CommitHistory first = new RandomFaultRun(7, 3, PlantedBug.NONE).runFaults();
+    CommitHistory second = new RandomFaultRun(7, 3, PlantedBug.NONE).runFaults();
 
     assertEquals(first.getCommitCount(), second.getCommitCount());
     int lastOrdinal = first.getCommitCount() - 1;
@@ -54,7 +54,7 @@ class LogSimulationTest {
   /** Returns whether the run lost a committed entry; a mere failure to converge does not count. */
   private static boolean losesCommit(long seed, PlantedBug bug) {
     try {
-      new RandomFaultRun(seed, 3, bug).run();
+      new RandomFaultRun(seed, 3, bug).runFaults();
     } catch (AssertionError | RuntimeException e) {
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
         if (String.valueOf(cause.getMessage()).matches("(?s).*(committed entry|not a prefix).*")) {

@@ -46,7 +46,7 @@ public final class MemoryDisk implements Disk {
   /** Returns an independent copy of the files. */
   public MemoryDisk createCopy() {
     var copy = new MemoryDisk(random, clockMs);
-    files.forEach((name, inode) -> copy.replace(name, inode.content));
+    files.forEach((name, inode) -> copy.replaceFile(name, inode.content));
     return copy;
   }
 
@@ -96,41 +96,41 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public File openForReading(String name) {
-    return exists(name) ? new MemoryFile(files.get(name)) : null;
+    return hasFile(name) ? new MemoryFile(files.get(name)) : null;
   }
 
   @Override
   public File openForWriting(String name) {
-    modify(() -> files.putIfAbsent(name, new Inode()));
+    modifyState(() -> files.putIfAbsent(name, new Inode()));
     return new MemoryFile(files.get(name));
   }
 
   @Override
-  public void allocate(String name, int length) {
-    modify(() -> growFile(files.computeIfAbsent(name, _ -> new Inode()), length));
+  public void allocateFile(String name, int length) {
+    modifyState(() -> growFile(files.computeIfAbsent(name, _ -> new Inode()), length));
   }
 
   @Override
   public void writeZeros(String name, int offset, int length) {
-    modify(() -> Arrays.fill(files.get(name).content, offset, offset + length, (byte) 0));
+    modifyState(() -> Arrays.fill(files.get(name).content, offset, offset + length, (byte) 0));
   }
 
   @Override
   public byte[] readAll(String name) {
-    return exists(name) ? files.get(name).content.clone() : null;
+    return hasFile(name) ? files.get(name).content.clone() : null;
   }
 
   @Override
-  public void replace(String name, byte[] content) {
+  public void replaceFile(String name, byte[] content) {
     var inode = new Inode();
     inode.content = content.clone();
     inode.modifiedTimeMs = clockMs.getAsLong();
-    modify(() -> files.put(name, inode));
+    modifyState(() -> files.put(name, inode));
   }
 
   @Override
-  public void rename(String source, String target) {
-    modify(
+  public void renameFile(String source, String target) {
+    modifyState(
         () -> {
           requireFile(source);
           files.put(target, files.remove(source));
@@ -139,21 +139,21 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public boolean renameIfAbsent(String source, String target) {
-    modify(() -> files.putIfAbsent(target, requireFile(source)));
+    modifyState(() -> files.putIfAbsent(target, requireFile(source)));
     if (!files.get(source).equals(files.get(target))) {
       return false;
     }
-    delete(source);
+    deleteFile(source);
     return true;
   }
 
   @Override
-  public void delete(String name) {
-    modify(() -> files.remove(name));
+  public void deleteFile(String name) {
+    modifyState(() -> files.remove(name));
   }
 
   @Override
-  public boolean exists(String name) {
+  public boolean hasFile(String name) {
     return files.containsKey(name);
   }
 
@@ -176,7 +176,7 @@ public final class MemoryDisk implements Disk {
     return freeBytes;
   }
 
-  private void modify(Runnable change) {
+  private void modifyState(Runnable change) {
     writeHook.run();
     boolean isInterrupted = startOperation();
     if (!isInterrupted || random.nextBoolean()) {
@@ -188,7 +188,7 @@ public final class MemoryDisk implements Disk {
   }
 
   private Inode requireFile(String name) {
-    if (!exists(name)) {
+    if (!hasFile(name)) {
       throw new UncheckedIOException(new IOException(name + " does not exist"));
     }
     return files.get(name);

@@ -51,13 +51,13 @@ final class RandomFaultRun {
   }
 
   /** Returns the history, and throws {@link AssertionError} if a replica contradicts it. */
-  CommitHistory run() {
+  CommitHistory runFaults() {
     simulation.setDelay(50_000, toNanos(1 + random.nextInt(4)));
     cluster.setProposalIntervalMs(1L << (1 + random.nextInt(6)));
     for (SimulatedReplica replica : cluster.replicas) {
       replica.setMaxDiskDelayNs(toNanos(1L << random.nextInt(4)));
       oldDisks.put(replica, new ArrayList<>(List.of(replica.getDisk().createCopy())));
-      start(replica);
+      startReplica(replica);
     }
     cluster.awaitCommits(1);
     for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
@@ -66,7 +66,7 @@ final class RandomFaultRun {
       updateDamage();
       verifyRandomRead();
       if (random.nextInt(3) == 0) {
-        repair(selectReplica());
+        repairReplica(selectReplica());
       } else if (random.nextInt(5) == 0) {
         repairAll();
         cluster.runForMs(random.nextInt(900));
@@ -88,12 +88,12 @@ final class RandomFaultRun {
     String otherName = selectReplica().getName();
     switch (random.nextInt(18)) {
       case 0 -> target.crash();
-      case 1 -> restart(target);
+      case 1 -> restartReplica(target);
       case 2 -> target.getDisk().schedulePowerLoss(1 + random.nextInt(6));
       case 3 -> cluster.replicas.forEach(r -> r.getDisk().schedulePowerLoss(1 + random.nextInt(2)));
       case 4 -> target.setPaused(true);
-      case 5 -> simulation.isolate(target.getName());
-      case 6 -> simulation.partition(target.getName(), otherName);
+      case 5 -> simulation.isolateHost(target.getName());
+      case 6 -> simulation.partitionHosts(target.getName(), otherName);
       case 7 ->
           simulation.partitionOneWay(target.getName(), random.nextBoolean() ? "*" : otherName);
       case 8 -> simulation.resetConnections(target.getName(), otherName);
@@ -120,26 +120,26 @@ final class RandomFaultRun {
     target.crash();
     List<MemoryDisk> copies = oldDisks.get(target);
     switch (random.nextInt(4)) {
-      case 0 -> cluster.wipe(target);
+      case 0 -> cluster.wipeDisk(target);
       case 1 -> flipBitInTail(target.getDisk());
       default -> target.setDisk(copies.get(random.nextInt(copies.size())).createCopy());
     }
     if (random.nextBoolean()) {
-      start(target);
+      startReplica(target);
     }
   }
 
   /** Damages a file that is loaded at the next start. */
   private void flipBitInTail(MemoryDisk disk) {
     var tail = new LogTail(SEGMENT_LENGTH, () -> 0);
-    LogLoader.load(disk, tail);
+    LogLoader.loadLog(disk, tail);
     String name =
         random.nextInt(4) == 0
             ? LogFiles.SNAPSHOT_NAMES.get(random.nextInt(LogFiles.SNAPSHOT_NAMES.size()))
             : LogFiles.getSegmentName(tail.getSnapshot().getSegmentNumber());
     byte[] content = disk.readAll(name);
     // A replica refuses to start if neither the first segment nor any snapshot is usable.
-    if (content != null && content.length > 0 && disk.exists(LogFiles.getSegmentName(0))) {
+    if (content != null && content.length > 0 && disk.hasFile(LogFiles.getSegmentName(0))) {
       disk.flipBit(name, random.nextInt(content.length));
     }
   }
@@ -190,30 +190,30 @@ final class RandomFaultRun {
   }
 
   private void repairAll() {
-    cluster.replicas.forEach(this::repair);
+    cluster.replicas.forEach(this::repairReplica);
   }
 
-  private void repair(SimulatedReplica replica) {
-    simulation.heal();
+  private void repairReplica(SimulatedReplica replica) {
+    simulation.healPartitions();
     replica.getDisk().schedulePowerLoss(0);
     replica.setPaused(false);
     replica.setDiskHung(false);
     cluster.setApplicationStalled(replica, false);
     cluster.replicas.forEach(r -> simulation.setDelay(replica.getName(), r.getName(), 0, 500_000));
     if (!replica.isRunning()) {
-      start(replica);
+      startReplica(replica);
     }
   }
 
-  private void restart(SimulatedReplica replica) {
+  private void restartReplica(SimulatedReplica replica) {
     replica.crash();
-    start(replica);
+    startReplica(replica);
   }
 
-  private void start(SimulatedReplica replica) {
+  private void startReplica(SimulatedReplica replica) {
     replica.getDisk().schedulePowerLoss(0);
     replica.getDisk().setSyncSkipped(bug == PlantedBug.CONFIRM_BEFORE_SYNC);
-    cluster.start(replica);
+    cluster.startReplica(replica);
     if (bug == PlantedBug.NO_RECOVERY_GATE) {
       GateBypass.openGate(replica.getLog().getConsensus());
     }

@@ -24,8 +24,8 @@ class RecoveryTest {
   @Test
   void wipedReplicaCatchesUpAndBackfillsUnderLoad() {
     cluster.awaitCommits(500);
-    cluster.wipe(first);
-    cluster.start(first);
+    cluster.wipeDisk(first);
+    cluster.startReplica(first);
     assertFalse(cluster.getStatus(first).restored());
 
     cluster.verifyCompleteHistory();
@@ -36,13 +36,13 @@ class RecoveryTest {
   @Test
   void replicaOnOldDiskDoesNotHelpLaggingReplicaToLead() {
     MemoryDisk oldDisk = first.getDisk().createCopy();
-    cluster.simulation.isolate(second.getName());
+    cluster.simulation.isolateHost(second.getName());
     cluster.awaitCommits(20);
     leader.crash();
     first.crash();
     first.setDisk(oldDisk);
-    cluster.start(first);
-    cluster.simulation.heal();
+    cluster.startReplica(first);
+    cluster.simulation.healPartitions();
 
     cluster.runForMs(5000);
     assertNull(cluster.findLeader());
@@ -50,7 +50,7 @@ class RecoveryTest {
         "waiting for a leader, or for [" + leader.getName() + "]",
         cluster.getStatus(first).detail());
 
-    cluster.start(leader);
+    cluster.startReplica(leader);
     cluster.verifyCompleteHistory();
   }
 
@@ -61,14 +61,14 @@ class RecoveryTest {
     cluster.awaitCommits(20);
     first.crash();
     first.setDisk(oldDisk);
-    cluster.simulation.isolate(second.getName());
-    cluster.start(first);
+    cluster.simulation.isolateHost(second.getName());
+    cluster.startReplica(first);
     leader.setPaused(false);
 
     cluster.runForMs(3000);
     assertEquals(LogStatus.Role.RECOVERING, cluster.getStatus(first).role());
 
-    cluster.simulation.heal();
+    cluster.simulation.healPartitions();
     cluster.verifyCompleteHistory();
   }
 
@@ -77,7 +77,7 @@ class RecoveryTest {
     for (int round = 0; round < 10; round++) {
       cluster.replicas.forEach(replica -> replica.getDisk().schedulePowerLoss(1));
       cluster.runUntil(() -> cluster.replicas.stream().filter(r -> !r.isRunning()).count() >= 2);
-      cluster.replicas.forEach(cluster::restart);
+      cluster.replicas.forEach(cluster::restartReplica);
       cluster.awaitCommits(30);
     }
     cluster.verifyCompleteHistory();
@@ -88,12 +88,12 @@ class RecoveryTest {
     SimulatedLogCluster five = startCluster(5, SETTINGS);
     SimulatedReplica follower = five.listFollowers().getFirst();
     SimulatedReplica oldLeader = five.findLeader();
-    five.wipe(follower);
-    five.wipe(oldLeader);
+    five.wipeDisk(follower);
+    five.wipeDisk(oldLeader);
     five.awaitCommits(100);
 
-    five.start(follower);
-    five.start(oldLeader);
+    five.startReplica(follower);
+    five.startReplica(oldLeader);
     five.verifyCompleteHistory();
   }
 
@@ -103,7 +103,7 @@ class RecoveryTest {
     first.crash();
     long readByteCount = first.getDisk().getReadByteCount();
 
-    cluster.start(first);
+    cluster.startReplica(first);
 
     assertTrue(
         first.getDisk().getReadByteCount() - readByteCount
@@ -114,24 +114,24 @@ class RecoveryTest {
   @Test
   void installedSnapshotReplacesStaleTail() {
     cluster.setProposalIntervalMs(1);
-    cluster.simulation.isolate(leader.getName());
+    cluster.simulation.isolateHost(leader.getName());
     cluster.runForMs(150);
     LogStatus stale = cluster.getStatus(leader);
     assertTrue(stale.lastIndex() > stale.commitIndex());
     cluster.setProposalIntervalMs(4);
     cluster.awaitCommits(300);
 
-    cluster.simulation.heal();
+    cluster.simulation.healPartitions();
     cluster.runUntil(() -> cluster.getApplication(leader).getRestoreCount() == 1);
-    cluster.restart(leader);
+    cluster.restartReplica(leader);
 
     cluster.verifyCompleteHistory();
   }
 
   @Test
   void emptyDirectoriesNeverFormCluster() {
-    cluster.replicas.forEach(cluster::wipe);
-    cluster.replicas.forEach(cluster::start);
+    cluster.replicas.forEach(cluster::wipeDisk);
+    cluster.replicas.forEach(cluster::startReplica);
 
     cluster.runForMs(5000);
     assertNull(cluster.findLeader());
@@ -139,16 +139,16 @@ class RecoveryTest {
 
   @Test
   void destroyedMajorityNeedsForcedRecovery() {
-    cluster.simulation.isolate(first.getName());
+    cluster.simulation.isolateHost(first.getName());
     cluster.runForMs(100);
-    cluster.wipe(leader);
-    cluster.wipe(second);
-    cluster.simulation.heal();
-    cluster.restart(first);
+    cluster.wipeDisk(leader);
+    cluster.wipeDisk(second);
+    cluster.simulation.healPartitions();
+    cluster.restartReplica(first);
     cluster.runForMs(100);
     assertThrows(IllegalArgumentException.class, first.getLog().getConsensus()::forceRecovery);
-    cluster.start(leader);
-    cluster.start(second);
+    cluster.startReplica(leader);
+    cluster.startReplica(second);
     cluster.runForMs(5000);
     assertNull(cluster.findLeader());
     assertTrue(cluster.getStatus(first).detail().contains("only 1 disks are intact"));
@@ -165,7 +165,7 @@ class RecoveryTest {
     forceRecoveryWithoutLeader(10);
     cluster.setProposalIntervalMs(0);
 
-    cluster.start(leader);
+    cluster.startReplica(leader);
     cluster.setApplicationStalled(leader, true);
 
     var error = assertThrows(AssertionError.class, () -> cluster.runForMs(1000));
@@ -177,7 +177,7 @@ class RecoveryTest {
     forceRecoveryWithoutLeader(100);
     cluster.awaitCommits(400);
 
-    cluster.start(leader);
+    cluster.startReplica(leader);
     cluster.setApplicationStalled(leader, true);
     cluster.runUntil(() -> cluster.getStatus(leader).restored());
     cluster.setApplicationStalled(leader, false);
@@ -195,31 +195,31 @@ class RecoveryTest {
     cluster.awaitCommits(100);
     long observedIndex = cluster.history.getCommit(cluster.history.getCommitCount() - 1).index();
     for (SimulatedReplica replica : cluster.replicas) {
-      cluster.wipe(replica);
+      cluster.wipeDisk(replica);
       new LogCopier(backup, replica.getDisk(), SEGMENT_LENGTH)
           .copyLog(Metadata.RECOVERY_TERM_INCREMENT);
     }
     cluster.history.discardFromIndex(endPosition);
 
-    cluster.replicas.forEach(cluster::start);
+    cluster.replicas.forEach(cluster::startReplica);
     second.getLog().reportObservedCommit(observedIndex);
     cluster.runForMs(5000);
     assertNull(cluster.findLeader());
     assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
 
-    cluster.restart(second);
+    cluster.restartReplica(second);
     cluster.verifyCompleteHistory();
   }
 
   /** Loses the commits that only the stopped leader and a wiped replica had. */
   private void forceRecoveryWithoutLeader(int lostCommitCount) {
-    cluster.simulation.isolate(first.getName());
+    cluster.simulation.isolateHost(first.getName());
     cluster.awaitCommits(lostCommitCount);
     cluster.simulation.resetConnections(first.getName());
-    cluster.wipe(second);
+    cluster.wipeDisk(second);
     leader.crash();
-    cluster.simulation.heal();
-    cluster.start(second);
+    cluster.simulation.healPartitions();
+    cluster.startReplica(second);
     cluster.runForMs(3000);
     cluster.history.discardFromIndex(cluster.getStatus(first).lastIndex());
     second.getLog().getConsensus().forceRecovery();

@@ -24,8 +24,8 @@ class RetentionTest {
     SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
     cluster.awaitCommits(1000);
     SimulatedReplica wiped = cluster.listFollowers().getFirst();
-    cluster.wipe(wiped);
-    cluster.start(wiped);
+    cluster.wipeDisk(wiped);
+    cluster.startReplica(wiped);
     cluster.runUntil(() -> cluster.getStatus(wiped).restored());
     cluster.awaitConvergence();
 
@@ -61,7 +61,7 @@ class RetentionTest {
       SimulatedReplica replica = cluster.replicas.get(round % 3);
       replica.getDisk().schedulePowerLoss(1 + cluster.simulation.getRandom().nextInt(40));
       cluster.runUntil(() -> !replica.isRunning());
-      cluster.start(replica);
+      cluster.startReplica(replica);
       cluster.runUntil(() -> cluster.getStatus(replica).restored());
       assertTrue(cluster.history.verifyReader(replica.getLog().openReader()) > 0);
     }
@@ -74,7 +74,7 @@ class RetentionTest {
     MemoryDisk export = replica.createEmptyDisk();
     export.setFailing(true);
     cluster.replicas.forEach(each -> each.setExportDisk(export));
-    cluster.replicas.forEach(cluster::start);
+    cluster.replicas.forEach(cluster::startReplica);
     cluster.awaitCommits(500);
     assertEquals(0, cluster.getStatus(replica).firstIndex());
     cluster.replicas.stream()
@@ -111,7 +111,7 @@ class RetentionTest {
     SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
     MemoryDisk source = cluster.findLeader().getDisk();
     var otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
-    otherCluster.start(otherCluster.replicas.getFirst());
+    otherCluster.startReplica(otherCluster.replicas.getFirst());
     otherCluster.awaitCommits(10);
     MemoryDisk other = otherCluster.replicas.getFirst().getDisk();
     assertThrows(

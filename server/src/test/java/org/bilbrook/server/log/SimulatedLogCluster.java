@@ -42,7 +42,7 @@ final class SimulatedLogCluster {
   /** Returns a cluster that has a leader and some history, and is past its initial long timeout. */
   static SimulatedLogCluster startCluster(int replicaCount, LogSettings settings) {
     var cluster = new SimulatedLogCluster(1, replicaCount, settings);
-    cluster.replicas.forEach(cluster::start);
+    cluster.replicas.forEach(cluster::startReplica);
     cluster.awaitCommits(100);
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(6000);
@@ -55,19 +55,19 @@ final class SimulatedLogCluster {
     return TimeUnit.MILLISECONDS.toNanos(durationMs);
   }
 
-  void start(SimulatedReplica replica) {
+  void startReplica(SimulatedReplica replica) {
     var application = new TestApplication(history, replica.start(), random);
     applications.put(replica, application);
     stalledApplications.remove(replica);
     replica.createNetwork().addAgent(new ApplicationAgent(replica, application));
   }
 
-  void restart(SimulatedReplica replica) {
+  void restartReplica(SimulatedReplica replica) {
     replica.crash();
-    start(replica);
+    startReplica(replica);
   }
 
-  void wipe(SimulatedReplica replica) {
+  void wipeDisk(SimulatedReplica replica) {
     replica.crash();
     replica.setDisk(replica.createEmptyDisk());
   }
@@ -190,7 +190,7 @@ final class SimulatedLogCluster {
           && simulation.getTimeNs() >= nextProposalNs
           && !replica.getLog().isSpaceExhausted()) {
         nextProposalNs = simulation.getTimeNs() + random.nextLong(2 * proposalIntervalNs);
-        application.propose(random.nextInt(random.nextInt(8) == 0 ? SEGMENT_LENGTH / 4 : 200));
+        application.proposeEntry(random.nextInt(random.nextInt(8) == 0 ? SEGMENT_LENGTH / 4 : 200));
       }
       return application.poll();
     }

@@ -45,7 +45,7 @@ final class TestApplication implements LogListener {
   }
 
   /** Proposes one entry, and returns whether the log accepted it. */
-  boolean propose(int length) {
+  boolean proposeEntry(int length) {
     byte[] content = new byte[Math.max(length, Integer.BYTES)];
     random.nextBytes(content);
     var entry = new UnsafeBuffer(content);

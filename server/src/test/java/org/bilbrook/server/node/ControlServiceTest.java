@@ -92,25 +92,25 @@ class ControlServiceTest {
     assertEquals(1, registry.getVersion());
     assertEquals(List.of(1999), credentials.get(1999).gatewayIds());
     assertEquals(List.of(1999), registry.findFirm("firm-1999").gatewayIds());
-    assertEquals(4999, registry.authenticate("firm-4999", credentials.getLast().token()).id());
-    assertNull(registry.authenticate("firm-0", credentials.getLast().token()));
+    assertEquals(4999, registry.authenticateFirm("firm-4999", credentials.getLast().token()).id());
+    assertNull(registry.authenticateFirm("firm-0", credentials.getLast().token()));
   }
 
   @Test
   void appliesLimitRevocationAndRotation() throws IOException {
     Credentials original = addFirm("acme");
-    Firm session = awaitIngressRegistry().authenticate("acme", original.token());
+    Firm session = awaitIngressRegistry().authenticateFirm("acme", original.token());
 
     firms.setLimits("acme", 500L, null);
-    assertEquals(500, awaitIngressRegistry().revalidate(session).maxOrdersPerSecond());
+    assertEquals(500, awaitIngressRegistry().revalidateFirm(session).maxOrdersPerSecond());
 
     firms.revokeFirm("acme");
-    assertNull(awaitIngressRegistry().revalidate(session));
+    assertNull(awaitIngressRegistry().revalidateFirm(session));
 
     Credentials rotated = firms.rotateToken("acme", null);
     FirmRegistry registry = awaitIngressRegistry();
-    assertNull(registry.authenticate("acme", original.token()));
-    assertNotNull(registry.authenticate("acme", rotated.token()));
+    assertNull(registry.authenticateFirm("acme", original.token()));
+    assertNotNull(registry.authenticateFirm("acme", rotated.token()));
     assertEquals(original.gatewayIds(), rotated.gatewayIds());
   }
 
@@ -121,7 +121,7 @@ class ControlServiceTest {
 
     FirmRegistry registry = awaitIngressRegistry();
     assertEquals(1, registry.getVersion());
-    assertNotNull(registry.authenticate("acme", credentials.token()));
+    assertNotNull(registry.authenticateFirm("acme", credentials.token()));
   }
 
   @Test

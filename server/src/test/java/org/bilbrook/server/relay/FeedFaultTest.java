@@ -97,7 +97,7 @@ class FeedFaultTest {
   @Test
   void marksKeyOfPausedLeaderLateOnRelayThatMissedTheElection() throws IOException {
     startDefaultTree();
-    tree.simulation.partition("relay-1", "replica-2");
+    tree.simulation.partitionHosts("relay-1", "replica-2");
     BatchDistributor oldLeader = tree.leader;
     tree.log.appendBatch(tree.proposeBatch());
     tree.simulation.runFor(MILLISECOND_NS);
@@ -230,10 +230,10 @@ class FeedFaultTest {
     startDefaultTree();
     RecordingParticipant isolated = tree.participants.get(0);
 
-    tree.simulation.isolate(isolated.host);
+    tree.simulation.isolateHost(isolated.host);
     tree.runBatches(2000);
     assertEquals(FeedState.CONNECTING, isolated.client.getState());
-    tree.simulation.heal();
+    tree.simulation.healPartitions();
     tree.runBatches(500);
 
     tree.assertPromisesHold();
@@ -292,9 +292,9 @@ class FeedFaultTest {
           tree.setPaused(relay, false);
         }
         case 2 -> {
-          tree.simulation.isolate(nodes.get(random.nextInt(nodes.size())).name());
+          tree.simulation.isolateHost(nodes.get(random.nextInt(nodes.size())).name());
           tree.runBatches(batchCount);
-          tree.simulation.heal();
+          tree.simulation.healPartitions();
         }
         case 3 -> tree.simulation.resetConnections(participant.host);
         case 4 -> {

@@ -50,7 +50,7 @@ final class RawParticipant {
     }
 
     Link logOn() {
-      codec.send(
+      codec.sendMessage(
           connection,
           codec
               .startMessage(new LogonEncoder())
@@ -60,14 +60,14 @@ final class RawParticipant {
     }
 
     Link attach(byte[] attachTicket) {
-      codec.send(
+      codec.sendMessage(
           connection,
           codec.startMessage(new AttachEncoder()).putTicket(attachTicket, 0, attachTicket.length));
       return this;
     }
 
     Link requestReplay(long batchNumber, long sequence) {
-      codec.send(
+      codec.sendMessage(
           connection,
           codec
               .startMessage(new ReplayRequestEncoder())
@@ -142,7 +142,7 @@ final class RawParticipant {
           .encode(
               codec.getSendBuffer(),
               FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
-      codec.send(connection, progress);
+      codec.sendMessage(connection, progress);
     }
   }
 

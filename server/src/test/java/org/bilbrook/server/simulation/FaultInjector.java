@@ -94,8 +94,8 @@ final class FaultInjector {
       case RESTART, RESTART_GATEWAY -> restartHost(target);
       case PAUSE -> target.setPaused(true);
       case PAUSE_THREAD -> target.pauseRandomThread();
-      case ISOLATE -> simulation.isolate(target.name);
-      case PARTITION -> simulation.partition(target.name, peer.name);
+      case ISOLATE -> simulation.isolateHost(target.name);
+      case PARTITION -> simulation.partitionHosts(target.name, peer.name);
       case BLOCK_OUTBOUND ->
           simulation.partitionOneWay(target.name, random.nextBoolean() ? "*" : peer.name);
       case BLOCK_INBOUND ->
@@ -133,7 +133,7 @@ final class FaultInjector {
 
   void repairAll() {
     addTrace("repair all");
-    simulation.heal();
+    simulation.healPartitions();
     routeRepairs.forEach(Runnable::run);
     routeRepairs.clear();
     cluster.hosts.forEach(SimulatedHost::repair);
@@ -166,7 +166,7 @@ final class FaultInjector {
   private void isolateZone(List<ServiceHost> zone) {
     for (ServiceHost other : cluster.services) {
       if (!zone.contains(other)) {
-        zone.forEach(member -> simulation.partition(member.name, other.name));
+        zone.forEach(member -> simulation.partitionHosts(member.name, other.name));
       }
     }
   }
@@ -195,13 +195,13 @@ final class FaultInjector {
     others.remove(target);
     Collections.shuffle(others, random);
     List<ReplicaHost> lagging = others.subList(0, others.size() / 2);
-    lagging.forEach(replica -> simulation.isolate(replica.name));
+    lagging.forEach(replica -> simulation.isolateHost(replica.name));
     runner.accept(random.nextLong(MAX_LAG_NS));
     lagging.forEach(replica -> simulation.resetConnections(replica.name));
     others.subList(lagging.size(), others.size()).forEach(ReplicaHost::crash);
     replaceDisk(target);
     target.repair();
-    simulation.heal();
+    simulation.healPartitions();
     runner.accept(ELECTION_DURATION_NS);
   }
 

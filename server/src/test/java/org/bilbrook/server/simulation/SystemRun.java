@@ -47,7 +47,7 @@ final class SystemRun {
     faults = new FaultInjector(cluster, this::runFor);
   }
 
-  Result run() {
+  Result runSimulation() {
     String stackTrace = "";
     try {
       runScenario();

@@ -83,7 +83,8 @@ class SystemSimulationTest {
   }
 
   private static SystemRun.Result runSeed(long seed, PlantedBug bug) {
-    return new SystemRun(seed, templates.get(Math.floorMod(seed, templates.size())), bug).run();
+    return new SystemRun(seed, templates.get(Math.floorMod(seed, templates.size())), bug)
+        .runSimulation();
   }
 
   /** Returns an empty string if the seed passes. */

@@ -144,7 +144,7 @@ public final class Consensus implements Agent {
 
   @Override
   public int doWork() {
-    clock.advance();
+    clock.advanceTime();
     long nowNs = clock.getNowNs();
     int workCount = peerNetwork.doWork();
     tail.releaseSegments();
@@ -152,8 +152,9 @@ public final class Consensus implements Agent {
     signalDelivery();
     LogWriter writer = storage.writer();
     long deliveredPosition = storage.delivery().getDeliveredPosition();
-    diskStall.update(nowNs, writer.hasPendingWrites(), writer.getWriteCount());
-    deliveryStall.update(nowNs, deliveredPosition < tail.getCommitPosition(), deliveredPosition);
+    diskStall.updateProgress(nowNs, writer.hasPendingWrites(), writer.getWriteCount());
+    deliveryStall.updateProgress(
+        nowNs, deliveredPosition < tail.getCommitPosition(), deliveredPosition);
     long stallNs = Math.max(diskStall.getStallNs(), deliveryStall.getStallNs());
     boolean isHealthy = storage.delivery().isPolled() && stallNs < clock.getBaseTimeoutNs() / 2;
     workCount += recovery.doWork() + election.doWork(isHealthy);
@@ -194,9 +195,9 @@ public final class Consensus implements Agent {
     long diskLag = tail.getCommitPosition() - tail.getDurablePosition();
     if (diskLag > 2L * tail.getSegmentLength()
         || (diskLag > 0 && diskStall.getStallNs() >= stallTimeoutNs)) {
-      leader.resign("the local disk has stalled");
+      leader.resignLeadership("the local disk has stalled");
     } else if (deliveryStall.getStallNs() >= stallTimeoutNs) {
-      leader.resign("the application has stalled");
+      leader.resignLeadership("the application has stalled");
     } else {
       leader.recordIdleCommit();
       leader.sealSegment(storage.health().get().damagedSegmentNumber());

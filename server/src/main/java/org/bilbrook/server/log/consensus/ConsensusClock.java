@@ -32,7 +32,7 @@ final class ConsensusClock {
     lastReadingNs = clock.nanoTime();
   }
 
-  void advance() {
+  void advanceTime() {
     long readingNs = clock.nanoTime();
     nowNs += Math.min(readingNs - lastReadingNs, getHeartbeatIntervalNs());
     recordGap(readingNs - lastReadingNs);

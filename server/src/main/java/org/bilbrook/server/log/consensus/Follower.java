@@ -91,7 +91,7 @@ final class Follower {
         sendProbeReply(source, term, ProbeResult.GATED);
         return;
       }
-      context.gate().admit(new LogVersion(term, probe.admissionPosition()));
+      context.gate().admitReplica(new LogVersion(term, probe.admissionPosition()));
     }
     if (rejectStaleTerm(source, term)) {
       return;

@@ -72,7 +72,7 @@ final class Leader {
   }
 
   /** Ends the term, and closes the connections so that followers need not wait for a timeout. */
-  void resign(String reason) {
+  void resignLeadership(String reason) {
     endTerm(reason);
     for (Peer peer : context.peers()) {
       if (peer.outbound != null) {
@@ -137,7 +137,7 @@ final class Leader {
       return 0;
     }
     if (!hasQuorum()) {
-      resign("a majority has not replied");
+      resignLeadership("a majority has not replied");
       return 1;
     }
     if (termStartPosition == 0) {

@@ -42,7 +42,7 @@ final class MessageWriter {
   private final TimeoutNowEncoder timeoutNow = new TimeoutNowEncoder();
 
   void sendStatusRequest(@Nullable Connection connection, long round) {
-    send(connection, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
+    sendMessage(connection, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
   }
 
   void sendStatusReport(Connection connection, long round, ReplicaReport report) {
@@ -62,7 +62,7 @@ final class MessageWriter {
         .voter(report.isVoter())
         .historyComplete(report.storage().isHistoryComplete())
         .spaceLow(report.storage().isSpaceLow());
-    send(connection, statusReport);
+    sendMessage(connection, statusReport);
   }
 
   void sendVoteRequest(
@@ -73,7 +73,7 @@ final class MessageWriter {
         .lastTerm(version.lastTerm())
         .endPosition(version.endPosition())
         .kind(kind);
-    send(connection, voteRequest);
+    sendMessage(connection, voteRequest);
   }
 
   void sendVoteReply(
@@ -88,7 +88,7 @@ final class MessageWriter {
         .requestTerm(requestTerm)
         .kind(kind)
         .result(isGranted ? VoteResult.GRANTED : VoteResult.REJECTED);
-    send(connection, voteReply);
+    sendMessage(connection, voteReply);
   }
 
   void sendProbe(
@@ -106,7 +106,7 @@ final class MessageWriter {
     for (LogVersion termEnd : termEnds) {
       group.next().term(termEnd.lastTerm()).endPosition(termEnd.endPosition());
     }
-    send(connection, probe);
+    sendMessage(connection, probe);
   }
 
   void sendProbeReply(
@@ -117,7 +117,7 @@ final class MessageWriter {
         .incarnation(incarnation)
         .endPosition(endPosition)
         .result(result);
-    send(connection, probeReply);
+    sendMessage(connection, probeReply);
   }
 
   void sendAppend(
@@ -137,19 +137,19 @@ final class MessageWriter {
         .term(term)
         .durablePosition(durablePosition)
         .limitPosition(limit);
-    send(connection, appendReply);
+    sendMessage(connection, appendReply);
   }
 
   void sendInstallSnapshot(Connection connection, long term, byte[] content) {
     installSnapshot.wrapAndApplyHeader(buffer, 0, header).term(term);
-    send(connection, installSnapshot.putContent(content, 0, content.length));
+    sendMessage(connection, installSnapshot.putContent(content, 0, content.length));
   }
 
   void sendTimeoutNow(@Nullable Connection connection, long term) {
-    send(connection, timeoutNow.wrapAndApplyHeader(buffer, 0, header).term(term));
+    sendMessage(connection, timeoutNow.wrapAndApplyHeader(buffer, 0, header).term(term));
   }
 
-  private void send(@Nullable Connection connection, MessageEncoderFlyweight message) {
+  private void sendMessage(@Nullable Connection connection, MessageEncoderFlyweight message) {
     if (connection != null) {
       int length = MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength();
       flushOrClose(connection, connection.send(buffer, 0, length));

@@ -49,7 +49,7 @@ final class Recovery {
         || reports.stream().anyMatch(ReplicaReport::isLeader)) {
       return 0;
     }
-    Decision decision = gate.decide(ownReport.get(), reports);
+    Decision decision = gate.decideRecovery(ownReport.get(), reports);
     if (decision.obstacle().isEmpty()) {
       applyDecision(decision);
     } else if (!decision.obstacle().equals(obstacle)) {
@@ -100,7 +100,7 @@ final class Recovery {
     LOGGER.info("No leader; the most complete log ends at {}", decision.floor());
     context.state().observeTerm(decision.term());
     context.state().spendVote();
-    gate.restrict(decision.floor());
+    gate.restrictVotes(decision.floor());
     nextDecisionNs =
         context.clock().getNowNs() + FLOOR_TIMEOUT_COUNT * context.clock().getBaseTimeoutNs();
   }

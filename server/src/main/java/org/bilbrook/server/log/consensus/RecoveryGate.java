@@ -70,13 +70,13 @@ final class RecoveryGate {
   }
 
   /** Applies a leader's proof that it committed {@code version} without this incarnation. */
-  void admit(LogVersion version) {
+  void admitReplica(LogVersion version) {
     state = State.ADMITTED;
     floor = version;
   }
 
   /** Applies the floor of a {@link Decision}. */
-  void restrict(LogVersion version) {
+  void restrictVotes(LogVersion version) {
     state = State.RESTRICTED;
     floor = version;
   }
@@ -120,7 +120,7 @@ final class RecoveryGate {
   }
 
   /** Evaluates the reports of all replicas. */
-  Decision decide(ReplicaReport own, List<ReplicaReport> peerReports) {
+  Decision decideRecovery(ReplicaReport own, List<ReplicaReport> peerReports) {
     var reports = new ArrayList<>(peerReports);
     reports.add(own);
     long term = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
@@ -138,7 +138,7 @@ final class RecoveryGate {
 
   /** Evaluates the reports of the reachable replicas for an operator who accepts data loss. */
   Decision decideForced(ReplicaReport own, List<ReplicaReport> peerReports) {
-    Decision decision = decide(own, peerReports);
+    Decision decision = decideRecovery(own, peerReports);
     return new Decision(decision.term() + Metadata.RECOVERY_TERM_INCREMENT, decision.floor(), "");
   }
 }

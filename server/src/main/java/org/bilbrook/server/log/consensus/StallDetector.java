@@ -6,7 +6,7 @@ final class StallDetector {
   private long lastProgressNs;
   private long stallNs;
 
-  void update(long nowNs, boolean hasWork, long progress) {
+  void updateProgress(long nowNs, boolean hasWork, long progress) {
     if (!hasWork || progress != lastProgress) {
       lastProgress = progress;
       lastProgressNs = nowNs;

@@ -79,11 +79,11 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
           .wrapAndApplyHeader(output, 0, headerEncoder)
           .segmentNumber(segmentNumber)
           .chunkOffset(receivedLength);
-      link.send(this, output, request.limit());
+      link.sendRequest(this, output, request.limit());
       isAwaitingReply = true;
     }
     if (writtenLength < receivedLength) {
-      history.getBuffer().write(openFile(), writtenLength, receivedLength - writtenLength);
+      history.getBuffer().writeRange(openFile(), writtenLength, receivedLength - writtenLength);
       writtenLength = receivedLength;
     }
     replyDeadlineNs = context.clock().nanoTime() + REPLY_TIMEOUT_NS;
@@ -126,14 +126,14 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   private Progress finishSegment(HistoryLink source) {
     String name = LogFiles.getSegmentName(segmentNumber);
-    if (!history.getBuffer().verify(segmentNumber, lastChecksum)) {
+    if (!history.getBuffer().verifySegment(segmentNumber, lastChecksum)) {
       LOGGER.error("The copy of {} on {} is damaged", name, source.getName());
       link = null;
       return Progress.ADVANCED;
     }
     close();
     history.checkPredecessor(segmentNumber);
-    context.disk().rename(TEMPORARY_NAME, name);
+    context.disk().renameFile(TEMPORARY_NAME, name);
     history.addSegment(segmentNumber);
     if (history.isComplete()) {
       LOGGER.info("The history is complete and verified");
@@ -152,7 +152,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   private Disk.File openFile() {
     if (file == null) {
-      context.disk().allocate(TEMPORARY_NAME, context.segmentLength());
+      context.disk().allocateFile(TEMPORARY_NAME, context.segmentLength());
       file = context.disk().openForWriting(TEMPORARY_NAME);
     }
     return file;

@@ -107,7 +107,7 @@ public final class History implements SegmentReader.Range {
     Arrays.stream(numbers).filter(number -> number < firstNumber).forEach(olderNumbers::add);
     // A crash may have come between raising the first retained number and deleting the file.
     NavigableSet<Long> expiredNumbers = olderNumbers.headSet(firstRetainedNumber, false);
-    expiredNumbers.forEach(number -> disk.delete(LogFiles.getSegmentName(number)));
+    expiredNumbers.forEach(number -> disk.deleteFile(LogFiles.getSegmentName(number)));
     expiredNumbers.clear();
     firstCompleteNumber = firstNumber;
     listedBaseNumber = baseNumber;
@@ -169,11 +169,11 @@ public final class History implements SegmentReader.Range {
       return;
     }
     int lastChecksum = getBuffer().getPreviousChecksum();
-    if (!getBuffer().read(disk, number, 0, tail.getSegmentLength())
-        || !getBuffer().verify(number, lastChecksum)) {
+    if (!getBuffer().readSegment(disk, number, 0, tail.getSegmentLength())
+        || !getBuffer().verifySegment(number, lastChecksum)) {
       String name = LogFiles.getSegmentName(number);
       LOGGER.error("{} in {} is not part of the log, and is renamed", name, disk);
-      disk.rename(name, name + ".rejected");
+      disk.renameFile(name, name + ".rejected");
       olderNumbers.remove(number);
     }
   }

@@ -29,7 +29,7 @@ final class HistoryLink implements ConnectionHandler {
   }
 
   /** Sends a request; {@code handler} gets its one reply or the close of the connection. */
-  void send(ConnectionHandler handler, DirectBuffer buffer, int length) {
+  void sendRequest(ConnectionHandler handler, DirectBuffer buffer, int length) {
     if (connection == null || connection.isClosed()) {
       connection = network.connect(peer.historyAddress(), security, this);
     }

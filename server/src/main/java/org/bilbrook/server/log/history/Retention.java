@@ -42,7 +42,7 @@ public final class Retention {
       return null;
     }
     Disk target = exportDisk == null ? null : exportDisk.get();
-    if (target == null || target.exists(LogFiles.getSegmentName(number))) {
+    if (target == null || target.hasFile(LogFiles.getSegmentName(number))) {
       return _ -> {
         deleteSegment(context, number);
         return HistoryTask.Progress.DONE;
@@ -57,7 +57,7 @@ public final class Retention {
         number,
         lastChecksum.getAsInt(),
         () -> {
-          history.getBuffer().store(target, temporaryName, number);
+          history.getBuffer().storeSegment(target, temporaryName, number);
           deleteSegment(context, number);
         });
   }

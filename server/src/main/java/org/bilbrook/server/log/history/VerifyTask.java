@@ -21,11 +21,11 @@ final class VerifyTask implements HistoryTask {
     History history = context.history();
     if (readLength < context.segmentLength()) {
       int chunkLength = context.getChunkLength();
-      if (history.getBuffer().read(context.disk(), segmentNumber, readLength, chunkLength)) {
+      if (history.getBuffer().readSegment(context.disk(), segmentNumber, readLength, chunkLength)) {
         readLength += chunkLength;
         return Progress.ADVANCED;
       }
-    } else if (history.getBuffer().verify(segmentNumber, lastChecksum)) {
+    } else if (history.getBuffer().verifySegment(segmentNumber, lastChecksum)) {
       successAction.run();
       return Progress.DONE;
     }

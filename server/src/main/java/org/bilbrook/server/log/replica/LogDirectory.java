@@ -82,7 +82,7 @@ public final class LogDirectory {
   private static LogCopier.Result copyLog(Path source, Path target, long termIncrement) {
     var sourceDisk = new FileDisk(source);
     FileDisk targetDisk = FileDisk.createDirectory(target);
-    FileChannel lock = lock(target);
+    FileChannel lock = lockDirectory(target);
     try {
       return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog(termIncrement);
     } finally {
@@ -95,7 +95,7 @@ public final class LogDirectory {
    *
    * @throws IllegalArgumentException if a replica is running on it
    */
-  static FileChannel lock(Path directory) {
+  static FileChannel lockDirectory(Path directory) {
     try {
       FileChannel channel =
           FileChannel.open(

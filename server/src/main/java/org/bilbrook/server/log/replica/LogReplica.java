@@ -78,7 +78,7 @@ public final class LogReplica implements ReplicatedLog {
     maxEntryLength = Math.min(Limits.MAX_ENTRY_LENGTH, segmentLength / 4);
     Network network = environment.consensusNetwork();
     tail = new LogTail(segmentLength, environment.random()::nextLong);
-    writer = new LogWriter(disk, tail, LogLoader.recover(disk, tail), network::wakeup);
+    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), network::wakeup);
     snapshotWriter = new SnapshotWriter(disk, tail);
     allocator = new SegmentAllocator(disk, tail, network.getClock());
     delivery = new LogDelivery(tail, snapshotWriter);

@@ -45,7 +45,7 @@ public final class LogService implements AutoCloseable {
       ErrorHandler errorHandler) {
     try {
       Disk disk = FileDisk.createDirectory(directory);
-      resources.push(LogDirectory.lock(directory));
+      resources.push(LogDirectory.lockDirectory(directory));
       var writerThread = new DiskThread("log-writer", WRITER_INTERVAL_NS, errorHandler);
       var maintenanceThread =
           new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);

@@ -33,7 +33,7 @@ public interface Disk {
   File openForWriting(String name);
 
   /** Creates the file if it does not exist, reserves space for {@code length} bytes, and syncs. */
-  void allocate(String name, int length);
+  void allocateFile(String name, int length);
 
   /** Overwrites whole blocks of an existing file with zeros, which alone need not be durable. */
   void writeZeros(String name, int offset, int length);
@@ -42,18 +42,18 @@ public interface Disk {
   byte @Nullable [] readAll(String name);
 
   /** Replaces the whole content atomically. */
-  void replace(String name, byte[] content);
+  void replaceFile(String name, byte[] content);
 
   /** Renames atomically, replacing {@code target}. */
-  void rename(String source, String target);
+  void renameFile(String source, String target);
 
   /** Renames atomically unless {@code target} exists, and returns whether it did. */
   boolean renameIfAbsent(String source, String target);
 
   /** Deletes the file if it exists. */
-  void delete(String name);
+  void deleteFile(String name);
 
-  boolean exists(String name);
+  boolean hasFile(String name);
 
   List<String> listNames();
 

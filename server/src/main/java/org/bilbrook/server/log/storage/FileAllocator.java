@@ -31,7 +31,7 @@ final class FileAllocator {
   private FileAllocator() {}
 
   /** Gives the file its length, and its blocks if the platform supports that. */
-  static void allocate(Path path, int length) throws IOException {
+  static void allocateFile(Path path, int length) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       file.setLength(length);
       if (reserveBlocks(path, length) == ENOSPC) {

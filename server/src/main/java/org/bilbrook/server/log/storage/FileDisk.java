@@ -77,8 +77,8 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void allocate(String name, int length) {
-    modify("allocate", name, path -> FileAllocator.allocate(path, length));
+  public void allocateFile(String name, int length) {
+    modify("allocate", name, path -> FileAllocator.allocateFile(path, length));
   }
 
   @Override
@@ -96,10 +96,10 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void replace(String name, byte[] content) {
+  public void replaceFile(String name, byte[] content) {
     String temporaryName = name + LogFiles.TEMPORARY_SUFFIX;
     call("write", temporaryName, path -> writeAndForce(path, content));
-    rename(temporaryName, name);
+    renameFile(temporaryName, name);
   }
 
   /** With DSYNC instead, {@link Files#write} would wait for the disk after every 8 KiB. */
@@ -112,7 +112,7 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void rename(String source, String target) {
+  public void renameFile(String source, String target) {
     modify(
         "rename",
         source,
@@ -129,17 +129,17 @@ public final class FileDisk implements Disk {
     } catch (IOException e) {
       throw createFailure("link", source, e);
     }
-    delete(source);
+    deleteFile(source);
     return true;
   }
 
   @Override
-  public void delete(String name) {
+  public void deleteFile(String name) {
     modify("delete", name, Files::deleteIfExists);
   }
 
   @Override
-  public boolean exists(String name) {
+  public boolean hasFile(String name) {
     return Files.exists(directory.resolve(name));
   }
 

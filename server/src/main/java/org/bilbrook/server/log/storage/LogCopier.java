@@ -42,11 +42,11 @@ public final class LogCopier {
   public Result copyLog(long termIncrement) {
     Metadata metadata = Metadata.load(source);
     LogTail tail = new LogTail(segmentLength, () -> 0);
-    if (!LogLoader.load(source, tail) || !metadata.isIntact()) {
+    if (!LogLoader.loadLog(source, tail) || !metadata.isIntact()) {
       throw new CorruptLogException(source + " holds no log, or is damaged or catching up");
     }
     LogTail previous = new LogTail(segmentLength, () -> 0);
-    LogLoader.load(target, previous);
+    LogLoader.loadLog(target, previous);
     if (previous.getCommitPosition() > 0
         && (previous.getLogId() != tail.getLogId()
             || previous.getCommitPosition() > tail.getCommitPosition())) {
@@ -83,9 +83,9 @@ public final class LogCopier {
     long number = snapshot.getSegmentNumber() - 1;
     for (; number >= 0; number--) {
       String name = LogFiles.getSegmentName(number);
-      if (number >= completeEndNumber || !target.exists(name)) {
-        if (!buffer.read(source, number, 0, segmentLength)
-            || !buffer.verify(number, lastChecksum)) {
+      if (number >= completeEndNumber || !target.hasFile(name)) {
+        if (!buffer.readSegment(source, number, 0, segmentLength)
+            || !buffer.verifySegment(number, lastChecksum)) {
           if (number >= LogFiles.loadFirstRetainedNumber(source)) {
             throw new CorruptLogException(name + " in " + source + " is damaged or missing");
           }
@@ -94,8 +94,8 @@ public final class LogCopier {
         }
         storeSegment(number);
       } else if (number == completeEndNumber - 1
-          && !(buffer.read(target, number, 0, segmentLength)
-              && buffer.verify(number, lastChecksum))) {
+          && !(buffer.readSegment(target, number, 0, segmentLength)
+              && buffer.verifySegment(number, lastChecksum))) {
         throw new IllegalArgumentException(
             name + " in " + target + " is damaged or from before a recovery; use a new directory");
       }
@@ -112,13 +112,13 @@ public final class LogCopier {
   private void deleteIncompleteSegments(long firstNumber, long lastNumber) {
     for (long number : LogFiles.selectSegmentNumbers(target.listNames())) {
       if (number >= firstNumber && number <= lastNumber) {
-        target.delete(LogFiles.getSegmentName(number));
+        target.deleteFile(LogFiles.getSegmentName(number));
       }
     }
   }
 
   private void storeSegment(long number) {
-    buffer.store(target, TEMPORARY_NAME, number);
+    buffer.storeSegment(target, TEMPORARY_NAME, number);
     copiedSegmentCount++;
   }
 }

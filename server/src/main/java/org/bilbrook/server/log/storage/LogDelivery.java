@@ -87,7 +87,7 @@ public final class LogDelivery {
               record.getPreviousPosition(),
               deliveredPosition,
               record.getPreviousChecksum());
-      snapshotWriter.submit(
+      snapshotWriter.submitSnapshot(
           new Snapshot(segmentNumber, segmentNumber, lastRecord, listener.createSnapshot()));
     }
     if (record.getPayloadLength() > 0) {

@@ -64,7 +64,8 @@ public final class LogFiles {
   }
 
   public static void storeFirstRetainedNumber(Disk disk, long segmentNumber) {
-    disk.replace(RETENTION_NAME, finishContent(allocateContent(Long.BYTES).putLong(segmentNumber)));
+    disk.replaceFile(
+        RETENTION_NAME, finishContent(allocateContent(Long.BYTES).putLong(segmentNumber)));
   }
 
   /** Returns a buffer for a file's body, positioned after the envelope. */

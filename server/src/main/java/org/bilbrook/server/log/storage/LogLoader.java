@@ -38,7 +38,7 @@ public final class LogLoader {
   }
 
   /** Loads a replica's directory for writing, and returns its metadata. */
-  public static Metadata recover(Disk disk, LogTail tail) {
+  public static Metadata recoverLog(Disk disk, LogTail tail) {
     Metadata stored = Metadata.load(disk);
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
@@ -52,12 +52,12 @@ public final class LogLoader {
     if (!metadata.equals(stored)) {
       metadata.store(disk);
     }
-    loader.damagedSnapshotNames.forEach(disk::delete);
+    loader.damagedSnapshotNames.forEach(disk::deleteFile);
     return metadata;
   }
 
   /** Loads without modifying the disk, and returns false if committed records are missing. */
-  public static boolean load(Disk disk, LogTail tail) {
+  public static boolean loadLog(Disk disk, LogTail tail) {
     return new LogLoader(disk, tail).loadLog();
   }
 
@@ -79,7 +79,7 @@ public final class LogLoader {
     }
     // The damaged one may have been the latest, and the log may go on beyond the tail's capacity.
     hasLostRecords = !damagedSnapshotNames.isEmpty();
-    if (hasLostRecords && tail.getEndPosition() == 0 && !disk.exists(LogFiles.getSegmentName(0))) {
+    if (hasLostRecords && tail.getEndPosition() == 0 && !disk.hasFile(LogFiles.getSegmentName(0))) {
       throw new CorruptLogException(
           "every snapshot in " + disk + " is damaged; move the directory aside to refill it");
     }

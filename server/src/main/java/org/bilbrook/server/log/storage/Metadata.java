@@ -28,6 +28,6 @@ public record Metadata(long term, boolean isIntact) {
   public void store(Disk disk) {
     ByteBuffer content =
         LogFiles.allocateContent(Long.BYTES + 1).putLong(term).put((byte) (isIntact ? 1 : 0));
-    disk.replace(LogFiles.METADATA_NAME, LogFiles.finishContent(content));
+    disk.replaceFile(LogFiles.METADATA_NAME, LogFiles.finishContent(content));
   }
 }

@@ -58,16 +58,16 @@ public final class SegmentAllocator implements Agent {
   /** Creates the first segment of a new log, which no running allocator could fill in time. */
   public static void createFirstSegment(Disk disk, int segmentLength) {
     String name = LogFiles.getSegmentName(0);
-    disk.allocate(name, segmentLength);
+    disk.allocateFile(name, segmentLength);
     disk.writeZeros(name, 0, segmentLength);
-    disk.allocate(name, segmentLength);
+    disk.allocateFile(name, segmentLength);
   }
 
   /** Removes an expired segment, and keeps its file for reuse if none is waiting. */
   public static void recycleSegment(Disk disk, long segmentNumber) {
     String name = LogFiles.getSegmentName(segmentNumber);
-    if (disk.exists(name) && !disk.renameIfAbsent(name, RECYCLED_NAME)) {
-      disk.delete(name);
+    if (disk.hasFile(name) && !disk.renameIfAbsent(name, RECYCLED_NAME)) {
+      disk.deleteFile(name);
     }
   }
 
@@ -112,10 +112,10 @@ public final class SegmentAllocator implements Agent {
   private void prepareSegment(long nowNs, boolean isUrgent) {
     String name = LogFiles.getSegmentName(nextSegmentNumber);
     if (filledLength < 0) {
-      if (disk.exists(name) || (disk.exists(RECYCLED_NAME) && publishFile(RECYCLED_NAME, name))) {
+      if (disk.hasFile(name) || (disk.hasFile(RECYCLED_NAME) && publishFile(RECYCLED_NAME, name))) {
         nextSegmentNumber++;
       } else {
-        disk.allocate(SPARE_NAME, segmentLength);
+        disk.allocateFile(SPARE_NAME, segmentLength);
         filledLength = 0;
       }
     } else if (filledLength < segmentLength && !isUrgent) {
@@ -130,7 +130,7 @@ public final class SegmentAllocator implements Agent {
 
   /** Returns false if the segment was created or became obsolete meanwhile. */
   private boolean publishFile(String spareName, String name) {
-    disk.allocate(spareName, segmentLength);
+    disk.allocateFile(spareName, segmentLength);
     // An installed snapshot may have passed the segment, and an empty file must not appear in the
     // history after the stale ones were deleted, which holds the same lock.
     synchronized (disk) {
@@ -146,7 +146,7 @@ public final class SegmentAllocator implements Agent {
   /** After a crash or a failure, either name may still be a second link to a live segment. */
   private void deleteSpares() {
     filledLength = -1;
-    disk.delete(SPARE_NAME);
-    disk.delete(RECYCLED_NAME);
+    disk.deleteFile(SPARE_NAME);
+    disk.deleteFile(RECYCLED_NAME);
   }
 }

@@ -25,7 +25,7 @@ public final class SegmentBuffer {
    * empty if the header is missing or damaged.
    */
   public OptionalInt readPreviousChecksum(Disk disk, long segmentNumber) {
-    return read(disk, segmentNumber, 0, disk.getBlockLength())
+    return readSegment(disk, segmentNumber, 0, disk.getBlockLength())
             && view.moveTo(0).hasValidHeader(segmentNumber * content.capacity())
         ? OptionalInt.of(view.getPreviousChecksum())
         : OptionalInt.empty();
@@ -37,7 +37,7 @@ public final class SegmentBuffer {
   }
 
   /** Reads a range of a segment to the same offset here; false if it is missing or unreadable. */
-  public boolean read(Disk disk, long segmentNumber, int offset, int length) {
+  public boolean readSegment(Disk disk, long segmentNumber, int offset, int length) {
     try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(segmentNumber))) {
       if (file != null) {
         file.read(offset, content.slice(offset, length));
@@ -49,16 +49,16 @@ public final class SegmentBuffer {
   }
 
   /** Writes a range of this buffer to the same offset of {@code file}. */
-  public void write(Disk.File file, int offset, int length) {
+  public void writeRange(Disk.File file, int offset, int length) {
     file.write(offset, content.slice(offset, length));
   }
 
   /** Writes the whole buffer as a segment, atomically, by way of {@code temporaryName}. */
-  public void store(Disk disk, String temporaryName, long segmentNumber) {
+  public void storeSegment(Disk disk, String temporaryName, long segmentNumber) {
     try (Disk.File file = disk.openForWriting(temporaryName)) {
-      write(file, 0, content.capacity());
+      writeRange(file, 0, content.capacity());
     }
-    disk.rename(temporaryName, LogFiles.getSegmentName(segmentNumber));
+    disk.renameFile(temporaryName, LogFiles.getSegmentName(segmentNumber));
   }
 
   public void putBytes(int offset, DirectBuffer source, int sourceOffset, int length) {
@@ -66,7 +66,7 @@ public final class SegmentBuffer {
   }
 
   /** Returns whether the buffer holds the complete segment that ends in {@code lastChecksum}. */
-  public boolean verify(long segmentNumber, int lastChecksum) {
+  public boolean verifySegment(long segmentNumber, int lastChecksum) {
     RecordView last = findLastRecord(segmentNumber);
     return last != null && last.getChecksum() == lastChecksum;
   }

@@ -101,11 +101,11 @@ public final class Snapshot {
 
   /** Stores a snapshot of the records in {@code disk}, usually beside the previous one. */
   void storeAsOwn(Disk disk) {
-    disk.replace(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encode());
+    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encode());
   }
 
   void storeAsInstalled(Disk disk) {
-    disk.replace(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
+    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
   }
 
   /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
@@ -117,7 +117,7 @@ public final class Snapshot {
       }
       for (long number : LogFiles.selectSegmentNumbers(names)) {
         if (number >= firstStaleSegmentNumber && number < segmentNumber) {
-          disk.delete(LogFiles.getSegmentName(number));
+          disk.deleteFile(LogFiles.getSegmentName(number));
           progressListener.run();
         }
       }

@@ -15,7 +15,7 @@ public final class SnapshotWriter implements Agent {
   }
 
   /** Requests that {@code snapshot} be stored, in place of any earlier one. Thread-safe. */
-  public void submit(Snapshot snapshot) {
+  public void submitSnapshot(Snapshot snapshot) {
     pending = snapshot;
   }
 

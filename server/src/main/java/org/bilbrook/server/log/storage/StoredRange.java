@@ -20,12 +20,12 @@ public final class StoredRange implements SegmentReader.Range {
    */
   public static StoredRange load(Disk disk, int segmentLength) {
     long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
-    if (!disk.exists(LogFiles.METADATA_NAME)
-        && LogFiles.SNAPSHOT_NAMES.stream().noneMatch(disk::exists)) {
+    if (!disk.hasFile(LogFiles.METADATA_NAME)
+        && LogFiles.SNAPSHOT_NAMES.stream().noneMatch(disk::hasFile)) {
       return loadExport(disk, segmentLength, numbers);
     }
     var tail = new LogTail(segmentLength, () -> 0);
-    LogLoader.load(disk, tail);
+    LogLoader.loadLog(disk, tail);
     Snapshot snapshot = tail.getSnapshot();
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
@@ -62,7 +62,9 @@ public final class StoredRange implements SegmentReader.Range {
     long lastNumber = numbers[numbers.length - 1];
     var buffer = new SegmentBuffer(segmentLength);
     RecordView last =
-        buffer.read(disk, lastNumber, 0, segmentLength) ? buffer.findLastRecord(lastNumber) : null;
+        buffer.readSegment(disk, lastNumber, 0, segmentLength)
+            ? buffer.findLastRecord(lastNumber)
+            : null;
     if (last == null) {
       throw new CorruptLogException(
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");

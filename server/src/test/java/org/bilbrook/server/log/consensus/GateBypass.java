@@ -7,6 +7,6 @@ public final class GateBypass {
   private GateBypass() {}
 
   public static void openGate(Consensus consensus) {
-    consensus.getGate().restrict(LogVersion.EMPTY);
+    consensus.getGate().restrictVotes(LogVersion.EMPTY);
   }
 }

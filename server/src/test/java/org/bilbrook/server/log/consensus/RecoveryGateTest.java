@@ -34,7 +34,7 @@ class RecoveryGateTest {
   @Test
   void selectsHighestTermAndMostCompleteLog() {
     RecoveryGate.Decision decision =
-        gate.decide(
+        gate.decideRecovery(
             createReport(1, 2, new LogVersion(2, 6400)),
             List.of(createReport(2, 3, FLOOR), createReport(3, 7, LogVersion.EMPTY)));
 
@@ -43,7 +43,7 @@ class RecoveryGateTest {
 
   @Test
   void admittedReplicaVotesOnlyOnceItsDiskReachesTheFloor() {
-    gate.admit(FLOOR);
+    gate.admitReplica(FLOOR);
     assertFalse(gate.tryOpen(new LogVersion(2, 6400)));
     assertFalse(gate.permitsVote(FLOOR));
 
@@ -53,7 +53,7 @@ class RecoveryGateTest {
 
   @Test
   void restrictedReplicaVotesOnlyForLogThatReachesTheFloor() {
-    gate.restrict(FLOOR);
+    gate.restrictVotes(FLOOR);
 
     assertFalse(gate.permitsVote(new LogVersion(3, 576)));
     assertTrue(gate.permitsVote(FLOOR));

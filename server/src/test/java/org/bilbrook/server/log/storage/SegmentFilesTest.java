@@ -32,7 +32,7 @@ class SegmentFilesTest {
   void createLog() {
     LogDirectory.createLog(directory);
     disk = new FileDisk(directory);
-    writer = new LogWriter(disk, tail, LogLoader.recover(disk, tail), () -> {});
+    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), () -> {});
     tail.setWritableTerm(1);
     tail.appendMarker(false);
   }
@@ -85,7 +85,7 @@ class SegmentFilesTest {
   void refusesSecondCreationAndUnknownFormatVersion() {
     assertThrows(IllegalArgumentException.class, () -> LogDirectory.createLog(directory));
 
-    disk.replace(
+    disk.replaceFile(
         LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 2)));
     var error = assertThrows(CorruptLogException.class, () -> Metadata.load(disk));
     assertTrue(error.getMessage().endsWith("has format version 2; expected 1"));
@@ -93,8 +93,8 @@ class SegmentFilesTest {
 
   @Test
   void renameIfAbsentKeepsExistingTarget() {
-    disk.replace("source", new byte[] {1});
-    disk.replace("target", new byte[] {2});
+    disk.replaceFile("source", new byte[] {1});
+    disk.replaceFile("target", new byte[] {2});
 
     assertFalse(disk.renameIfAbsent("source", "target"));
     assertTrue(disk.renameIfAbsent("source", "other"));
