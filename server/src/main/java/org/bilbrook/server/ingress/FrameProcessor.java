@@ -152,7 +152,8 @@ final class FrameProcessor {
       monitor.recordClockStatus(session, status, nowNs);
       session.clockStatus = status;
     }
-    if (hasChanged || nowNs - session.summaryDueTimeNs >= 0) {
+    if (nowNs - session.summaryDueTimeNs >= 0
+        || (hasChanged && session.limits.statusReports.tryTakeToken(nowNs))) {
       session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
       ClockSummary summary = session.estimator.createSummary();
       nodeError.addSummary(summary);

@@ -13,9 +13,18 @@ final class GatewayLimits {
 
   private static final double REFUSAL_LOG_LINES_PER_SECOND = 0.1;
 
+  /**
+   * Changes of the clock status that reach the leader at once; further ones wait for the periodic
+   * summary. Each can make the leader publish a model to every participant.
+   */
+  private static final int STATUS_REPORTS_PER_SECOND = 1;
+
+  private static final int STATUS_REPORT_BURST_COUNT = 5;
+
   final TokenBucket logons;
   final TokenBucket shortFrames;
   final TokenBucket refusalLogLines;
+  final TokenBucket statusReports;
   private final TokenBucket orders;
   private boolean hasOrderLimit;
 
@@ -23,6 +32,7 @@ final class GatewayLimits {
     logons = new TokenBucket(MAX_LOGONS_PER_SECOND, LOGON_BURST_COUNT, nowNs);
     shortFrames = new TokenBucket(MAX_SHORT_FRAMES_PER_SECOND, MAX_SHORT_FRAMES_PER_SECOND, nowNs);
     refusalLogLines = new TokenBucket(REFUSAL_LOG_LINES_PER_SECOND, 1, nowNs);
+    statusReports = new TokenBucket(STATUS_REPORTS_PER_SECOND, STATUS_REPORT_BURST_COUNT, nowNs);
     orders = new TokenBucket(0, Double.MAX_VALUE, nowNs);
   }
 

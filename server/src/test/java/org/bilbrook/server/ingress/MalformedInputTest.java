@@ -97,6 +97,24 @@ class MalformedInputTest {
     assertDisconnected(gateway, THROTTLED, "gateway 1 of firm firm1 exceeds 4 logons a second");
   }
 
+  @Test
+  void limitsModelsCausedByAlternatingClockStatus() {
+    int reportedBoundOffset = 64;
+    fixture.startTrading(2, 1000);
+    RawGateway gateway = new RawGateway(fixture).logOn(10);
+    long initialCount = fixture.leader.countModels();
+    Random random = fixture.simulation.getRandom();
+    for (int millisecond = 0; millisecond < 4000; millisecond++) {
+      long boundNs = random.nextBoolean() ? 50_000 : 1000 * MILLISECOND_NS;
+      gateway.sendMessage(gateway.createFrame().putLong(reportedBoundOffset, boundNs));
+      fixture.runMilliseconds(1);
+    }
+
+    assertFalse(gateway.connection.isClosed());
+    long modelCount = fixture.leader.countModels() - initialCount;
+    assertTrue(modelCount > 0 && modelCount <= 25, modelCount + " models in 4 s");
+  }
+
   /** The fixture fails on any exception that escapes a parser or the worker. */
   @Test
   void survivesMutatedMessagesWhileOthersTrade() {

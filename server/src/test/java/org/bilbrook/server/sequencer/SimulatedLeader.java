@@ -56,6 +56,14 @@ public final class SimulatedLeader {
     log.isCommitting = isCommitting;
   }
 
+  /** Returns the number of committed batches that publish a model. */
+  public long countModels() {
+    return log.committed.stream()
+        .map(bytes -> new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length))
+        .filter(entry -> entry.hasBatch() && entry.getBatch().hasModel())
+        .count();
+  }
+
   /** Returns the total order; the record with sequence number n is at index n - 1. */
   public List<Committed> readFeed() {
     List<Committed> feed = new ArrayList<>();
