@@ -152,9 +152,13 @@ class Gateway:
             self._next_sequence = next_sequence
             self._confirmed_sequence = first_unconfirmed_sequence - 1
             self._has_logged_on.set()
-        elif not self._confirmed_sequence < next_sequence <= self._next_sequence:
+        elif not (
+            first_unconfirmed_sequence - 1 <= self._confirmed_sequence
+            and self._confirmed_sequence < next_sequence <= self._next_sequence
+        ):
             raise ServiceError(
-                f"the service expects order {next_sequence}, but orders up to"
+                f"the service expects order {next_sequence} and has the outcomes from"
+                f" {first_unconfirmed_sequence} on, but orders up to"
                 f" {self._confirmed_sequence} have outcomes and the next is {self._next_sequence}"
             )
         return next_sequence

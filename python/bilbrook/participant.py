@@ -33,11 +33,13 @@ async def read_feed(
     """Yields every batch in order, from the one that holds `from_sequence` or from the live end.
 
     It moves to another relay by itself. It raises TimeoutError after `timeout_s` without any relay,
-    and ServiceError for bad credentials or a position beyond either end of the log.
+    and ServiceError for bad credentials, a position beyond either end of the log, or a batch that
+    does not continue its predecessor, as after a restore of the log.
     """
     if from_sequence is not None and from_sequence < 1:
         raise ValueError(f"from_sequence is {from_sequence}, but sequence numbers start at 1")
     next_batch_number = 0
+    next_sequence = None
     deadline = time.monotonic() + timeout_s
     for endpoint in itertools.cycle(credentials.relays):
         try:
@@ -48,6 +50,7 @@ async def read_feed(
                 while True:
                     session.next_batch_number = next_batch_number
                     for delivery in await _receive_batches(session, next_batch_number):
+                        next_sequence = _check_continuity(delivery.batch, next_sequence)
                         next_batch_number += 1
                         yield delivery
                     deadline = time.monotonic() + timeout_s
@@ -60,6 +63,17 @@ async def read_feed(
                 ) from error
             await asyncio.sleep(_RETRY_DELAY_S)
     raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
+
+
+def _check_continuity(batch: Batch, expected_sequence: int | None) -> int:
+    """Returns the sequence number at which the next batch must start."""
+    first_sequence = batch.records[0].sequence
+    if expected_sequence not in (None, first_sequence):
+        raise ServiceError(
+            f"batch {batch.batch_number} starts at sequence number {first_sequence},"
+            f" but {expected_sequence} was expected"
+        )
+    return first_sequence + len(batch.records)
 
 
 async def _find_start(session: RelaySession, from_sequence: int | None) -> int:
