@@ -11,7 +11,7 @@
  * restarted, and it keeps the votes and confirmations of replicas that have since lost them.
  * Pre-votes, timeouts and the test for a live leader only remove behaviours, and are left out.
  * So are snapshots, and the delay between an append and its write. The two rounds of reports are
- * one step, taken at the instant between them.
+ * one step, taken at the instant between them; report-rounds.pml checks that this is sound.
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
  * RESTARTS, and ENTRIES (at most 3). A BUG_ macro plants a bug.

@@ -28,6 +28,14 @@
     <field name="isWatermark" id="6" type="uint16" description="1 if every order stamped before the reading has been sent"/>
   </sbe:message>
 
+  <sbe:message name="Standby" id="3" description="Instead of Logon as the first message: keeps the connection open for a later Logon">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="isPublisher" id="2" type="uint8"/>
+    <field name="isPreferred" id="3" type="uint8" description="1 if this worker is the gateway's first endpoint"/>
+    <data name="firm" id="4" type="text"/>
+    <data name="token" id="5" type="text"/>
+  </sbe:message>
+
   <!-- Ingress to gateway -->
 
   <sbe:message name="LogonAccepted" id="10" description="A Status precedes it, and any unconfirmed outcomes follow">
@@ -49,4 +57,8 @@
     <field name="code" id="1" type="uint8" description="Code of protocol.DisconnectCode"/>
     <data name="reason" id="2" type="text"/>
   </sbe:message>
+
+  <sbe:message name="StandbyAccepted" id="14" description="Answers Standby, and is repeated every second until the Logon"/>
+
+  <sbe:message name="Move" id="15" description="On either connection: send Logon on the standby connection, and use the session until it is accepted"/>
 </sbe:messageSchema>

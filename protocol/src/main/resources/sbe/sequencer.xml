@@ -15,11 +15,17 @@
       <validValue name="ORDERS">0</validValue>
       <validValue name="REFUSALS">1</validValue>
       <validValue name="RESULTS">2</validValue>
+      <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
     </enum>
     <enum name="CloseReason" encodingType="uint8">
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
+    </enum>
+    <enum name="HandoverCause" encodingType="uint8">
+      <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>
+      <validValue name="PREVIOUS_SOURCE" description="A handover only if the previous session's source has failed or is draining">1</validValue>
+      <validValue name="INVITATION" description="The source asked the gateway to move to it">2</validValue>
     </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
@@ -31,6 +37,7 @@
   <sbe:message name="SourceHeartbeat" id="1" description="To every replica, first on each connection and then at least every 100 ms">
     <field name="sourceId" id="1" type="int32" description="Unique per worker and stable across restarts"/>
     <field name="observedCommitIndex" id="2" type="int64" description="The highest commitIndex of any Outcomes received, or 0"/>
+    <field name="isDraining" id="3" type="Flag" description="The source is about to stop, and asks its gateways to move"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
@@ -46,6 +53,7 @@
     <field name="clientInstanceId" id="3" type="int64" description="Random per client instance"/>
     <field name="attempt" id="4" type="int64" description="Increases with each logon of the client instance"/>
     <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
+    <field name="handoverCause" id="6" type="HandoverCause"/>
   </sbe:message>
   <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about twice a second, and when its flags change">
     <field name="gatewayId" id="1" type="uint16"/>
@@ -88,6 +96,7 @@
     <field name="nextGatewaySequence" id="3" type="int64" description="The first order without an outcome; sequences start at 1"/>
     <field name="firstUnconfirmedGatewaySequence" id="4" type="int64"/>
     <field name="closedThroughNs" id="5" type="int64" description="The session's orders with a time below it must be refused"/>
+    <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, and closes the session if that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
     <data name="summary" id="6" type="bytes" description="The gateway's last clock summary, or empty"/>
   </sbe:message>
   <sbe:message name="SessionClosed" id="23" description="Ends a session or rejects a logon">

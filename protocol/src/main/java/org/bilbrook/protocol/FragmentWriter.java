@@ -79,6 +79,12 @@ public final class FragmentWriter {
     finishRun(RunKind.REFUSALS, reason.getCode(), count, 0);
   }
 
+  /** Completes the started run as the end of its session's handover. */
+  public void addHandoverEnd() {
+    run.baseStampNs(0).correctionNs(0).boundNs(0);
+    finishRun(RunKind.HANDOVER_END, 0, 0, 0);
+  }
+
   public boolean hasRuns() {
     return getLength() > HEADER_LENGTH;
   }

@@ -20,6 +20,12 @@ public interface ConnectionHandler {
   void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs);
 
+  /**
+   * The peer announced a message above the length limit. The connection is closed after this call,
+   * unless the handler has sent an error and called {@link Connection#closeAfterFlush}.
+   */
+  default void onOversizedMessage(Connection connection, String reason) {}
+
   /** The last event, delivered once: also after a local close and after a failed connect. */
   default void onClosed(Connection connection, String reason) {}
 }

@@ -317,11 +317,7 @@ abstract class FramedConnection implements Connection {
     while (limit - index >= FRAME_HEADER_LENGTH && isDelivering() && handler != null) {
       int length = buffer.getInt(index, LITTLE_ENDIAN);
       if (length < 0 || length > maxMessageLength) {
-        close(
-            "frame length "
-                + Integer.toUnsignedString(length)
-                + " exceeds the maximum message length "
-                + maxMessageLength);
+        rejectOversizedMessage(handler, length);
         break;
       }
       int bodyIndex = index + FRAME_HEADER_LENGTH;
@@ -336,6 +332,22 @@ abstract class FramedConnection implements Connection {
       }
     }
     return index;
+  }
+
+  private void rejectOversizedMessage(ConnectionHandler currentHandler, int length) {
+    String reason =
+        "frame length "
+            + Integer.toUnsignedString(length)
+            + " exceeds the maximum message length "
+            + maxMessageLength;
+    try {
+      currentHandler.onOversizedMessage(this, reason);
+    } catch (RuntimeException e) {
+      closeOnHandlerError(e);
+    }
+    if (!isClosed()) {
+      close(reason);
+    }
   }
 
   private void closeOnHandlerError(RuntimeException error) {

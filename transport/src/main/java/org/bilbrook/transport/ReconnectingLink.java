@@ -53,6 +53,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     this.idleTimeoutNs = idleTimeoutNs;
   }
 
+  /** Counts the idle timeout from now, for a request on a connection that was idle by design. */
+  public void restartIdleTimer() {
+    recordEvent(network.getClock().nanoTime());
+  }
+
   /** Abandons an attempt after {@code connectTimeoutNs}, instead of the network's own timeout. */
   public void setConnectTimeoutNs(long connectTimeoutNs) {
     this.connectTimeoutNs = connectTimeoutNs;

@@ -71,13 +71,19 @@ final class FaultableNode {
             .max(Comparator.naturalOrder())
             .orElse(Impairment.NONE));
     if (activeFaults.stream().anyMatch(Fault.Kind::killsProcess)) {
-      node.sendKill();
+      if (activeFaults.stream()
+          .filter(Fault.Kind::killsProcess)
+          .allMatch(Fault.Kind.TERMINATE::equals)) {
+        node.sendTerminate();
+      } else {
+        node.sendKill();
+      }
       isKilled = true;
       isPaused = false;
       return;
     }
     if (isKilled) {
-      node.kill();
+      node.awaitExit();
       node.start();
       isKilled = false;
     }

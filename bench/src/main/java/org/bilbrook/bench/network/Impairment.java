@@ -29,7 +29,7 @@ public enum Impairment {
       case PAUSE -> READ_PAUSED;
       case PARTITION -> PARTITIONED;
       case DISCONNECT -> DISCONNECTED;
-      case KILL, WIPE_DISK, RESTORE_OLD_DISK -> NONE;
+      case KILL, TERMINATE, WIPE_DISK, RESTORE_OLD_DISK -> NONE;
     };
   }
 }

@@ -128,6 +128,7 @@ public record Scenario(
     /** What happens to the target. */
     public enum Kind {
       KILL,
+      TERMINATE,
       PAUSE,
       PARTITION,
       WIPE_DISK,
@@ -136,7 +137,7 @@ public record Scenario(
       DISCONNECT;
 
       public boolean killsProcess() {
-        return this == KILL || this == WIPE_DISK || this == RESTORE_OLD_DISK;
+        return this == KILL || this == TERMINATE || this == WIPE_DISK || this == RESTORE_OLD_DISK;
       }
     }
 

@@ -120,6 +120,9 @@ final class FrameProcessor {
     } else if (frame.isWatermark) {
       advanceWatermark(session, receiveTimeNs, marketTimeNs);
     }
+    if (session.isInHandover && frame.isWatermark) {
+      admission.tryEndHandover(session, session.estimator.getWatermarkNs(), receiveTimeNs);
+    }
   }
 
   private void advanceWatermark(GatewaySession session, long receiveTimeNs, long marketTimeNs) {

@@ -12,6 +12,7 @@ import org.agrona.concurrent.NanoClock;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.server.admin.FirmRole;
@@ -35,6 +36,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final Supplier<FirmRegistry> registry;
   private final NanoClock clock;
   private final SessionTable sessions;
+  private final StandbyTable standbys;
   private final FrameProcessor processor;
   private final LoadShedder shedder;
   private final ReplyWriter replies;
@@ -45,6 +47,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       Supplier<FirmRegistry> registry,
       NanoClock clock,
       SessionTable sessions,
+      StandbyTable standbys,
       FrameProcessor processor,
       LoadShedder shedder,
       ReplyWriter replies,
@@ -52,6 +55,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.registry = registry;
     this.clock = clock;
     this.sessions = sessions;
+    this.standbys = standbys;
     this.processor = processor;
     this.shedder = shedder;
     this.replies = replies;
@@ -94,50 +98,83 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     try {
-      authorizeLogon(connection, Logon.decode(buffer, offset, length), receiveTimeNs);
+      if (GatewayMessages.readTemplateId(buffer, offset, length) == StandbyDecoder.TEMPLATE_ID) {
+        acceptStandby(connection, StandbyRequest.decode(buffer, offset, length), receiveTimeNs);
+      } else {
+        acceptLogon(connection, Logon.decode(buffer, offset, length), receiveTimeNs);
+      }
     } catch (FormatException e) {
       rejectConnection(connection, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
     }
   }
 
   @Override
+  public void onOversizedMessage(Connection connection, String reason) {
+    rejectConnection(connection, DisconnectCode.PROTOCOL_ERROR, reason);
+  }
+
+  @Override
   public void onClosed(Connection connection, String reason) {
+    standbys.remove(connection);
     if (anonymousSinceNs.remove(connection) != null) {
       monitor.recordClosed(connection.getRemoteAddress(), reason, clock.nanoTime());
     }
   }
 
-  private void authorizeLogon(Connection connection, Logon logon, long nowNs) {
+  private void acceptLogon(Connection connection, Logon logon, long nowNs) {
+    Firm firm = authorizeGateway(connection, logon, nowNs);
+    if (firm != null) {
+      boolean isInvited = standbys.isInvited(connection, logon.gatewayId(), nowNs);
+      standbys.remove(connection);
+      connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
+      connection.setHandler(
+          new SessionHandler(
+              sessions.openSession(
+                  connection, logon, firm, getLimits(logon, nowNs), isInvited, nowNs)));
+    }
+  }
+
+  private void acceptStandby(Connection connection, StandbyRequest request, long nowNs) {
+    Firm firm = authorizeGateway(connection, request, nowNs);
+    if (firm != null) {
+      standbys.add(connection, request, firm, getLimits(request, nowNs), nowNs);
+    }
+  }
+
+  /** Returns the gateway's firm, or rejects the connection and returns null. */
+  private @Nullable Firm authorizeGateway(
+      Connection connection, GatewayIdentity identity, long nowNs) {
     if (unavailableReason != null) {
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, unavailableReason);
-      return;
+      return null;
     }
-    Firm firm = registry.get().authenticateFirm(logon.firmName(), logon.token());
+    Firm firm = registry.get().authenticateFirm(identity.firmName(), identity.token());
     if (firm == null) {
-      String reason = "firm " + logon.firmName() + " is unknown or revoked, or the token is wrong";
+      String reason =
+          "firm " + identity.firmName() + " is unknown or revoked, or the token is wrong";
       rejectConnection(connection, DisconnectCode.NOT_AUTHENTICATED, reason);
-      return;
+      return null;
     }
-    FirmRole role = logon.isPublisher() ? FirmRole.PUBLISHER : FirmRole.GATEWAY;
-    if (!firm.hasRole(role) || !firm.gatewayIds().contains(logon.gatewayId())) {
+    FirmRole role = identity.isPublisher() ? FirmRole.PUBLISHER : FirmRole.GATEWAY;
+    if (!firm.hasRole(role) || !firm.gatewayIds().contains(identity.gatewayId())) {
       String reason =
           "firm %s has roles %s and gateways %s, but logs on as %s %d"
-              .formatted(firm.name(), firm.roles(), firm.gatewayIds(), role, logon.gatewayId());
+              .formatted(firm.name(), firm.roles(), firm.gatewayIds(), role, identity.gatewayId());
       rejectConnection(connection, DisconnectCode.NOT_AUTHORIZED, reason);
-      return;
+      return null;
     }
-    GatewayLimits limits =
-        limitsByGatewayId.computeIfAbsent(logon.gatewayId(), _ -> new GatewayLimits(nowNs));
-    if (!limits.logons.tryTakeToken(nowNs)) {
+    if (!getLimits(identity, nowNs).logons.tryTakeToken(nowNs)) {
       String reason =
-          logon + " exceeds " + GatewayLimits.MAX_LOGONS_PER_SECOND + " logons a second";
+          identity + " exceeds " + GatewayLimits.MAX_LOGONS_PER_SECOND + " logons a second";
       rejectConnection(connection, DisconnectCode.THROTTLED, reason);
-      return;
+      return null;
     }
     anonymousSinceNs.remove(connection);
-    connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
-    connection.setHandler(
-        new SessionHandler(sessions.openSession(connection, logon, firm, limits, nowNs)));
+    return firm;
+  }
+
+  private GatewayLimits getLimits(GatewayIdentity identity, long nowNs) {
+    return limitsByGatewayId.computeIfAbsent(identity.gatewayId(), _ -> new GatewayLimits(nowNs));
   }
 
   private void rejectConnection(Connection connection, DisconnectCode code, String reason) {
@@ -178,6 +215,11 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
         session.isReadPaused = true;
         connection.setReadEnabled(false);
       }
+    }
+
+    @Override
+    public void onOversizedMessage(Connection connection, String reason) {
+      sessions.disconnect(session, DisconnectCode.PROTOCOL_ERROR, reason, clock.nanoTime());
     }
 
     @Override

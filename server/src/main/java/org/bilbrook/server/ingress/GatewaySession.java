@@ -21,6 +21,15 @@ final class GatewaySession {
   Firm firm;
   boolean isEstablished;
 
+  /** Whether this worker asked the gateway to move to it. */
+  boolean isInvited;
+
+  /** Whether this worker has asked the gateway to leave it. */
+  boolean isMoveRequested;
+
+  /** Whether the leader holds its horizon at {@link #closedThroughNs} for the resent orders. */
+  boolean isInHandover;
+
   // Orders
   long nextGatewaySequence;
 

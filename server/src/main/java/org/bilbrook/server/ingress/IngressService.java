@@ -29,6 +29,9 @@ public final class IngressService {
       addMetrics(context.getMetrics(), worker, Integer.toString(index));
       context.startEventLoop(worker.roleName(), network, IdlePolicy.LOW_LATENCY, List.of(worker));
     }
+    context.drainOnShutdown(
+        () -> workers.forEach(IngressWorker::requestDrain),
+        () -> workers.stream().allMatch(worker -> worker.getStatus().gatewayCount() == 0));
     context.addStatus("ingress", () -> workers.stream().map(IngressWorker::getStatus).toList());
     context.addReadinessCheck(
         "every ingress worker has a leader",

@@ -38,6 +38,12 @@ public final class IngressWorker implements Agent {
   /** A gateway that sends no frame still hears from the worker this often. */
   private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
 
+  /** The leader must learn of a drain before the gateways' logons at other workers reach it. */
+  private static final long DRAIN_NOTICE_NS = MILLISECONDS.toNanos(50);
+
+  /** Behind a longer backlog, a handover would stall the market for long. */
+  private static final long MAX_INVITING_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+
   private static final int MAX_UNSENT_OUTCOMES_LENGTH = 64 * 1024;
 
   private final IngressConfig config;
@@ -53,6 +59,7 @@ public final class IngressWorker implements Agent {
   private final OrderAdmission admission;
   private final FrameProcessor processor;
   private final SessionTable sessions;
+  private final StandbyTable standbys;
   private final GatewayAcceptor acceptor;
   private final Listener listener;
 
@@ -64,6 +71,9 @@ public final class IngressWorker implements Agent {
   private long fragmentDueNs;
   private long maintenanceDueNs;
   private long statusDueNs;
+  private boolean isDrainAnnounced;
+  private long moveDueNs;
+  private volatile boolean isDrainRequested;
   private volatile IngressStatus status;
 
   /** Listens for gateways; connects to the replicas in the first {@link #doWork()}. */
@@ -83,9 +93,10 @@ public final class IngressWorker implements Agent {
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
     processor = new FrameProcessor(config, admission, pacer, replies, leader, monitor);
     sessions = new SessionTable(config, closer, replies, leader, monitor);
+    standbys = new StandbyTable(replies);
     acceptor =
         new GatewayAcceptor(
-            config.firmRegistry(), clock, sessions, processor, shedder, replies, monitor);
+            config.firmRegistry(), clock, sessions, standbys, processor, shedder, replies, monitor);
     listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
     drainTimeNs = nowNs;
     scanDueNs = nowNs;
@@ -104,6 +115,11 @@ public final class IngressWorker implements Agent {
   /** Returns a snapshot that is at most 100 ms old. Thread-safe. */
   public IngressStatus getStatus() {
     return status;
+  }
+
+  /** Starts to refuse logons and to move the gateways to other ingresses. Thread-safe. */
+  public void requestDrain() {
+    isDrainRequested = true;
   }
 
   @Override
@@ -164,12 +180,17 @@ public final class IngressWorker implements Agent {
     if (latestRegistry.getVersion() != registry.getVersion()) {
       registry = latestRegistry;
       sessions.applyRegistry(registry, nowNs);
+      standbys.applyRegistry(registry);
     }
     String unavailableReason = findUnavailableReason(nowNs);
-    acceptor.setUnavailableReason(unavailableReason);
     if (unavailableReason != null) {
       sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);
+    } else if (isDrainRequested) {
+      unavailableReason = "the ingress is stopping";
+      drainSessions(nowNs);
     }
+    acceptor.setUnavailableReason(unavailableReason);
+    maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(drainTimeNs);
     List<GatewaySession> openSessions = sessions.getSessions();
@@ -195,6 +216,28 @@ public final class IngressWorker implements Agent {
               fragments.getRetainedBytes(),
               nowNs);
     }
+  }
+
+  private void drainSessions(long nowNs) {
+    if (!isDrainAnnounced) {
+      isDrainAnnounced = true;
+      moveDueNs = nowNs + DRAIN_NOTICE_NS;
+      leader.announceDrain(nowNs);
+    } else if (nowNs - moveDueNs >= 0) {
+      sessions.requestMoves();
+    }
+  }
+
+  private void maintainStandbys(@Nullable String unavailableReason, long nowNs) {
+    if (unavailableReason != null) {
+      standbys.disconnectAll(unavailableReason);
+      return;
+    }
+    standbys.sendHeartbeats(nowNs);
+    boolean isHealthy =
+        leader.getConnection() != null
+            && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
+    standbys.inviteGateways(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
   }
 
   private void maintainSession(GatewaySession session, long nowNs) {

@@ -17,6 +17,7 @@ import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
@@ -90,7 +91,8 @@ final class LeaderLink {
     heartbeat
         .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, headerEncoder)
         .sourceId(config.sourceId())
-        .observedCommitIndex(0);
+        .observedCommitIndex(0)
+        .isDraining(Flag.NO);
     heartbeatDueNs = clock.nanoTime();
     lastAcceptedTimeNs = heartbeatDueNs;
     for (IngressConfig.Replica replica : config.replicas()) {
@@ -115,6 +117,12 @@ final class LeaderLink {
     return nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS
         || (replicas.stream().noneMatch(replica -> replica.link.isConnected())
             && replicas.stream().anyMatch(replica -> replica.wasSilent));
+  }
+
+  /** Tells the replicas, from the next {@link #maintainLinks} on, that this source is draining. */
+  void announceDrain(long nowNs) {
+    heartbeat.isDraining(Flag.YES);
+    heartbeatDueNs = nowNs;
   }
 
   /** Reconnects and sends heartbeats. */
@@ -150,6 +158,7 @@ final class LeaderLink {
             .sessionId(session.sessionId)
             .clientInstanceId(session.logon.clientInstanceId())
             .attempt(session.logon.attempt())
+            .handoverCause(selectHandoverCause(session))
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
       connection.close("the leader does not read logon requests");
@@ -183,6 +192,13 @@ final class LeaderLink {
       }
       connection.send(scratch, 0, message.limit());
     }
+  }
+
+  private static HandoverCause selectHandoverCause(GatewaySession session) {
+    if (session.isPublisher()) {
+      return HandoverCause.NONE;
+    }
+    return session.isInvited ? HandoverCause.INVITATION : HandoverCause.PREVIOUS_SOURCE;
   }
 
   private void selectLeader() {

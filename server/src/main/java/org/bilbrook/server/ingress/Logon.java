@@ -13,7 +13,8 @@ record Logon(
     boolean isReconnect,
     boolean isPublisher,
     String firmName,
-    String token) {
+    String token)
+    implements GatewayIdentity {
 
   /** Decodes a connection's first message, or throws {@link FormatException}. */
   static Logon decode(DirectBuffer buffer, int offset, int length) {
@@ -26,16 +27,25 @@ record Logon(
     var message =
         new LogonDecoder().wrap(buffer, blockOffset, blockLength, LogonDecoder.SCHEMA_VERSION);
     int limit = offset + length;
-    int tokenOffset = GatewayMessages.skipText(buffer, message.limit(), limit);
     return new Logon(
         message.gatewayId(),
         message.clientInstanceId(),
         message.attempt(),
         message.isReconnect() != 0,
         message.isPublisher() != 0,
-        // The name is logged before it is authenticated.
-        GatewayMessages.readText(buffer, message.limit(), limit).replaceAll("[^!-~]", "?"),
-        GatewayMessages.readText(buffer, tokenOffset, limit));
+        readFirmName(buffer, message.limit(), limit),
+        readToken(buffer, message.limit(), limit));
+  }
+
+  /** Replaces unprintable characters, because the name is logged before it is authenticated. */
+  static String readFirmName(DirectBuffer buffer, int offset, int limit) {
+    return GatewayMessages.readText(buffer, offset, limit).replaceAll("[^!-~]", "?");
+  }
+
+  /** Returns the token that follows the firm name at {@code firmOffset}. */
+  static String readToken(DirectBuffer buffer, int firmOffset, int limit) {
+    return GatewayMessages.readText(
+        buffer, GatewayMessages.skipText(buffer, firmOffset, limit), limit);
   }
 
   /** Omits the token, so that a logon can be logged. */

@@ -29,6 +29,7 @@ final class OrderAdmission {
   private long baseTimeNs;
   private long earliestTimeNs;
   private long latestTimeNs;
+  private long handoverBoundNs;
 
   OrderAdmission(
       FragmentQueue fragments,
@@ -68,7 +69,15 @@ final class OrderAdmission {
     }
 
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
-    earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    // A resent order may have been waiting for an outcome with a time below the horizon, because of
+    // its penalty or its jitter. The leader clamps it.
+    earliestTimeNs =
+        session.isInHandover
+            ? session.closedThroughNs - maxWindowNs
+            : Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    // The clock was not observed when resent orders were stamped, so only their age limits the
+    // error.
+    handoverBoundNs = session.isInHandover ? marketTimeNs - earliestTimeNs : 0;
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount
@@ -86,6 +95,17 @@ final class OrderAdmission {
     }
     splitIntoRuns(session, frame, permittedCount);
     refuseOrders(session, frame.orderCount - permittedCount, RefusalReason.RATE_LIMITED);
+  }
+
+  /**
+   * Ends the handover of {@code session} once its watermark has reached this worker's open slots.
+   */
+  void tryEndHandover(GatewaySession session, long watermarkNs, long timeNs) {
+    if (watermarkNs >= closer.getClosedThroughNs() || !session.window.isAwaited) {
+      nowNs = timeNs;
+      session.isInHandover = false;
+      startRun(session, 0).addHandoverEnd();
+    }
   }
 
   /** Appends the refusals for overload that were only counted so far. */
@@ -153,7 +173,7 @@ final class OrderAdmission {
           frame.baseStampNs + maxOffsetNs);
     }
     long correctionNs = frame.baseStampNs - baseTimeNs;
-    long boundNs = session.estimator.getBoundNs();
+    long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
     long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
     FragmentWriter writer = startRun(session, count);
     long jitterExtentNs = session.estimator.getJitterExtentNs();

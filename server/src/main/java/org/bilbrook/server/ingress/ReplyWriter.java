@@ -10,7 +10,9 @@ import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.DisconnectEncoder;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Connection;
@@ -78,6 +80,18 @@ final class ReplyWriter {
             .nextGatewaySequence(session.nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence);
     session.connection.send(scratch, 0, message.limit());
+  }
+
+  void sendStandbyAccepted(Connection connection) {
+    connection.send(
+        scratch,
+        0,
+        new StandbyAcceptedEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
+  }
+
+  void sendMove(Connection connection) {
+    connection.send(
+        scratch, 0, new MoveEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
   }
 
   /** Sends the cause and closes {@code connection}. */

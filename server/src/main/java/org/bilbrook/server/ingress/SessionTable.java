@@ -13,6 +13,7 @@ import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmRegistry;
@@ -61,7 +62,12 @@ final class SessionTable {
 
   /** Creates a pending session for an authorized logon, and asks the leader to log it. */
   GatewaySession openSession(
-      Connection connection, Logon logon, Firm firm, GatewayLimits limits, long nowNs) {
+      Connection connection,
+      Logon logon,
+      Firm firm,
+      GatewayLimits limits,
+      boolean isInvited,
+      long nowNs) {
     var session =
         new GatewaySession(
             connection,
@@ -73,6 +79,7 @@ final class SessionTable {
             closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
+    session.isInvited = isInvited;
     session.tradingUntilTimeNs = nowNs;
     limits.applyFirmLimit(firm);
     sessions.add(session);
@@ -99,6 +106,7 @@ final class SessionTable {
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
+    session.isInHandover = message.isHandover() == Flag.YES;
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
     session.tradingUntilTimeNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
@@ -120,6 +128,7 @@ final class SessionTable {
   /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
   void resumeSessions(LongHashSet loggedSessionIds, long nowNs) {
     for (GatewaySession session : List.copyOf(sessions)) {
+      session.isInHandover = false;
       if (!session.isEstablished) {
         leader.sendLogonRequest(session);
       } else if (!loggedSessionIds.contains(session.sessionId)) {
@@ -170,6 +179,16 @@ final class SessionTable {
         disconnectAfterTimeout(session, "sent no frame", drainTimeNs);
       } else if (drainTimeNs - session.confirmationDueTimeNs >= 0) {
         checkConfirmation(session, drainTimeNs);
+      }
+    }
+  }
+
+  /** Asks each gateway, once, to move to another ingress. */
+  void requestMoves() {
+    for (GatewaySession session : sessions) {
+      if (session.isEstablished && !session.isMoveRequested) {
+        session.isMoveRequested = true;
+        replies.sendMove(session.connection);
       }
     }
   }

@@ -72,10 +72,15 @@ public final class LocalNode {
 
   /** Sends SIGTERM, and waits for the process to end. */
   public synchronized void stop() {
+    sendTerminate();
+    awaitExit();
+  }
+
+  /** Sends SIGTERM without waiting. */
+  public synchronized void sendTerminate() {
     isStopRequested = true;
     watchdog.sendSignal(getProcess(), "TERM");
     resume();
-    awaitExit();
   }
 
   /** Sends SIGSTOP. */
@@ -121,7 +126,8 @@ public final class LocalNode {
     watchdog.watchProcess(process);
   }
 
-  private void awaitExit() {
+  /** Waits for the latest run to end. */
+  public synchronized void awaitExit() {
     if (process != null) {
       process.onExit().join();
     }

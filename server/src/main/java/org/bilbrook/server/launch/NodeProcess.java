@@ -80,8 +80,9 @@ public final class NodeProcess {
     }
   }
 
-  /** Closes the services, but does not let a hung disk keep the process alive. */
+  /** Drains and closes the services, but does not let a hung disk keep the process alive. */
   private static void stopNode(NodeRuntime runtime) {
+    runtime.drainServices();
     try {
       boolean isClosed = Thread.ofPlatform().daemon().start(runtime::close).join(SHUTDOWN_TIMEOUT);
       LOG.info("{} stopped{}", runtime.getNode().name(), isClosed ? "" : " after a timeout");

@@ -54,6 +54,12 @@ public interface NodeContext {
   /** Closes {@code resource} at shutdown. Resources and event loops close in reverse order. */
   void closeOnShutdown(AutoCloseable resource);
 
+  /**
+   * Hands this node's work to other nodes at shutdown, before anything closes: runs {@code start},
+   * and waits a limited time until {@code isDrained} holds. At most one service may call this.
+   */
+  void drainOnShutdown(Runnable start, BooleanSupplier isDrained);
+
   NodeMetrics getMetrics();
 
   /**

@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -40,6 +41,9 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private static final int MAX_ADMIN_THREAD_COUNT = 16;
   private static final long LIVENESS_TIMEOUT_S = 2;
 
+  private static final long DRAIN_TIMEOUT_MS = 1500;
+  private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ClusterConfig cluster;
   private final NodeConfig node;
   private final boolean isCreatingCluster;
@@ -54,6 +58,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
   private volatile @Nullable MarketClock marketClock;
+  private volatile Runnable drainAction = () -> {};
   private volatile boolean isClosing;
 
   /**
@@ -150,6 +155,20 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public void drainOnShutdown(Runnable start, BooleanSupplier isDrained) {
+    drainAction =
+        () -> {
+          start.run();
+          awaitDrain(isDrained);
+        };
+  }
+
+  /** Hands this node's work to other nodes, as far as they take it within a timeout. */
+  public void drainServices() {
+    drainAction.run();
+  }
+
+  @Override
   public NodeMetrics getMetrics() {
     return metrics;
   }
@@ -188,6 +207,18 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
       } catch (Exception e) {
         failNode("shutdown", e);
       }
+    }
+  }
+
+  private void awaitDrain(BooleanSupplier isDrained) {
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS);
+    while (!isDrained.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        LOG.warn(
+            "{} could not hand over all of its work within {} ms", node.name(), DRAIN_TIMEOUT_MS);
+        return;
+      }
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NS);
     }
   }
 

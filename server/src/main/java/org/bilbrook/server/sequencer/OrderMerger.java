@@ -30,6 +30,9 @@ final class OrderMerger {
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
   private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
+  private static final int MAX_HELD_ORDER_COUNT = 1024 * 1024;
+  private static final int MAX_HELD_RUN_COUNT = 128 * 1024;
+  private static final int MAX_HELD_BYTES = 48 * 1024 * 1024;
 
   /** With more runs than this, neighbouring refusals merge even if their reasons differ. */
   private static final int MAX_DISTINCT_RUN_COUNT = 8192;
@@ -110,6 +113,13 @@ final class OrderMerger {
   boolean isBacklogged() {
     return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
         || runs.getCount() > MAX_BACKLOG_RUN_COUNT;
+  }
+
+  /** Returns whether no source that is ahead may be read, not even during a handover. */
+  boolean isFull() {
+    return times.getCount() > MAX_HELD_ORDER_COUNT
+        || runs.getCount() > MAX_HELD_RUN_COUNT
+        || runs.getRecordBytes() > MAX_HELD_BYTES;
   }
 
   /** Discards a gateway's orders without an outcome. */

@@ -18,6 +18,7 @@ import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
@@ -265,6 +266,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
       if (header.templateId() == SourceHeartbeatDecoder.TEMPLATE_ID) {
         var heartbeat = new SourceHeartbeatDecoder().wrapAndApplyHeader(buffer, offset, header);
         link.setSourceId(heartbeat.sourceId());
+        link.setDraining(heartbeat.isDraining() == Flag.YES);
         connectedSourceIds.add(heartbeat.sourceId());
         services.log().reportObservedCommit(heartbeat.observedCommitIndex());
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {

@@ -17,6 +17,12 @@ final class Source {
   /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
   long stalledNs;
 
+  /** The part of {@link #stalledNs} since the link closed and a gateway last left. */
+  long disconnectedNs;
+
+  /** Whether the link has closed, or half the eviction timeout has passed without progress. */
+  boolean isSuspected;
+
   /** Whether the leader has stopped reading, to bound its backlog. */
   boolean isPaused;
 
@@ -27,6 +33,14 @@ final class Source {
   /** Returns the link if it is open. */
   @Nullable SourceLink getOpenLink() {
     return link == null || link.getConnection().isClosed() ? null : link;
+  }
+
+  boolean isLinkClosed() {
+    return link != null && link.getConnection().isClosed();
+  }
+
+  boolean isDraining() {
+    return link != null && link.isDraining();
   }
 
   void setPaused(boolean shouldPause) {

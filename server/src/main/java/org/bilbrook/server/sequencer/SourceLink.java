@@ -6,6 +6,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
@@ -33,6 +34,7 @@ final class SourceLink {
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
+  private boolean isDraining;
 
   SourceLink(Connection connection) {
     this.connection = connection;
@@ -49,6 +51,14 @@ final class SourceLink {
 
   void setSourceId(int sourceId) {
     this.sourceId = sourceId;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  void setDraining(boolean isDraining) {
+    this.isDraining = isDraining;
   }
 
   void sendHeartbeat(long leaderTerm) {
@@ -73,6 +83,7 @@ final class SourceLink {
       long nextGatewaySequence,
       long firstUnconfirmedSequence,
       long closedThroughNs,
+      boolean isHandover,
       byte[] summary) {
     flushOutcomes();
     var encoder =
@@ -83,6 +94,7 @@ final class SourceLink {
             .nextGatewaySequence(nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
             .closedThroughNs(closedThroughNs)
+            .isHandover(isHandover ? Flag.YES : Flag.NO)
             .putSummary(summary, 0, summary.length);
     sendMessage(message, encoder.limit());
   }

@@ -11,8 +11,10 @@ import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,8 @@ final class SourceManager {
   private final Consumer<Runnable> releaseActions;
   private final SequencerCounters counters;
   private final RunHeaderDecoder run = new RunHeaderDecoder();
+  private final Handovers handovers = new Handovers();
+  private boolean isAnySourceSuspected;
 
   /**
    * Creates a manager.
@@ -80,6 +84,7 @@ final class SourceManager {
     source.link = link;
     source.stalledNs = 0;
     for (int gatewayId : sessions.findGatewayIds(source)) {
+      handovers.remove(gatewayId);
       Session session = sessions.getSession(gatewayId);
       if (session.incarnation() == incarnation) {
         dispatcher.rewindGateway(gatewayId);
@@ -110,6 +115,11 @@ final class SourceManager {
       releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
       return;
     }
+    boolean isHandover = isSameInstance && previous.isOpen() && isHandoverDue(request, previous);
+    Source previousSource = sessions.getSourceOf(gatewayId);
+    if (previousSource != null) {
+      previousSource.disconnectedNs = 0;
+    }
     if (previous.sessionId() != sessionId) {
       closeSession(gatewayId, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
       merger.resetGateway(gatewayId);
@@ -125,6 +135,9 @@ final class SourceManager {
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = merger.getMinOpenTimeNs();
+    if (isHandover) {
+      handovers.add(gatewayId, floorNs);
+    }
     LongConsumer reply =
         firstResentSequence ->
             link.sendLogonAccepted(
@@ -133,6 +146,7 @@ final class SourceManager {
                 nextSequence,
                 Math.min(firstResentSequence, nextSequence),
                 floorNs,
+                isHandover,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
   }
@@ -159,7 +173,10 @@ final class SourceManager {
           || run.recordsLength() > limit - recordsOffset) {
         throw new FormatException("a run exceeds fragment " + fragmentNumber);
       }
-      if (sessions.isCurrent(run.gatewayId(), source, run.sessionId())
+      boolean isCurrent = sessions.isCurrent(run.gatewayId(), source, run.sessionId());
+      if (isCurrent && run.kind() == RunKind.HANDOVER_END) {
+        handovers.remove(run.gatewayId());
+      } else if (isCurrent
           && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
         LOG.warn(
             "Closing the session of gateway {}: source {} sent gateway sequence {}, expected {}",
@@ -183,7 +200,7 @@ final class SourceManager {
    * Returns the time through which every source with a session has closed, at most {@code nowNs}.
    */
   long getClosedThroughNs(long nowNs) {
-    long closedThroughNs = nowNs;
+    long closedThroughNs = Math.min(nowNs, handovers.getFloorNs());
     List<Source> sources = sessions.getSources();
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
@@ -213,22 +230,30 @@ final class SourceManager {
   }
 
   /**
-   * Evicts the sources that have closed no slot for too long.
+   * Evicts the sources that have closed no slot for too long, and ends overdue handovers.
    *
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica
    */
   void evictStalledSources(long waitedNs, long timeoutNs, IntPredicate hasConnected) {
+    for (int gatewayId : handovers.findExpired(waitedNs, timeoutNs)) {
+      LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
+      closeSession(gatewayId, CloseReason.EVICTED);
+    }
+    isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
       source.stalledNs =
           source.sessionCount == 0 || source.isPaused ? 0 : source.stalledNs + waitedNs;
-      long sourceTimeoutNs = timeoutNs;
-      if (source.link != null && source.getOpenLink() == null) {
-        sourceTimeoutNs /= CLOSED_LINK_TIMEOUT_DIVISOR;
-      } else if (!hasConnected.test(source.sourceId)) {
-        sourceTimeoutNs *= NEVER_CONNECTED_TIMEOUT_FACTOR;
-      }
-      if (source.stalledNs > sourceTimeoutNs) {
+      source.disconnectedNs =
+          source.isLinkClosed() ? Math.min(source.stalledNs, source.disconnectedNs + waitedNs) : 0;
+      source.isSuspected = source.disconnectedNs > 0 || source.stalledNs > timeoutNs / 2;
+      isAnySourceSuspected |= source.isSuspected;
+      long sourceTimeoutNs =
+          hasConnected.test(source.sourceId)
+              ? timeoutNs
+              : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
+      long closedLinkTimeoutNs = source.isDraining() ? 0 : timeoutNs / CLOSED_LINK_TIMEOUT_DIVISOR;
+      if (source.stalledNs > sourceTimeoutNs || source.disconnectedNs > closedLinkTimeoutNs) {
         LOG.warn(
             "Evicting ingress worker {} with {} sessions: it closed no slot for {} ms",
             source.sourceId,
@@ -240,11 +265,25 @@ final class SourceManager {
     }
   }
 
+  /**
+   * A handover stalls the market, so only the service can be its cause, never the gateway alone.
+   */
+  private boolean isHandoverDue(LogonRequestDecoder request, Session previous) {
+    Source previousSource = sessions.getSource(previous.sourceId());
+    return request.handoverCause() == HandoverCause.INVITATION
+        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+            && (previousSource.isSuspected
+                || previousSource.isLinkClosed()
+                || previousSource.isDraining()));
+  }
+
   private void updateFlowControl(Source source) {
+    // The logons and resent orders that end a stall are behind the fragments of that stall.
+    boolean isAwaitingGateways = isAnySourceSuspected || !handovers.isEmpty();
     source.setPaused(
         source.sessionCount > 0
             && source.getOpenLink() != null
-            && merger.isBacklogged()
+            && (isAwaitingGateways ? merger.isFull() : merger.isBacklogged())
             && source.closedThroughNs > merger.getMinOpenTimeNs() + MIN_LOOKAHEAD_NS);
   }
 
@@ -255,6 +294,7 @@ final class SourceManager {
       return;
     }
     Session session = sessions.getSession(gatewayId);
+    handovers.remove(gatewayId);
     sessions.setSession(gatewayId, session.toClosed());
     releaseActions.accept(
         () -> {

@@ -50,14 +50,24 @@ class MalformedInputTest {
   }
 
   @Test
-  void closesConnectionOnOversizedFrame() {
+  void namesTheDefectOfStandby() {
+    assertLogonError(RawGateway.createStandby(0).limit(10), "expected a whole block of 4");
+    assertLogonError(RawGateway.createStandby(0).limit(20), "text field extends beyond");
+  }
+
+  @Test
+  void namesTheLimitOfOversizedLogon() {
+    assertLogonError(
+        RawGateway.createLogon(0, 1).limit(1025), "1025 exceeds the maximum message length 1024");
+  }
+
+  @Test
+  void namesTheLimitOfOversizedFrame() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     int[] payloadLengths = new int[33];
     Arrays.fill(payloadLengths, 1024);
     gateway.sendMessage(gateway.createFrame(payloadLengths));
-    fixture.runMilliseconds(5);
-
-    assertTrue(gateway.connection.isClosed());
+    assertDisconnected(gateway, PROTOCOL_ERROR, "34070 exceeds the maximum message length 32768");
     assertEquals(0, fixture.leader.readFeed().size());
   }
 
@@ -137,6 +147,21 @@ class MalformedInputTest {
 
     assertEquals(0, fixture.countRefusals());
     assertTrue(fixture.gateways.getFirst().maxLatencyNs < 30 * MILLISECOND_NS);
+  }
+
+  @Test
+  void survivesMutatedStandbyRequests() {
+    Random random = fixture.simulation.getRandom();
+    int errorCount = 0;
+    for (int round = 0; round < 300; round++) {
+      var gateway = new RawGateway(fixture);
+      gateway.sendMessage(mutateMessage(RawGateway.createStandby(round % 50), random));
+      fixture.runMilliseconds(2);
+      errorCount += gateway.disconnectCode == PROTOCOL_ERROR ? 1 : 0;
+      gateway.connection.close("end of round");
+    }
+
+    assertTrue(errorCount > 10, errorCount + " errors");
   }
 
   private static ByteBuffer mutateMessage(ByteBuffer message, Random random) {

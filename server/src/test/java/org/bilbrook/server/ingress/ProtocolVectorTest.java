@@ -30,6 +30,15 @@ class ProtocolVectorTest {
   }
 
   @Test
+  void decodesStandby() throws IOException {
+    UnsafeBuffer message = readVector("Standby");
+
+    assertEquals(
+        new StandbyRequest(7, false, true, "acme", "t0"),
+        StandbyRequest.decode(message, 0, message.capacity()));
+  }
+
+  @Test
   void decodesFrame() throws IOException {
     UnsafeBuffer message = readVector("Frame");
     var frame = new Frame();

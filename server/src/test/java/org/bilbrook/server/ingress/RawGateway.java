@@ -17,6 +17,7 @@ final class RawGateway implements ConnectionHandler {
   final Connection connection;
   long nextGatewaySequence;
   int outcomesMessageCount;
+  int moveCount;
   DisconnectCode disconnectCode;
   String disconnectReason;
   private final OrderEntryFixture fixture;
@@ -35,6 +36,16 @@ final class RawGateway implements ConnectionHandler {
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
     ByteBuffer message = startMessage(20, 1).putLong(instanceId).putLong(1);
     message.putShort((short) gatewayId).put((byte) 0).put((byte) 0);
+    return appendCredentials(message, gatewayId);
+  }
+
+  /** Returns a request at the gateway's preferred worker. */
+  static ByteBuffer createStandby(int gatewayId) {
+    return appendCredentials(
+        startMessage(4, 3).putShort((short) gatewayId).put((byte) 0).put((byte) 1), gatewayId);
+  }
+
+  private static ByteBuffer appendCredentials(ByteBuffer message, int gatewayId) {
     for (String text : new String[] {"firm" + gatewayId, OrderEntryFixture.TOKEN}) {
       message.putShort((short) text.length()).put(text.getBytes(StandardCharsets.UTF_8));
     }
@@ -76,6 +87,8 @@ final class RawGateway implements ConnectionHandler {
         echoReceiveTimeNs = receiveTimeNs;
       }
       case 12 -> outcomesMessageCount++;
+      case 14 -> {}
+      case 15 -> moveCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));
         disconnectReason = buffer.getStringWithoutLengthUtf8(offset + 11, length - 11);

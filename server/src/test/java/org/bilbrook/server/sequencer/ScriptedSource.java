@@ -15,6 +15,7 @@ import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
@@ -62,7 +63,10 @@ final class ScriptedSource implements ConnectionHandler {
     isAccepted = false;
     connection = network.connect(address, Security.PLAIN, this);
     var heartbeat = new SourceHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
-    connection.send(message, 0, heartbeat.sourceId(sourceId).observedCommitIndex(0).limit());
+    connection.send(
+        message,
+        0,
+        heartbeat.sourceId(sourceId).observedCommitIndex(0).isDraining(Flag.NO).limit());
     var resume = new SourceResumeEncoder().wrapAndApplyHeader(message, 0, header);
     connection.send(message, 0, resume.term(term).incarnation(1).limit());
   }
@@ -79,6 +83,7 @@ final class ScriptedSource implements ConnectionHandler {
             .sessionId(sessionId)
             .clientInstanceId(instanceId)
             .attempt(attempt)
+            .handoverCause(HandoverCause.NONE)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);
     connection.send(message, 0, request.limit());
   }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
+import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.transport.Simulation;
 
 /** Draws faults and repairs, and keeps a trace of them. At most a minority of disks is damaged. */
@@ -36,7 +37,8 @@ final class FaultInjector {
     MISREPORT_CLOCK,
     POWER_LOSS,
     POWER_LOSS_ON_ALL_REPLICAS,
-    RESTART_ALL_NODES
+    RESTART_ALL_NODES,
+    DRAIN_INGRESS
   }
 
   private static final List<Fault> FAULTS = List.of(Fault.values());
@@ -46,6 +48,7 @@ final class FaultInjector {
 
   private static final long MAX_LAG_NS = 50_000_000;
   private static final long ELECTION_DURATION_NS = 500_000_000;
+  private static final long MAX_DRAIN_DURATION_NS = 120_000_000;
   private static final long BASE_DELAY_NS = 50_000;
   private static final long BASE_JITTER_NS = 20_000;
 
@@ -85,6 +88,11 @@ final class FaultInjector {
           case HANG_DISK, COPY_DISK, FILL_DISK, REPLACE_DISK, POWER_LOSS -> selectReplica();
           case CRASH_ZONE, ISOLATE_ZONE, FAIL_OVER_TO_STALE_MAJORITY, TRANSFER_LEADERSHIP ->
               selectReplica();
+          case DRAIN_INGRESS ->
+              selectRandom(
+                  cluster.services.stream()
+                      .filter(it -> it.config.role() == NodeRole.INGRESS)
+                      .toList());
           default -> selectHost();
         };
     ServiceHost peer = selectRandom(cluster.services);
@@ -121,6 +129,7 @@ final class FaultInjector {
       case MISREPORT_CLOCK -> ((GatewayHost) target).misreportClock();
       case POWER_LOSS -> schedulePowerLoss((ReplicaHost) target);
       case POWER_LOSS_ON_ALL_REPLICAS -> cluster.replicas.forEach(this::schedulePowerLoss);
+      case DRAIN_INGRESS -> drainIngress((ServiceHost) target);
       case RESTART_ALL_NODES -> cluster.services.forEach(this::restartHost);
     }
   }
@@ -142,6 +151,13 @@ final class FaultInjector {
   private void restartHost(SimulatedHost host) {
     host.crash();
     host.start();
+  }
+
+  /** The process can end at any point of the drain. */
+  private void drainIngress(ServiceHost ingress) {
+    ingress.requestDrain();
+    runner.accept(random.nextLong(MAX_DRAIN_DURATION_NS));
+    restartHost(ingress);
   }
 
   /** Market time follows by slewing, or by a step at the next restart of all nodes. */

@@ -1,5 +1,6 @@
 package org.bilbrook.server.simulation;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.config.NodeConfig;
@@ -21,6 +22,7 @@ import org.bilbrook.transport.SimulatedNetwork;
 class ServiceHost extends SimulatedHost {
   final NodeConfig config;
   private final long maxClockErrorNs;
+  private final List<IngressWorker> ingressWorkers = new ArrayList<>();
   private MarketClock marketClock;
 
   ServiceHost(SimulatedCluster cluster, NodeConfig config, long maxClockErrorNs) {
@@ -47,6 +49,11 @@ class ServiceHost extends SimulatedHost {
   /** Returns the clock of the running or the last process. */
   final MarketClock getMarketClock() {
     return marketClock;
+  }
+
+  /** Starts the drain that SIGTERM starts on an ingress. */
+  final void requestDrain() {
+    ingressWorkers.forEach(IngressWorker::requestDrain);
   }
 
   final TreeNode createTreeNode(SimulatedNetwork network) {
@@ -85,6 +92,7 @@ class ServiceHost extends SimulatedHost {
   }
 
   private void startIngress() {
+    ingressWorkers.clear();
     List<IngressConfig.Replica> replicas =
         cluster.config.getNodes(NodeRole.REPLICA).stream()
             .map(
@@ -106,7 +114,8 @@ class ServiceHost extends SimulatedHost {
               () -> cluster.registry,
               createRandom());
       SimulatedNetwork network = createNetwork();
-      network.addAgent(new IngressWorker(ingressConfig, network));
+      ingressWorkers.add(new IngressWorker(ingressConfig, network));
+      network.addAgent(ingressWorkers.getLast());
     }
   }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class SystemSimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
-  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 120);
+  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 300);
   private static final int MAX_SEEDS_TO_CATCH_BUG = 1000;
 
   /** Each seed holds a whole cluster in memory, so one for each core would exhaust the heap. */

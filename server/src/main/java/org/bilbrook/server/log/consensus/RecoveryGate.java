@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The gate learns a <em>floor</em>, a log version that covers everything the replica can have
  * confirmed, in one of two ways: a leader admits it, or all replicas report their logs. It opens
- * when the replica's own disk reaches the floor. model/recovery-gate.pml checks both rules.
+ * when the replica's own disk reaches the floor. The Spin models in model/ check both rules.
  */
 final class RecoveryGate {
   enum State {

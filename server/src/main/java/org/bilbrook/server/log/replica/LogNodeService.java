@@ -48,6 +48,7 @@ public final class LogNodeService {
             error -> context.failNode("log", error));
     context.closeOnShutdown(service);
     ReplicatedLog log = service.getLog();
+    context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
     context.addStatus("log", log::getStatus);
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     addMetrics(context, log);

@@ -12,7 +12,9 @@ import org.agrona.ErrorHandler;
 import org.agrona.concurrent.SystemEpochClock;
 import org.bilbrook.server.log.LogMembership;
 import org.bilbrook.server.log.LogSettings;
+import org.bilbrook.server.log.LogStatus;
 import org.bilbrook.server.log.ReplicatedLog;
+import org.bilbrook.server.log.consensus.Consensus;
 import org.bilbrook.server.log.history.Retention;
 import org.bilbrook.server.log.storage.Disk;
 import org.bilbrook.server.log.storage.FileDisk;
@@ -35,6 +37,7 @@ public final class LogService implements AutoCloseable {
 
   private final LogReplica replica;
   private final EventLoop consensusLoop;
+  private volatile CompletableFuture<Void> handover = CompletableFuture.completedFuture(null);
 
   LogService(
       Path directory,
@@ -123,6 +126,18 @@ public final class LogService implements AutoCloseable {
   public CompletableFuture<Void> transferLeadership(String targetName) {
     return CompletableFuture.runAsync(
         () -> replica.getConsensus().transferLeadership(targetName), consensusLoop);
+  }
+
+  /** Starts to hand the leadership to any follower, if this replica leads and one can take it. */
+  void startHandover() {
+    handover = transferLeadership("");
+  }
+
+  /** Returns whether the handover was not possible, or another replica leads. */
+  boolean isHandoverComplete() {
+    Consensus.Summary summary = replica.getConsensus().getSummary();
+    return handover.isCompletedExceptionally()
+        || (summary.role() != LogStatus.Role.LEADER && summary.leaderName() != null);
   }
 
   /** Lets this replica vote for the best reachable log, although a better one may be lost. */

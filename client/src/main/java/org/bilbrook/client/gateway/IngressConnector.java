@@ -1,0 +1,320 @@
+package org.bilbrook.client.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
+import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a gateway logged on. Besides the active link it keeps a standby link to another node, so
+ * that a failover needs no handshake. On request it logs on there while the session continues, and
+ * then swaps the links. See journal/gateway-handover.md.
+ */
+final class IngressConnector {
+  /** Silence takes two checks, so a stalled thread has this long to read what has arrived. */
+  private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+  private static final long CONNECT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+  /** A standby handshake starts after one to three times this, so that it delays no logon. */
+  private static final long MIN_STANDBY_DELAY_NS = MILLISECONDS.toNanos(300);
+
+  /** Away from its preferred worker, a gateway tries that one as its standby this often. */
+  private static final long PREFERRED_RETRY_INTERVAL_NS = MILLISECONDS.toNanos(5000);
+
+  private static final int PREFERRED_INDEX = 0;
+  private static final int NO_INDEX = -1;
+
+  /** Receives the events of the active link. */
+  interface Listener {
+    void onStatus(StatusDecoder message, long receiveTimeNs);
+
+    /** A session starts; it may directly replace the previous one. */
+    void onLogonAccepted(LogonAcceptedDecoder message, long receiveTimeNs);
+
+    /** Outcome blocks are in {@code buffer} from {@code offset} to {@code limit}. */
+    void onOutcomes(DirectBuffer buffer, int offset, int limit);
+
+    void onSessionLost(String reason);
+
+    /** The service refused a logon or ended the session, and another attempt cannot succeed. */
+    void onRejected(DisconnectCode code, String reason);
+  }
+
+  private final List<Endpoint> endpoints;
+  private final NanoClock clock;
+  private final RandomGenerator random;
+  private final Listener listener;
+  private final long instanceId;
+  private IngressLink active;
+  private IngressLink standby;
+  private long logonAttempt;
+  private boolean hasLoggedOn;
+  private boolean isLoggedOn;
+  private boolean isKeepingIngress;
+  private boolean isMoveRequested;
+  private boolean isClosed;
+  private long dueNs;
+  private String lastFailure = "no connection attempt has ended";
+
+  private boolean isStandbyStarted;
+  private long standbyStartNs;
+
+  /** The search for a standby endpoint continues after this index. */
+  private int lastStandbyIndex = NO_INDEX;
+
+  IngressConnector(
+      GatewaySettings settings, Network network, RandomGenerator random, Listener listener) {
+    this.random = random;
+    this.listener = listener;
+    endpoints = settings.ingresses();
+    clock = network.getClock();
+    instanceId = random.nextLong();
+    var linkListener = new LinkListener();
+    active = new IngressLink(settings, network, linkListener);
+    standby = new IngressLink(settings, network, linkListener);
+    dueNs = clock.nanoTime();
+  }
+
+  /** Returns the active link's connection, or null. */
+  @Nullable Connection getConnection() {
+    return active.getConnection();
+  }
+
+  /** Returns the time at which {@link #doWork} next has work. */
+  long getDueNs() {
+    return dueNs;
+  }
+
+  String getIngressName() {
+    return active.getEndpoint().node();
+  }
+
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  String describeIngress() {
+    Endpoint endpoint = active.getEndpoint();
+    return "ingress " + endpoint.node() + " at " + endpoint.host() + ":" + endpoint.port();
+  }
+
+  /** Connects and checks the timeouts, if due at {@code nowNs}. */
+  int doWork(long nowNs) {
+    if (nowNs - dueNs < 0) {
+      return 0;
+    }
+    dueNs = nowNs + (isLoggedOn ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
+    String failure = active.pollFailure();
+    if (failure != null) {
+      replaceActiveIngress(failure);
+    }
+    return active.doWork() + (hasLoggedOn ? maintainStandby(nowNs) : 0);
+  }
+
+  void close() {
+    isClosed = true;
+    active.close();
+    standby.close();
+  }
+
+  private void replaceActiveIngress(String reason) {
+    lastFailure = describeIngress() + ": " + reason;
+    if (standby.isLogonSent() || (standby.isOnStandby() && !isKeepingIngress)) {
+      swapLinks();
+      postponeStandby();
+      if (active.isOnStandby()) {
+        sendLogon(active);
+      }
+    } else if (!isKeepingIngress) {
+      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size());
+    }
+    isKeepingIngress = false;
+  }
+
+  private void swapLinks() {
+    IngressLink previous = active;
+    active = standby;
+    standby = previous;
+    lastStandbyIndex = NO_INDEX;
+    active.shortenConnectTimeout();
+  }
+
+  private int maintainStandby(long nowNs) {
+    if (standby.pollFailure() != null) {
+      postponeStandby();
+    }
+    if (!isStandbyStarted) {
+      if (nowNs - standbyStartNs < 0) {
+        return 0;
+      }
+      lastStandbyIndex = findNextStandbyIndex();
+      if (lastStandbyIndex == NO_INDEX) {
+        postponeStandby();
+        return 0;
+      }
+      isStandbyStarted = true;
+      standby.setEndpointIndex(lastStandbyIndex);
+    } else if (standby.isOnStandby() && isStandbyMisplaced(nowNs)) {
+      lastStandbyIndex = NO_INDEX;
+      standby.disconnect("the standby connection moves to another ingress");
+    }
+    return standby.doWork();
+  }
+
+  private void postponeStandby() {
+    isStandbyStarted = false;
+    long delayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
+    standbyStartNs = clock.nanoTime() + (isMoveRequested ? SILENCE_CHECK_INTERVAL_NS : delayNs);
+  }
+
+  private boolean isStandbyMisplaced(long nowNs) {
+    return !isStandbyCandidate(standby.getEndpointIndex())
+        || (active.getEndpointIndex() != PREFERRED_INDEX
+            && standby.getEndpointIndex() != PREFERRED_INDEX
+            && nowNs - standbyStartNs > PREFERRED_RETRY_INTERVAL_NS);
+  }
+
+  private int findNextStandbyIndex() {
+    for (int distance = 1; distance <= endpoints.size(); distance++) {
+      int index = (lastStandbyIndex + distance) % endpoints.size();
+      if (isStandbyCandidate(index)) {
+        return index;
+      }
+    }
+    return NO_INDEX;
+  }
+
+  /** The candidates are the preferred worker, and the first listed worker of each other node. */
+  private boolean isStandbyCandidate(int index) {
+    if (index == PREFERRED_INDEX) {
+      return active.getEndpointIndex() != PREFERRED_INDEX;
+    }
+    String node = endpoints.get(index).node();
+    for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
+      if (endpoints.get(earlierIndex).node().equals(node)) {
+        return false;
+      }
+    }
+    return !node.equals(getIngressName());
+  }
+
+  private void sendLogon(IngressLink link) {
+    link.sendLogon(instanceId, ++logonAttempt, hasLoggedOn);
+  }
+
+  private void startMove() {
+    if (isLoggedOn && standby.isOnStandby()) {
+      sendLogon(standby);
+    }
+  }
+
+  private void forwardStatus() {
+    StatusDecoder status = active.getStatus();
+    if (status != null) {
+      listener.onStatus(status, active.getStatusReceiveTimeNs());
+    }
+  }
+
+  private final class LinkListener implements IngressLink.Listener {
+    @Override
+    public void onConnected(IngressLink link) {
+      if (link.equals(active)) {
+        sendLogon(link);
+      } else {
+        link.sendStandby(link.getEndpointIndex() == PREFERRED_INDEX);
+      }
+    }
+
+    @Override
+    public void onStandbyAccepted(IngressLink link) {
+      if (isMoveRequested) {
+        startMove();
+      }
+    }
+
+    @Override
+    public void onMove(IngressLink link) {
+      if (link.equals(active)) {
+        // An invitation can cross the logon with which this link became active.
+        isMoveRequested = isLoggedOn;
+        standbyStartNs = isLoggedOn ? clock.nanoTime() : standbyStartNs;
+      }
+      startMove();
+    }
+
+    @Override
+    public void onStatus(IngressLink link) {
+      if (link.equals(active)) {
+        forwardStatus();
+      }
+    }
+
+    @Override
+    public void onLogonAccepted(
+        IngressLink link, LogonAcceptedDecoder message, long receiveTimeNs) {
+      if (link.equals(standby)) {
+        active.disconnect("the session moved to another ingress");
+        swapLinks();
+      }
+      if (!hasLoggedOn) {
+        hasLoggedOn = true;
+        active.shortenConnectTimeout();
+        postponeStandby();
+      }
+      isLoggedOn = true;
+      isMoveRequested = false;
+      isKeepingIngress = false;
+      // The status may have arrived while this link was the standby.
+      forwardStatus();
+      listener.onLogonAccepted(message, receiveTimeNs);
+    }
+
+    @Override
+    public void onOutcomes(IngressLink link, DirectBuffer buffer, int offset, int limit) {
+      if (!link.equals(active)) {
+        throw new FormatException("outcomes arrived on a standby connection");
+      }
+      listener.onOutcomes(buffer, offset, limit);
+    }
+
+    @Override
+    public void onDisconnect(IngressLink link, DisconnectCode code, String reason) {
+      if (!code.isRetryable() && link.isLogonSent()) {
+        listener.onRejected(code, reason);
+        return;
+      }
+      if (link.equals(active)) {
+        // Moving would leave this worker empty and crowd the others.
+        isKeepingIngress = code == DisconnectCode.EVICTED;
+      }
+      link.disconnect(reason);
+    }
+
+    @Override
+    public void onClosed(IngressLink link, String reason) {
+      if (isClosed) {
+        return;
+      }
+      if (link.equals(standby)) {
+        postponeStandby();
+        return;
+      }
+      isLoggedOn = false;
+      isMoveRequested = false;
+      dueNs = clock.nanoTime();
+      replaceActiveIngress(reason);
+      listener.onSessionLost(lastFailure);
+    }
+  }
+}

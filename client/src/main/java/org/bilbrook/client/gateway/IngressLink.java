@@ -1,0 +1,259 @@
+package org.bilbrook.client.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.bilbrook.protocol.GatewayMessages.checkBlock;
+
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.DisconnectDecoder;
+import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
+import org.bilbrook.protocol.sbe.gateway.LogonEncoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.MoveDecoder;
+import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
+import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's connection to one ingress worker at a time: its requests, timeouts and decoding. */
+final class IngressLink implements ConnectionHandler {
+  private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
+  private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
+
+  /** For a handshake or a first reply between processes that may just have started. */
+  private static final long COLD_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
+
+  private static final long RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(1000);
+  private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
+
+  /** Receives the events of a link. */
+  interface Listener {
+    void onConnected(IngressLink link);
+
+    void onStandbyAccepted(IngressLink link);
+
+    void onMove(IngressLink link);
+
+    /** The message is in {@link IngressLink#getStatus}. */
+    void onStatus(IngressLink link);
+
+    void onLogonAccepted(IngressLink link, LogonAcceptedDecoder message, long receiveTimeNs);
+
+    void onOutcomes(IngressLink link, DirectBuffer buffer, int offset, int limit);
+
+    void onDisconnect(IngressLink link, DisconnectCode code, String reason);
+
+    /** An established connection has closed. */
+    void onClosed(IngressLink link, String reason);
+  }
+
+  private final GatewaySettings settings;
+  private final Listener listener;
+  private final ReconnectingLink link;
+  private final UnsafeBuffer statusBuffer = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
+  private final StatusDecoder status =
+      new StatusDecoder().wrap(statusBuffer, 0, StatusDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
+  private long statusReceiveTimeNs;
+  private int endpointIndex;
+  private int handledFailureCount;
+  private boolean hasStatus;
+  private boolean isStandbyAccepted;
+  private boolean isLogonSent;
+
+  /** Starts at the first endpoint, and connects only in {@link #doWork}. */
+  IngressLink(GatewaySettings settings, Network network, Listener listener) {
+    this.settings = settings;
+    this.listener = listener;
+    Endpoint endpoint = settings.ingresses().get(0);
+    link =
+        new ReconnectingLink(
+            network, getAddress(endpoint), settings.security().apply(endpoint), this);
+    link.setRetryDelayNs(MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+    link.setConnectTimeoutNs(COLD_TIMEOUT_NS);
+  }
+
+  int getEndpointIndex() {
+    return endpointIndex;
+  }
+
+  Endpoint getEndpoint() {
+    return settings.ingresses().get(endpointIndex);
+  }
+
+  /** Selects the target of the next attempt. */
+  void setEndpointIndex(int index) {
+    endpointIndex = index;
+    link.setEndpoint(getAddress(getEndpoint()), settings.security().apply(getEndpoint()));
+  }
+
+  @Nullable Connection getConnection() {
+    return link.getConnection();
+  }
+
+  /** Returns whether the ingress has accepted the connection as a standby, and has no logon yet. */
+  boolean isOnStandby() {
+    return isStandbyAccepted && !isLogonSent && link.isConnected();
+  }
+
+  boolean isLogonSent() {
+    return isLogonSent && link.isConnected();
+  }
+
+  /** Returns the last status on this connection, or null. */
+  @Nullable StatusDecoder getStatus() {
+    return hasStatus ? status : null;
+  }
+
+  long getStatusReceiveTimeNs() {
+    return statusReceiveTimeNs;
+  }
+
+  /** Returns the cause if an attempt to connect has failed since the last call, or null. */
+  @Nullable String pollFailure() {
+    if (link.getFailureCount() == handledFailureCount) {
+      return null;
+    }
+    handledFailureCount = link.getFailureCount();
+    return link.getLastCloseReason();
+  }
+
+  int doWork() {
+    return link.doWork();
+  }
+
+  /** Shortens the connect timeout, once this link has carried a session. */
+  void shortenConnectTimeout() {
+    link.setConnectTimeoutNs(RECONNECT_TIMEOUT_NS);
+  }
+
+  void sendLogon(long instanceId, long attempt, boolean isReconnect) {
+    var buffer = new ExpandableArrayBuffer();
+    LogonEncoder logon =
+        new LogonEncoder()
+            .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+            .clientInstanceId(instanceId)
+            .attempt(attempt)
+            .gatewayId(settings.gatewayId())
+            .isReconnect(encodeFlag(isReconnect))
+            .isPublisher(encodeFlag(settings.isPublisher()))
+            .firm(settings.firm())
+            .token(settings.token());
+    isLogonSent = true;
+    link.setIdleTimeoutNs(isReconnect ? RECONNECT_TIMEOUT_NS : COLD_TIMEOUT_NS);
+    link.restartIdleTimer();
+    link.send(buffer, 0, logon.limit());
+  }
+
+  void sendStandby(boolean isPreferred) {
+    var buffer = new ExpandableArrayBuffer();
+    StandbyEncoder standby =
+        new StandbyEncoder()
+            .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+            .gatewayId(settings.gatewayId())
+            .isPublisher(encodeFlag(settings.isPublisher()))
+            .isPreferred(encodeFlag(isPreferred))
+            .firm(settings.firm())
+            .token(settings.token());
+    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
+    link.send(buffer, 0, standby.limit());
+  }
+
+  /** Closes the current connection or attempt. */
+  void disconnect(String reason) {
+    link.reconnect(reason);
+  }
+
+  void close() {
+    link.close();
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    handledFailureCount = 0;
+    listener.onConnected(this);
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+    switch (templateId) {
+      case StatusDecoder.TEMPLATE_ID ->
+          readStatus(
+              buffer,
+              checkBlock(buffer, offset, length, StatusDecoder.BLOCK_LENGTH),
+              receiveTimeNs);
+      case OutcomesDecoder.TEMPLATE_ID ->
+          listener.onOutcomes(this, buffer, checkBlock(buffer, offset, length, 0), offset + length);
+      case LogonAcceptedDecoder.TEMPLATE_ID -> {
+        int blockLength = LogonAcceptedDecoder.BLOCK_LENGTH;
+        int blockOffset = checkBlock(buffer, offset, length, blockLength);
+        if (!isLogonSent) {
+          throw new FormatException("LogonAccepted arrived before Logon was sent");
+        }
+        listener.onLogonAccepted(
+            this,
+            new LogonAcceptedDecoder().wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION),
+            receiveTimeNs);
+      }
+      case StandbyAcceptedDecoder.TEMPLATE_ID -> {
+        isStandbyAccepted = true;
+        listener.onStandbyAccepted(this);
+      }
+      case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
+      case DisconnectDecoder.TEMPLATE_ID ->
+          readDisconnect(
+              buffer,
+              checkBlock(buffer, offset, length, DisconnectDecoder.BLOCK_LENGTH),
+              offset + length);
+      default -> throw new FormatException("unknown templateId " + templateId);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    hasStatus = false;
+    isStandbyAccepted = false;
+    isLogonSent = false;
+    listener.onClosed(this, reason);
+  }
+
+  private void readStatus(DirectBuffer buffer, int blockOffset, long receiveTimeNs) {
+    statusBuffer.putBytes(0, buffer, blockOffset, StatusDecoder.BLOCK_LENGTH);
+    if (status.frameIntervalNs() <= 0 || status.silenceTimeoutMs() <= 0) {
+      throw new FormatException("frameIntervalNs and silenceTimeoutMs must be positive");
+    }
+    hasStatus = true;
+    statusReceiveTimeNs = receiveTimeNs;
+    link.setIdleTimeoutNs(MILLISECONDS.toNanos(status.silenceTimeoutMs()));
+    listener.onStatus(this);
+  }
+
+  private void readDisconnect(DirectBuffer buffer, int blockOffset, int limit) {
+    var message =
+        new DisconnectDecoder()
+            .wrap(buffer, blockOffset, DisconnectDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
+    DisconnectCode code = DisconnectCode.fromCode(message.code());
+    listener.onDisconnect(
+        this, code, code + ": " + GatewayMessages.readText(buffer, message.limit(), limit));
+  }
+
+  private static short encodeFlag(boolean value) {
+    return (short) (value ? 1 : 0);
+  }
+
+  private static InetSocketAddress getAddress(Endpoint endpoint) {
+    return InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+  }
+}

@@ -1,0 +1,32 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
+
+/** A decoded {@code Standby} message; the gateway schema describes the fields. */
+record StandbyRequest(
+    int gatewayId, boolean isPublisher, boolean isPreferred, String firmName, String token)
+    implements GatewayIdentity {
+
+  /** Decodes a message with the template of {@code Standby}, or throws {@link FormatException}. */
+  static StandbyRequest decode(DirectBuffer buffer, int offset, int length) {
+    int blockLength = StandbyDecoder.BLOCK_LENGTH;
+    int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
+    var message =
+        new StandbyDecoder().wrap(buffer, blockOffset, blockLength, StandbyDecoder.SCHEMA_VERSION);
+    return new StandbyRequest(
+        message.gatewayId(),
+        message.isPublisher() != 0,
+        message.isPreferred() != 0,
+        Logon.readFirmName(buffer, message.limit(), offset + length),
+        Logon.readToken(buffer, message.limit(), offset + length));
+  }
+
+  /** Omits the token, so that a request can be logged. */
+  @Override
+  public String toString() {
+    return "the standby connection of gateway " + gatewayId + " of firm " + firmName;
+  }
+}

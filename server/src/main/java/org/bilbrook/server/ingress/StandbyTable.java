@@ -1,0 +1,137 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.transport.Connection;
+
+/**
+ * A worker's authenticated connections without a session, at most one for each gateway. It invites
+ * the gateways that prefer this worker to move back to it. See journal/gateway-handover.md.
+ */
+final class StandbyTable {
+  private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(1000);
+
+  /** Each handover stalls the market, so all workers invite at multiples of this market time. */
+  private static final long ROUND_NS = MILLISECONDS.toNanos(500);
+
+  /** Doubles in each round, so that a restarted process compiles its code under a light load. */
+  private static final int FIRST_ROUND_INVITATION_COUNT = 4;
+
+  private static final class Standby {
+    final Connection connection;
+    final StandbyRequest request;
+    final Firm firm;
+    final GatewayLimits limits;
+    long heartbeatDueNs;
+    long invitationEndNs;
+
+    Standby(Connection connection, StandbyRequest request, Firm firm, GatewayLimits limits) {
+      this.connection = connection;
+      this.request = request;
+      this.firm = firm;
+      this.limits = limits;
+    }
+  }
+
+  private final ReplyWriter replies;
+  private final List<Standby> standbys = new ArrayList<>();
+  private long roundNumber;
+  private boolean wasHealthyInRound;
+  private int invitationLimit = FIRST_ROUND_INVITATION_COUNT;
+
+  StandbyTable(ReplyWriter replies) {
+    this.replies = replies;
+  }
+
+  /** Accepts an authorized request, and closes the gateway's previous standby connection. */
+  void add(
+      Connection connection, StandbyRequest request, Firm firm, GatewayLimits limits, long nowNs) {
+    remove(connection);
+    for (Standby previous : standbys) {
+      if (previous.request.gatewayId() == request.gatewayId()) {
+        replies.sendDisconnect(
+            previous.connection,
+            DisconnectCode.UNAVAILABLE,
+            "the gateway opened another standby connection");
+      }
+    }
+    var standby = new Standby(connection, request, firm, limits);
+    standby.heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    standby.invitationEndNs = nowNs;
+    standbys.add(standby);
+    replies.sendStandbyAccepted(connection);
+  }
+
+  void remove(Connection connection) {
+    standbys.removeIf(standby -> standby.connection.equals(connection));
+  }
+
+  /** Returns whether a logon of {@code gatewayId} on {@code connection} answers an invitation. */
+  boolean isInvited(Connection connection, int gatewayId, long nowNs) {
+    for (Standby standby : standbys) {
+      if (standby.connection.equals(connection)) {
+        return standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs < 0;
+      }
+    }
+    return false;
+  }
+
+  void sendHeartbeats(long nowNs) {
+    for (int index = 0; index < standbys.size(); index++) {
+      Standby standby = standbys.get(index);
+      if (nowNs - standby.heartbeatDueNs >= 0) {
+        standby.heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+        replies.sendStandbyAccepted(standby.connection);
+      }
+    }
+  }
+
+  /** Sends the invitations of a new round, if {@code isHealthy} held throughout the last one. */
+  void inviteGateways(boolean isHealthy, long marketTimeNs, long nowNs) {
+    wasHealthyInRound &= isHealthy;
+    long currentRoundNumber = marketTimeNs / ROUND_NS;
+    if (currentRoundNumber == roundNumber) {
+      return;
+    }
+    if (wasHealthyInRound && currentRoundNumber == roundNumber + 1) {
+      boolean isLimitReached = sendInvitations(nowNs) == invitationLimit;
+      invitationLimit = isLimitReached ? 2 * invitationLimit : FIRST_ROUND_INVITATION_COUNT;
+    }
+    roundNumber = currentRoundNumber;
+    wasHealthyInRound = isHealthy;
+  }
+
+  /** Closes the connections of revoked credentials. */
+  void applyRegistry(FirmRegistry registry) {
+    for (Standby standby : standbys) {
+      if (registry.revalidateFirm(standby.firm) == null) {
+        replies.sendDisconnect(
+            standby.connection, DisconnectCode.NOT_AUTHENTICATED, "the credentials were revoked");
+      }
+    }
+  }
+
+  void disconnectAll(String reason) {
+    while (!standbys.isEmpty()) {
+      replies.sendDisconnect(standbys.removeLast().connection, DisconnectCode.UNAVAILABLE, reason);
+    }
+  }
+
+  private int sendInvitations(long nowNs) {
+    int invitedCount = 0;
+    for (int index = 0; index < standbys.size() && invitedCount < invitationLimit; index++) {
+      Standby standby = standbys.get(index);
+      if (standby.request.isPreferred() && standby.limits.invitations.tryTakeToken(nowNs)) {
+        standby.invitationEndNs = nowNs + ROUND_NS;
+        replies.sendMove(standby.connection);
+        invitedCount++;
+      }
+    }
+    return invitedCount;
+  }
+}

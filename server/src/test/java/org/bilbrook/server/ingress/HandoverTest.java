@@ -1,0 +1,225 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.junit.jupiter.api.Test;
+
+/** Gateways move between ingresses without a refusal. All durations are virtual. */
+class HandoverTest {
+  private static final int STANDBY_DELAY_MS = 1000;
+
+  private final OrderEntryFixture fixture = new OrderEntryFixture(2);
+
+  @Test
+  void refusesNothingWhenIngressIsKilled() {
+    startTrading(fixture, 4);
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(100);
+
+    assertNoRefusal(fixture, 15, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void refusesNothingWhenIngressIsPaused() {
+    startTrading(fixture, 4);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 200, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void refusesNothingWhenIngressIsIsolated() {
+    startTrading(fixture, 4);
+    fixture.simulation.isolateHost("ingress0");
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 200, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void sequencesResentOrdersInTimeOrderWithBoundThatCoversTheirAge() {
+    startTrading(fixture, 2);
+    long pauseTimeNs = fixture.marketClock.getTimeNs();
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(300);
+    fixture.drainAndVerify();
+
+    // Both gateways send 2,000 orders a second, so in time order they alternate.
+    List<Committed> paused =
+        fixture.leader.readFeed().stream()
+            .filter(it -> it.correctedTimeNs() > pauseTimeNs)
+            .limit(400)
+            .filter(it -> it.gatewayId() == 0)
+            .toList();
+    assertEquals(200, paused.size(), 1);
+    paused.forEach(it -> assertTrue(it.declaredBoundNs() > 150 * MILLISECOND_NS, it.toString()));
+    assertTrue(fixture.leader.readFeed().getLast().declaredBoundNs() < MILLISECOND_NS);
+  }
+
+  @Test
+  void drainsGatewaysWithoutDisconnectingThem() {
+    startTrading(fixture, 4);
+    drainWorker(0);
+
+    assertNoRefusal(fixture, 15, "ingress1", "ingress1", "ingress1", "ingress1");
+    assertEquals(
+        List.of(
+            "LOGGED_ON ingress ingress0 at ingress0:1", "LOGGED_ON ingress ingress1 at ingress1:1"),
+        fixture.gateways.getFirst().stateChanges);
+  }
+
+  @Test
+  void drainsGatewaysThatHaveNoStandbyConnectionYet() {
+    fixture.startTrading(2, 2000);
+    drainWorker(0);
+
+    assertNoRefusal(fixture, 15, "ingress1", "ingress1");
+  }
+
+  @Test
+  void servesGatewaysDuringDrainIfNoOtherIngressRuns() {
+    fixture.workerNetworks[1].close();
+    startTrading(fixture, 1);
+    fixture.workers[0].requestDrain();
+    fixture.runMilliseconds(500);
+    RawGateway late = new RawGateway(fixture).logOn(5);
+
+    assertEquals(DisconnectCode.UNAVAILABLE, late.disconnectCode);
+    assertNoRefusal(fixture, 15, "ingress0");
+  }
+
+  @Test
+  void returnsGatewaysToRestartedIngress() {
+    startTrading(fixture, 12);
+    drainWorker(0);
+    fixture.startWorker(0);
+    fixture.runUntil(() -> fixture.workers[0].getStatus().gatewayCount() == 6);
+
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+    assertEquals(6, fixture.workers[1].getStatus().gatewayCount());
+  }
+
+  @Test
+  void returnsGatewayWhoseStandbyIsOnThirdIngress() {
+    var threeIngresses = new OrderEntryFixture(3);
+    startTrading(threeIngresses, 3);
+    threeIngresses.workerNetworks[0].close();
+    threeIngresses.runMilliseconds(2 * STANDBY_DELAY_MS);
+    threeIngresses.workerNetworks[1].close();
+    threeIngresses.startWorker(0);
+    threeIngresses.startWorker(1);
+    threeIngresses.runMilliseconds(8000);
+
+    assertNoRefusal(threeIngresses, 15, "ingress0", "ingress1", "ingress2");
+  }
+
+  @Test
+  void refusesNothingWhenLeaderFailsDuringDrain() {
+    startTrading(fixture, 4);
+    fixture.workers[0].requestDrain();
+    fixture.runMilliseconds(30);
+    fixture.leader.crash();
+    fixture.runMilliseconds(100);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(200);
+
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+    assertEquals(0, fixture.workers[0].getStatus().gatewayCount());
+  }
+
+  @Test
+  void endsHandoverOfGatewayThatDoesNotResend() {
+    startTrading(fixture, 2);
+    fixture.simulation.partitionOneWay("ingress1", "gateway0");
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(400);
+    fixture.simulation.healPartitions();
+    fixture.drainAndVerify();
+
+    SimulatedGateway healthy = fixture.gateways.get(1);
+    assertEquals(Map.of(), healthy.refusals);
+    assertTrue(healthy.maxLatencyNs < 220 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+  }
+
+  @Test
+  void holdsNoSlotForGatewayThatMovesByItself() {
+    startTrading(fixture, 2);
+    fixture.simulation.partitionOneWay("ingress1", "gateway0");
+    fixture.simulation.resetConnections("gateway0", "ingress0");
+    fixture.runMilliseconds(400);
+    fixture.simulation.healPartitions();
+    fixture.drainAndVerify();
+
+    SimulatedGateway healthy = fixture.gateways.get(1);
+    assertTrue(healthy.maxLatencyNs < 15 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
+    assertFalse(fixture.gateways.get(0).refusals.isEmpty());
+  }
+
+  @Test
+  void limitsInvitationsOfOneGateway() {
+    var gateway = new RawGateway(fixture);
+    gateway.sendMessage(RawGateway.createStandby(0));
+    fixture.runMilliseconds(6000);
+
+    assertEquals(3, gateway.moveCount);
+    assertFalse(gateway.connection.isClosed());
+  }
+
+  @Test
+  void closesStandbyConnectionThatIsReplacedOrRevoked() {
+    var first = new RawGateway(fixture);
+    first.sendMessage(RawGateway.createStandby(0));
+    fixture.runMilliseconds(5);
+    var second = new RawGateway(fixture);
+    second.sendMessage(RawGateway.createStandby(0));
+    fixture.runMilliseconds(5);
+    fixture.updateFirm(0, 0, true);
+    fixture.runMilliseconds(20);
+    var third = new RawGateway(fixture);
+    third.sendMessage(RawGateway.createStandby(0));
+    fixture.runMilliseconds(5);
+
+    assertEquals(DisconnectCode.UNAVAILABLE, first.disconnectCode);
+    assertEquals(DisconnectCode.NOT_AUTHENTICATED, second.disconnectCode);
+    assertEquals(DisconnectCode.NOT_AUTHENTICATED, third.disconnectCode);
+  }
+
+  private static void startTrading(OrderEntryFixture target, int gatewayCount) {
+    target.startTrading(gatewayCount, 2000);
+    target.runMilliseconds(STANDBY_DELAY_MS);
+  }
+
+  private void drainWorker(int index) {
+    fixture.runUntil(() -> fixture.workers[index].getStatus().gatewayCount() > 0);
+    fixture.workers[index].requestDrain();
+    fixture.runUntil(() -> fixture.workers[index].getStatus().gatewayCount() == 0);
+    fixture.workerNetworks[index].close();
+    fixture.runMilliseconds(100);
+  }
+
+  private static void assertNoRefusal(
+      OrderEntryFixture target, int maxLatencyMs, String... expectedIngressNames) {
+    target.drainAndVerify();
+    assertEquals(0, target.countRefusals());
+    assertEquals(
+        List.of(expectedIngressNames),
+        target.gateways.stream().map(gateway -> gateway.client.getIngressName()).toList());
+    for (SimulatedGateway gateway : target.gateways) {
+      assertTrue(
+          gateway.maxLatencyNs < maxLatencyMs * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
+    }
+  }
+}
