@@ -1,7 +1,5 @@
 package org.bilbrook.cli;
 
-import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -9,7 +7,6 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import org.bilbrook.server.time.TimeService;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -54,13 +51,7 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    // NodeContext offers the market clock, and TimeService creates it from a NodeContext.
-    slices()
-        .matching("org.bilbrook.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(equivalentTo(TimeService.class), alwaysTrue())
-        .check(CLASSES);
+    slices().matching("org.bilbrook.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

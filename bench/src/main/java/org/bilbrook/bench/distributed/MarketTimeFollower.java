@@ -10,7 +10,7 @@ import org.bilbrook.server.admin.AdminClient;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.time.TimeService;
+import org.bilbrook.server.node.TimeService;
 
 /**
  * Steers the coordinator's true clock towards the cluster's market time. Test machines can be tens

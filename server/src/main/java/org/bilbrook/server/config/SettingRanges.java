@@ -4,6 +4,14 @@ package org.bilbrook.server.config;
 public final class SettingRanges {
   private SettingRanges() {}
 
+  /** Like {@link #checkRange}, without a maximum. */
+  public static void checkMinimum(String key, long value, long minimum, String unit) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          "%s must be at least %d%s, but is %d".formatted(key, minimum, formatUnit(unit), value));
+    }
+  }
+
   /**
    * Throws {@link IllegalArgumentException} unless {@code value} is in {@code [minimum, maximum]}.
    *
@@ -12,10 +20,13 @@ public final class SettingRanges {
    */
   public static void checkRange(String key, long value, long minimum, long maximum, String unit) {
     if (value < minimum || value > maximum) {
-      String unitSuffix = unit.isEmpty() ? "" : " " + unit;
       throw new IllegalArgumentException(
           "%s must be in [%d, %d]%s, but is %d"
-              .formatted(key, minimum, maximum, unitSuffix, value));
+              .formatted(key, minimum, maximum, formatUnit(unit), value));
     }
+  }
+
+  private static String formatUnit(String unit) {
+    return unit.isEmpty() ? "" : " " + unit;
   }
 }

@@ -5,9 +5,9 @@ import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.server.sequencer.ReplicaService;
-import org.bilbrook.server.time.TimeService;
 
 /** Starts the services of a node's role. */
 final class NodeServices {

@@ -1,5 +1,7 @@
 package org.bilbrook.server.log;
 
+import static org.bilbrook.server.config.SettingRanges.checkMinimum;
+
 import java.nio.file.Path;
 
 /**
@@ -30,12 +32,12 @@ public record LogSettings(
       new LogSettings(200, 1000, 1L << 30, 0, 0, "", 128L << 20);
 
   public LogSettings {
-    requireMinimum("election_timeout", electionTimeoutMs, 20, " ms");
-    requireMinimum("disk_timeout", diskTimeoutMs, 20, " ms");
-    requireMinimum("reserved_space_bytes", reservedSpaceBytes, 0, "");
-    requireMinimum("retention_age", retentionAgeNs, 0, " ns");
-    requireMinimum("retention_bytes", retentionBytes, 0, "");
-    requireMinimum("backfill_rate_bytes", backfillRateBytes, 1024, "");
+    checkMinimum("election_timeout", electionTimeoutMs, 20, "ms");
+    checkMinimum("disk_timeout", diskTimeoutMs, 20, "ms");
+    checkMinimum("reserved_space_bytes", reservedSpaceBytes, 0, "");
+    checkMinimum("retention_age", retentionAgeNs, 0, "ns");
+    checkMinimum("retention_bytes", retentionBytes, 0, "");
+    checkMinimum("backfill_rate_bytes", backfillRateBytes, 1024, "");
   }
 
   /** Returns these settings with a relative export directory resolved against {@code base}. */
@@ -48,12 +50,5 @@ public record LogSettings(
         retentionBytes,
         exportDirectory.isEmpty() ? "" : base.resolve(exportDirectory).toString(),
         backfillRateBytes);
-  }
-
-  private static void requireMinimum(String key, long value, long minimum, String unit) {
-    if (value < minimum) {
-      throw new IllegalArgumentException(
-          key + " must be at least " + minimum + unit + ", but is " + value + unit);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.sequencer;
 
+import static org.bilbrook.server.config.SettingRanges.checkMinimum;
+
 /**
  * Settings of the leader.
  *
@@ -15,14 +17,8 @@ public record SequencerSettings(
       new SequencerSettings(200_000_000, 400_000_000, 4);
 
   public SequencerSettings {
-    requirePositive("eviction_timeout", evictionTimeoutNs);
-    requirePositive("model_interval", modelIntervalNs);
-    requirePositive("max_entries_in_flight", maxEntriesInFlight);
-  }
-
-  private static void requirePositive(String name, long value) {
-    if (value <= 0) {
-      throw new IllegalArgumentException(name + " must be positive, but is " + value);
-    }
+    checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
+    checkMinimum("model_interval", modelIntervalNs, 1, "ns");
+    checkMinimum("max_entries_in_flight", maxEntriesInFlight, 1, "");
   }
 }

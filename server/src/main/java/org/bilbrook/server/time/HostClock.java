@@ -20,7 +20,7 @@ public record HostClock(NanoClock monotonicClock, EpochNanoClock realTimeClock, 
   public static final long UNKNOWN_KERNEL = 0;
 
   /** Derives a kernel identifier from Linux's boot id and time namespace. */
-  static long readKernelId() {
+  public static long readKernelId() {
     try {
       Path namespace = Path.of("/proc/self/ns/time");
       String identity =

@@ -1,4 +1,4 @@
-package org.bilbrook.server.time;
+package org.bilbrook.server.node;
 
 import java.util.List;
 import java.util.Set;
@@ -6,7 +6,9 @@ import java.util.stream.Collectors;
 import org.agrona.concurrent.SystemEpochNanoClock;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.time.HostClock;
+import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.time.TimeSynchronizer;
 import org.bilbrook.server.time.TimeSynchronizer.ReplicaAddress;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
