@@ -111,8 +111,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns the health of each of {@code nodes}; an unreachable node is reported as not ready. */
   public Map<NodeConfig, NodeHealth> getHealth(List<NodeConfig> nodes) throws IOException {
+    return getHealth(nodes, HEALTH_TIMEOUT);
+  }
+
+  /** Like {@link #getHealth(List)}, but waits up to {@code timeout} for a slow node. */
+  Map<NodeConfig, NodeHealth> getHealth(List<NodeConfig> nodes, Duration timeout)
+      throws IOException {
     Map<NodeConfig, NodeHealth> health = new LinkedHashMap<>();
-    callNodes(nodes, NodeHealth.COMMAND, Map.of(), HEALTH_TIMEOUT)
+    callNodes(nodes, NodeHealth.COMMAND, Map.of(), timeout)
         .forEach(
             (node, reply) ->
                 health.put(

@@ -108,18 +108,23 @@ public final class FirmManager {
   }
 
   /**
-   * Waits until every reachable node applies the last change made here, or the timeout elapses.
+   * Waits until every running node applies the last change made here, or the timeout elapses. A
+   * node that is slow to reply may still accept logons with its old registry, so only a failed
+   * connection ends the wait for it early.
    *
    * @return the names of the nodes that have not confirmed the change
    */
   public List<String> awaitPropagation() throws IOException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
+    List<NodeConfig> unconfirmedNodes = client.getCluster().getNodes();
     while (true) {
-      Map<NodeConfig, NodeHealth> stale = client.getHealth(client.getCluster().getNodes());
+      Duration remainingTime = Duration.ofNanos(deadlineNs - System.nanoTime());
+      Map<NodeConfig, NodeHealth> stale = client.getHealth(unconfirmedNodes, remainingTime);
       stale.values().removeIf(health -> health.registryVersion() >= latestVersion);
+      unconfirmedNodes = List.copyOf(stale.keySet());
       if (stale.values().stream().noneMatch(NodeHealth::isReachable)
           || System.nanoTime() - deadlineNs >= 0) {
-        return stale.keySet().stream().map(NodeConfig::name).toList();
+        return unconfirmedNodes.stream().map(NodeConfig::name).toList();
       }
       AdminClient.awaitRetry();
     }

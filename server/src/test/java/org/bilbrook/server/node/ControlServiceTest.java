@@ -115,6 +115,16 @@ class ControlServiceTest {
   }
 
   @Test
+  void waitsForConfirmationOfNodeThatIsSlowToReply() throws IOException {
+    addFirm("acme");
+    // Longer than the timeout of an ordinary health request.
+    var delay = new CompletableFuture<Boolean>().completeOnTimeout(true, 3, TimeUnit.SECONDS);
+    ingress.addReadinessCheck("the delay has elapsed", delay::join);
+
+    assertEquals(1, awaitIngressRegistry().getVersion());
+  }
+
+  @Test
   void addsFirmOnceWhenTheResultIsUnknown() throws IOException {
     store.isNextResultUnknown = true;
     Credentials credentials = addFirm("acme");
