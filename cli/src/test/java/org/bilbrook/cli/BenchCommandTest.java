@@ -89,9 +89,9 @@ class BenchCommandTest {
                   "--report=" + report);
           var first = startLoad(config, address, 0, "replica-1", "replica-2", "ingress-1");
           var second = startLoad(config, address, 1, "replica-3", "ingress-2")) {
-        coordinator.assertExitStatus(0);
-        first.assertExitStatus(0);
-        second.assertExitStatus(0);
+        for (CommandProcess process : List.of(coordinator, first, second)) {
+          process.assertExitStatus(0, () -> ProcessOutputs.readAll(directory));
+        }
         assertCleanRun(report, coordinator.readOutput());
         assertTrue((first.readOutput() + second.readOutput()).contains("fault: kill leader"));
       }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** A command of the command line in its own JVM, with its output in a file. */
 final class CommandProcess implements AutoCloseable {
@@ -21,7 +22,7 @@ final class CommandProcess implements AutoCloseable {
 
   /** The command's temporary files go to {@code directory}/tmp. */
   CommandProcess(Path directory, Object... arguments) throws IOException {
-    outputFile = Files.createTempFile(directory, "output", ".txt");
+    outputFile = Files.createTempFile(directory, arguments[0] + "-", ".log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@../server/src/main/resources/jvm/common.options");
@@ -49,8 +50,13 @@ final class CommandProcess implements AutoCloseable {
   }
 
   void assertExitStatus(int expectedStatus) throws InterruptedException {
-    assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), this::readOutput);
-    assertEquals(expectedStatus, process.exitValue(), this::readOutput);
+    assertExitStatus(expectedStatus, this::readOutput);
+  }
+
+  void assertExitStatus(int expectedStatus, Supplier<String> failureMessage)
+      throws InterruptedException {
+    assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), failureMessage);
+    assertEquals(expectedStatus, process.exitValue(), failureMessage);
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.bilbrook.transport.Connection;
  */
 final class CoordinationCodec {
   static final int HEADER_LENGTH = 2;
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
 
   /** A {@link Probe}, in either direction. */
   static final byte PROBE = 1;
@@ -34,6 +34,9 @@ final class CoordinationCodec {
 
   /** {@link Summary} as JSON; the last message of a load process. */
   static final byte SUMMARY = 6;
+
+  /** Why a load process gives up, as a JSON string; its last message. */
+  static final byte FAILURE = 7;
 
   /**
    * A time probe or its reply. It also tells how far the sender, or in a reply all load processes,

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -38,6 +40,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   private static final long PROBE_INTERVAL_NS = 5_000_000;
   private static final int CHUNK_LENGTH = 256 * 1024;
   private static final int MAX_QUEUED_UPLOAD_BYTES = 4 << 20;
+  private static final long FAILURE_REPORT_TIMEOUT_S = 10;
 
   private final ClockSteering steering;
   private final ReconnectingLink link;
@@ -111,6 +114,24 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
           pendingSummary = summary;
         });
     Futures.awaitResult(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
+  }
+
+  /** Tells the coordinator why this process gives up, if the connection still exists. */
+  void reportFailure(Exception cause) {
+    String message = cause instanceof IOException ? cause.getMessage() : cause.toString();
+    try {
+      withConnection(
+          connection ->
+              CoordinationCodec.sendJson(
+                  connection, CoordinationCodec.FAILURE, String.valueOf(message)));
+    } catch (RejectedExecutionException linkStopped) {
+      return;
+    }
+    // The coordinator closes the connection in reply. Closing it first could discard the message.
+    completed
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, FAILURE_REPORT_TIMEOUT_S, TimeUnit.SECONDS)
+        .join();
   }
 
   @Override

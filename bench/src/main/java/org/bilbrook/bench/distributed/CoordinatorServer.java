@@ -131,6 +131,10 @@ final class CoordinatorServer implements AutoCloseable {
               fileOutput.write(CoordinationCodec.readBytes(buffer, offset, length));
           case CoordinationCodec.SUMMARY ->
               addSummary(CoordinationCodec.readJson(buffer, offset, length, Summary.class));
+          case CoordinationCodec.FAILURE ->
+              reportFailure(
+ "has failed: "
+                      + CoordinationCodec.readJson(buffer, offset, length, String.class));
           default -> source.close("unknown message type " + type);
         }
       } catch (IOException e) {
@@ -141,8 +145,12 @@ final class CoordinatorServer implements AutoCloseable {
     @Override
     public void onClosed(Connection source, String reason) {
       if (upload == null) {
-        failRun(new IOException("the load process on " + host + " has ended early: " + reason));
+        reportFailure("has ended early: " + reason);
       }
+    }
+
+    private void reportFailure(String description) {
+      failRun(new IOException("the load process on " + host + " " + description));
     }
 
     private void answerProbe(Probe probe) {

@@ -105,7 +105,12 @@ public final class LoadProcess {
       output.println("Waiting for the coordinator");
       link.awaitClockLock();
       var control = new NodeControl(cluster, hosted.getAdminClient(), hosted.getNodes());
-      runLoad(link, clock, control, directory.getPath());
+      try {
+        runLoad(link, clock, control, directory.getPath());
+      } catch (IOException | RuntimeException e) {
+        link.reportFailure(e);
+        throw e;
+      }
     }
   }
 
