@@ -40,3 +40,22 @@ A load process never executes what another process sends. To kill "the leader", 
 process; all of them ask the cluster who leads, and the parent of that replica acts. The coordinator refuses a scenario
 whose victims no process hosts, because the run would otherwise pass without its faults. A load process issues new tokens
 to its own firms, so no credentials pass between machines either.
+
+## A load process that ended before the run
+
+The process test failed once on 32 cores with "the load process has ended early: closed by peer", and nothing else was
+known, because the test printed only the coordinator's output. Seventeen more runs on 8 cores, most of them two or three
+at once, all passed. Guesses that reading the code refuted: a lost update when two processes replace tokens at once, a
+batch that carries only a model, and a port in the ephemeral range.
+
+Reading found two real races. Neither was observed in a whole run, so which of them it was is not proven.
+
+- Load processes that share a cluster directory each rewrote the JVM option files in it, by deleting and copying, while
+  the other's nodes were starting from them. A node that finds the file missing or empty exits. Four threads doing the
+  same failed in the first test run. The files are now replaced atomically. This is the likelier cause, since it is the
+  only one that needs two processes and no slow host.
+- The wait for new tokens to reach every node counted a node as stopped if it did not answer in 2 s. That node then
+  rejected the new token, which is final for a client. Only a failed connection now ends the wait early.
+
+A load process now sends its error to the coordinator, notices the exit of its nodes while it waits, and the test prints
+every process's output and every node's log.

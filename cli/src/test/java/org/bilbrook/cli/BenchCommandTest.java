@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +99,21 @@ class BenchCommandTest {
       }
     }
     assertNoTemporaryFile();
+  }
+
+  @Test
+  void loadProcessNamesHostedNodeThatCannotStart() throws Exception {
+    try (var ports = new PortAllocator()) {
+      ClusterConfig cluster =
+          LocalTopology.createDefault().initializeCluster(directory.resolve("cluster"), ports);
+      int busyPort = cluster.getNode("relay-1").ports().getAdminPort();
+      try (var _ = new ServerSocket(busyPort, 1, InetAddress.getLoopbackAddress());
+          var load =
+              startLoad("--config=" + cluster.getFile(), "127.0.0.1:" + ports.allocatePorts(1), 0)) {
+        load.assertExitStatus(2);
+        assertTrue(load.readOutput().contains("relay-1 exited with status 2"), load.readOutput());
+      }
+    }
   }
 
   private CommandProcess startLoad(String config, String address, int index, String... nodeNames)

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.bilbrook.server.launch.JavaCommand;
 
 /** A command of the command line in its own JVM, with its output in a file. */
 final class CommandProcess implements AutoCloseable {
@@ -26,6 +27,9 @@ final class CommandProcess implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@../server/src/main/resources/jvm/common.options");
+    if (JavaCommand.isHostShared()) {
+      command.add("@../server/src/main/resources/jvm/shared-host.options");
+    }
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add(BilbrookCommand.class.getName());

@@ -69,10 +69,12 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
             List.of(link, session));
   }
 
-  /** Waits until the true clock follows the coordinator's. */
-  void awaitClockLock() throws IOException, InterruptedException {
+  /** Waits until the true clock follows the coordinator's, unless {@code nodeFailure} fails. */
+  void awaitClockLock(CompletableFuture<?> nodeFailure) throws IOException, InterruptedException {
     Futures.awaitResult(
-        clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress());
+        CompletableFuture.anyOf(clockLocked, nodeFailure),
+        Futures.START_TIMEOUT,
+        "the coordinator at " + link.getAddress());
   }
 
   /** Reports this process's clients, and waits until those of all processes have logged on. */
@@ -120,10 +122,16 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   void reportFailure(Exception cause) {
     String message = cause instanceof IOException ? cause.getMessage() : cause.toString();
     try {
-      withConnection(
-          connection ->
+      eventLoop.execute(
+          () -> {
+            Connection connection = link.getConnection();
+            if (connection == null) {
+              completed.completeExceptionally(cause);
+            } else {
               CoordinationCodec.sendJson(
-                  connection, CoordinationCodec.FAILURE, String.valueOf(message)));
+                  connection, CoordinationCodec.FAILURE, String.valueOf(message));
+            }
+          });
     } catch (RejectedExecutionException linkStopped) {
       return;
     }
