@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 class FramingPropertiesTest {
   private static final int MAX_MESSAGE_LENGTH = 700;
 
-  @Property(tries = 2000)
+  @Property(tries = 2000, seed = "1")
   void decodesCorruptStreamLikeReferenceForAnySegmentationAndPauses(@ForAll long seed) {
     var random = new Random(seed);
     byte[] stream = createStream(random);

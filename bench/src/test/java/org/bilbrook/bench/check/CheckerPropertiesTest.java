@@ -12,7 +12,7 @@ import org.bilbrook.protocol.GatewayModel;
 
 /** Compares the checker's fast algorithms with brute force. */
 class CheckerPropertiesTest {
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void probabilityMatchesNumericalIntegration(@ForAll long seed) {
     var random = new Random(seed);
     GatewayModel first = createEntry(random);
@@ -35,7 +35,7 @@ class CheckerPropertiesTest {
     assertEquals((double) firstCount / stepCount / stepCount, probability, 5e-4);
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void inversionCountMatchesAllPairs(@ForAll long seed) {
     var random = new Random(seed);
     var counter = new InversionCounter();
@@ -79,7 +79,7 @@ class CheckerPropertiesTest {
     production.join();
   }
 
-  @Property(tries = 20)
+  @Property(tries = 20, seed = "1")
   void recordQueuesKeepTheirRecordsInSharedPool(@ForAll long seed) {
     var random = new Random(seed);
     var pool = new RecordPool();

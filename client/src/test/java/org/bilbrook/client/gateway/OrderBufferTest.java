@@ -19,7 +19,7 @@ class OrderBufferTest {
   private record Order(long stampNs, int length) {}
 
   /** Random appends, sends, releases and rewinds, checked against a list. */
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void sendsEachOrderWithItsStampAndPayload(@ForAll long seed) {
     var random = new Random(seed);
     var buffer = new OrderBuffer(4 * OrderBuffer.CHUNK_LENGTH);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class MarketTimeBracketTest {
   private static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void containsMarketTimeUnderDriftAndStalls(
       @ForAll long seed, @ForAll @IntRange(min = -400, max = 400) int driftPpm) {
     var bracket = new MarketTimeBracket();

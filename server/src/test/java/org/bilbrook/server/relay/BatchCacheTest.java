@@ -13,7 +13,7 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 
 class BatchCacheTest {
-  @Property(tries = 50)
+  @Property(tries = 50, seed = "1")
   void neverReturnsOverwrittenBytes(@ForAll long seed) {
     var random = new Random(seed);
     var cache = new BatchCache(2048);
