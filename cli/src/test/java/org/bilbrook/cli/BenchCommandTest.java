@@ -109,7 +109,8 @@ class BenchCommandTest {
       int busyPort = cluster.getNode("relay-1").ports().getAdminPort();
       try (var _ = new ServerSocket(busyPort, 1, InetAddress.getLoopbackAddress());
           var load =
-              startLoad("--config=" + cluster.getFile(), "127.0.0.1:" + ports.allocatePorts(1), 0)) {
+              startLoad(
+                  "--config=" + cluster.getFile(), "127.0.0.1:" + ports.allocatePorts(1), 0)) {
         load.assertExitStatus(2);
         assertTrue(load.readOutput().contains("relay-1 exited with status 2"), load.readOutput());
       }

@@ -133,7 +133,7 @@ final class CoordinatorServer implements AutoCloseable {
               addSummary(CoordinationCodec.readJson(buffer, offset, length, Summary.class));
           case CoordinationCodec.FAILURE ->
               reportFailure(
- "has failed: "
+                  "has failed: "
                       + CoordinationCodec.readJson(buffer, offset, length, String.class));
           default -> source.close("unknown message type " + type);
         }

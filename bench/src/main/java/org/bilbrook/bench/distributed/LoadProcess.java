@@ -106,8 +106,8 @@ public final class LoadProcess {
         var link = new CoordinatorLink(address, security, clock)) {
       output.println("Waiting for the coordinator");
       try {
-      link.awaitClockLock(watchNodes(hosted));
-      var control = new NodeControl(cluster, hosted.getAdminClient(), hosted.getNodes());
+        link.awaitClockLock(watchNodes(hosted));
+        var control = new NodeControl(cluster, hosted.getAdminClient(), hosted.getNodes());
         runLoad(link, clock, control, directory.getPath());
       } catch (IOException | RuntimeException e) {
         link.reportFailure(e);
