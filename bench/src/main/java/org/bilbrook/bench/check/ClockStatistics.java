@@ -66,6 +66,15 @@ final class ClockStatistics {
     }
   }
 
+  /** Takes over the figures of {@code gatewayIds}, which only {@code other} has recorded. */
+  void mergeStatistics(ClockStatistics other, int[] gatewayIds) {
+    boundRatios.add(other.boundRatios);
+    for (int gatewayId : gatewayIds) {
+      totals[gatewayId] = other.totals[gatewayId];
+      traces[gatewayId] = other.traces[gatewayId];
+    }
+  }
+
   @Nullable Double getBoundRatio(double percentile) {
     return boundRatios.getTotalCount() == 0
         ? null

@@ -33,7 +33,7 @@ final class DurationSeries {
     return Math.clamp(durationNs, 0, INFINITE_NS);
   }
 
-  static Report.Percentiles summarizeDurations(Histogram histogram) {
+  static Report.Percentiles summarize(Histogram histogram) {
     return new Report.Percentiles(
         getPercentileUs(histogram, 50),
         getPercentileUs(histogram, 99),
@@ -42,17 +42,23 @@ final class DurationSeries {
   }
 
   /** Records {@code endNs - startNs}. */
-  void recordDuration(long startNs, long endNs) {
-    recordDuration(startNs, endNs, endNs - startNs);
+  void record(long startNs, long endNs) {
+    record(startNs, endNs, endNs - startNs);
   }
 
   /** Records an infinite duration for something that started and failed at the given times. */
   void recordInfinite(long startNs, long failureTimeNs) {
-    recordDuration(startNs, failureTimeNs, INFINITE_NS);
+    record(startNs, failureTimeNs, INFINITE_NS);
   }
 
-  Report.Percentiles summarizeDurations() {
-    return summarizeDurations(total);
+  void addSeries(DurationSeries other) {
+    total.add(other.total);
+    addSeconds(includedBySecond, other.includedBySecond);
+    addSeconds(faultedBySecond, other.faultedBySecond);
+  }
+
+  Report.Percentiles summarize() {
+    return summarize(total);
   }
 
   @Nullable Double getWorstSecondP99Us() {
@@ -75,12 +81,12 @@ final class DurationSeries {
       if (faultedBySecond[i] != null) {
         merged.add(faultedBySecond[i]);
       }
-      seconds.add(summarizeDurations(merged));
+      seconds.add(summarize(merged));
     }
     return seconds;
   }
 
-  private void recordDuration(long startNs, long endNs, long durationNs) {
+  private void record(long startNs, long endNs, long durationNs) {
     if (!periods.isMeasured(startNs)) {
       return;
     }
@@ -91,6 +97,15 @@ final class DurationSeries {
     } else {
       getOrCreate(includedBySecond, secondIndex).recordValue(valueNs);
       total.recordValue(valueNs);
+    }
+  }
+
+  private static void addSeconds(@Nullable Histogram[] targets, @Nullable Histogram[] sources) {
+    for (int i = 0; i < sources.length; i++) {
+      Histogram source = sources[i];
+      if (source != null) {
+        getOrCreate(targets, i).add(source);
+      }
     }
   }
 

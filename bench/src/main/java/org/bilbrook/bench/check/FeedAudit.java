@@ -7,21 +7,17 @@ import org.bilbrook.protocol.Model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the one recorded copy of the feed order by order, joins each order with its submission and
- * its batch's deliveries, and passes it to the checks and statistics.
+ * Reads the one recorded copy of the feed. It passes each delivered batch to a {@link FeedWindow},
+ * and then the window's joined orders to the checks and statistics that need the total order.
  */
 final class FeedAudit {
-
   private final RunPeriods periods;
   private final ViolationLog violations;
-  private final GatewayAudit gateways;
   private final DeliveryAudit deliveries;
-  private final DurationSeries latency;
   private final @Nullable SampleWriter sample;
   private final TrueTimeCheck trueTime;
   private final RaceStatistics races;
   private final CalibrationStatistics calibration = new CalibrationStatistics();
-  private final ClockStatistics clocks;
   private final StageStatistics stages;
   private final SequencedOrder order = new SequencedOrder();
   private final boolean[] isHealthy;
@@ -36,31 +32,17 @@ final class FeedAudit {
   private double maxThreshold = -1;
   private long modelCount;
 
-  // The batch in progress, which can be suspended at an order whose submission is not recorded yet.
-  private boolean isBatchStarted;
-  private int recordIndex;
-  private int payloadOffset;
-  private long lastDeliveryNs;
-  private long oldestOrderNs;
-  private long newestOrderNs;
-
   FeedAudit(
       RunFacts facts,
       ViolationLog violations,
-      GatewayAudit gateways,
       DeliveryAudit deliveries,
-      DurationSeries latency,
       @Nullable SampleWriter sample) {
-
     this.periods = new RunPeriods(facts);
     this.violations = violations;
-    this.gateways = gateways;
     this.deliveries = deliveries;
-    this.latency = latency;
     this.sample = sample;
     trueTime = new TrueTimeCheck(facts, violations);
     races = new RaceStatistics(facts);
-    clocks = new ClockStatistics(facts);
     stages = new StageStatistics(periods);
     isHealthy = new boolean[facts.gateways().size()];
     penaltiesNs = new int[isHealthy.length];
@@ -71,54 +53,36 @@ final class FeedAudit {
     lastOrderTimeNs = facts.loadStartNs();
   }
 
-  /**
-   * Continues with {@code batch}. Returns false if it needs events that are not recorded yet; the
-   * caller then passes the same batch again.
-   *
-   * @param isFinal true to treat missing events as missing for good
-   */
-  boolean processBatch(BatchView batch, long digest, boolean isFinal) {
-    long batchNumber = batch.getBatchNumber();
-    if (!isBatchStarted) {
-      if (batch.getRecordCount() > 0 && !deliveries.isDelivered(batchNumber) && !isFinal) {
-        return false;
-      } else if (!deliveries.compareCopy(batchNumber, batch.getRecordCount(), digest)) {
-        return true;
-      }
-      startBatch(batch);
-    }
-    for (long batchSequence = batch.getFirstSequence(); recordIndex < batch.getOrderCount(); ) {
-      order.sequence = batchSequence + recordIndex;
-      order.gatewayId = batch.getGatewayId(recordIndex);
-      order.payloadOffset = payloadOffset;
-      order.payloadLength = batch.getPayloadLength(recordIndex);
-      order.correctedNs = batch.getCorrectedTimeNs(recordIndex);
-      order.declaredBoundNs = batch.getDeclaredBoundNs(recordIndex);
-      if (!joinOrder(batch, isFinal)) {
-        return false;
-      }
-      payloadOffset += order.payloadLength;
-      recordIndex++;
-    }
-    if (oldestOrderNs <= newestOrderNs) {
-      lastOrderTimeNs = newestOrderNs;
-      maxThreshold = Math.max(maxThreshold, periods.isMeasured(newestOrderNs) ? threshold : -1);
-      stages.recordBatch(
-          oldestOrderNs,
-          newestOrderNs,
-          deliveries.getReleaseTimeNs(batchNumber),
-          deliveries.getFirstDeliveryNs(batchNumber),
-          lastDeliveryNs);
-    }
-    isBatchStarted = false;
-    return true;
+  /** Returns whether {@code batch} needs no further delivery before {@link #addBatch}. */
+  boolean isDelivered(BatchView batch) {
+    return batch.getRecordCount() == 0 || deliveries.isDelivered(batch.getBatchNumber());
   }
 
-  /** Completes all audits once every event is processed. */
-  void finishAudit() {
-    races.finishRaces();
-    gateways.finishAudit();
-    deliveries.finishAudit(firstSequence, nextSequence);
+  /** Adds the feed's next batch to {@code window}; a missing delivery is missing for good. */
+  void addBatch(BatchView batch, long digest, FeedWindow window) {
+    long batchNumber = batch.getBatchNumber();
+    if (deliveries.compareCopy(batchNumber, batch.getRecordCount(), digest)) {
+      checkContinuity(batch);
+      long lastDeliveryNs =
+          batch.getRecordCount() > 0 ? deliveries.closeBatch(batchNumber) : RunFacts.NEVER;
+      window.addBatch(batch, lastDeliveryNs, deliveries.getEarliestDisclosureNs(batchNumber));
+    }
+  }
+
+  /** Checks the orders of a window that every shard has joined. */
+  void checkWindow(FeedWindow window) {
+    int firstIndex = 0;
+    for (FeedWindow.Batch batch : window.getBatches()) {
+      startBatch(batch);
+      checkOrders(window, firstIndex, batch);
+      firstIndex = batch.endIndex();
+    }
+  }
+
+  /** Completes the audits of the feed and the deliveries once every event is processed. */
+  void finish() {
+    races.finish();
+    deliveries.finish(firstSequence, nextSequence);
   }
 
   TrueTimeCheck getTrueTime() {
@@ -131,10 +95,6 @@ final class FeedAudit {
 
   CalibrationStatistics getCalibration() {
     return calibration;
-  }
-
-  ClockStatistics getClocks() {
-    return clocks;
   }
 
   StageStatistics getStages() {
@@ -150,15 +110,6 @@ final class FeedAudit {
     return nextSequence;
   }
 
-  /** After {@link #processBatch} returned false: whether it lacks an order, or else a delivery. */
-  boolean isWaitingForOrder() {
-    return isBatchStarted;
-  }
-
-  long getLastOrderTimeNs() {
-    return lastOrderTimeNs;
-  }
-
   long getModelCount() {
     return modelCount;
   }
@@ -167,12 +118,12 @@ final class FeedAudit {
     return maxThreshold < 0 ? null : maxThreshold;
   }
 
-  private void startBatch(BatchView batch) {
+  private void checkContinuity(BatchView batch) {
     long batchNumber = batch.getBatchNumber();
     if (firstSequence == Long.MAX_VALUE) {
       firstSequence = batch.getFirstSequence();
     } else if (batchNumber != nextBatchNumber || batch.getFirstSequence() != nextSequence) {
-      violations.addViolation(
+      violations.add(
           Violation.GAP,
           "the feed has batch %d at sequence %d, expected batch %d at sequence %d",
           batchNumber,
@@ -182,22 +133,18 @@ final class FeedAudit {
     }
     nextBatchNumber = batchNumber + 1;
     nextSequence = batch.getNextSequence();
-    if (batch.hasModel()) {
-      long deliveryNs = deliveries.getFirstDeliveryNs(batchNumber);
-      loadModel(batch.decodeModel(), deliveryNs == RunFacts.NEVER ? lastOrderTimeNs : deliveryNs);
+  }
+
+  private void startBatch(FeedWindow.Batch batch) {
+    Model model = batch.model();
+    if (model != null) {
+      long deliveryNs = deliveries.getFirstDeliveryNs(batch.batchNumber());
+      loadModel(model, deliveryNs == RunFacts.NEVER ? lastOrderTimeNs : deliveryNs);
     }
     if (sample != null) {
       sample.startBatch(lastOrderTimeNs);
     }
-    lastDeliveryNs =
-        batch.getRecordCount() > 0 ? deliveries.closeBatch(batchNumber) : RunFacts.NEVER;
-    order.earliestAcknowledgementNs = deliveries.getEarliestDisclosureNs(batchNumber);
-    order.modelVersion = batch.getModelVersion();
-    isBatchStarted = true;
-    recordIndex = 0;
-    payloadOffset = batch.getFirstPayloadOffset();
-    oldestOrderNs = Long.MAX_VALUE;
-    newestOrderNs = Long.MIN_VALUE;
+    order.modelVersion = batch.modelVersion();
   }
 
   private void loadModel(Model model, long publicationTimeNs) {
@@ -213,50 +160,42 @@ final class FeedAudit {
     }
   }
 
-  private boolean joinOrder(BatchView batch, boolean isFinal) {
-    if (order.gatewayId < isHealthy.length) {
-      OrderLedger ledger = gateways.getLedger(order.gatewayId);
-      long gatewaySequence = ledger.findOrder(order, batch.getBuffer(), isFinal);
-      if (gatewaySequence != OrderLedger.NOT_FOUND) {
-        if (ledger.addFeedRecord(gatewaySequence, order, batch.getBuffer())) {
-          recordOrder();
-        }
-        return true;
-      } else if (!isFinal) {
-        return false;
+  private void checkOrders(FeedWindow window, int firstIndex, FeedWindow.Batch batch) {
+    long oldestOrderNs = Long.MAX_VALUE;
+    long newestOrderNs = Long.MIN_VALUE;
+    for (int index = firstIndex; index < batch.endIndex(); index++) {
+      window.readRecord(index, order);
+      if (order.gatewayId >= isHealthy.length) {
+        violations.addUnmatchedOrder(order);
+      } else if (window.readResult(index, order)) {
+        oldestOrderNs = Math.min(oldestOrderNs, order.trueTimeNs);
+        newestOrderNs = Math.max(newestOrderNs, order.trueTimeNs);
+        checkOrder();
       }
     }
-    violations.addViolation(
-        Violation.DUPLICATED,
-        "sequence %d matches no recent order of gateway %d",
-        order.sequence,
-        order.gatewayId);
-    return true;
+    if (oldestOrderNs <= newestOrderNs) {
+      lastOrderTimeNs = newestOrderNs;
+      maxThreshold = Math.max(maxThreshold, periods.isMeasured(newestOrderNs) ? threshold : -1);
+      stages.recordBatch(
+          oldestOrderNs,
+          newestOrderNs,
+          deliveries.getReleaseTimeNs(batch.batchNumber()),
+          deliveries.getFirstDeliveryNs(batch.batchNumber()),
+          batch.lastDeliveryNs());
+    }
   }
 
-  private void recordOrder() {
-    long trueTimeNs = order.trueTimeNs;
+  private void checkOrder() {
     order.isHealthy = isHealthy[order.gatewayId];
     order.penaltyNs = penaltiesNs[order.gatewayId];
-    oldestOrderNs = Math.min(oldestOrderNs, trueTimeNs);
-    newestOrderNs = Math.max(newestOrderNs, trueTimeNs);
-    trueTime.checkOrder(order);
+    trueTime.check(order);
     boolean isBaseLoad = order.raceId == GatewayRecorder.NO_RACE;
-    boolean isInMeasuredRace = !isBaseLoad && races.recordOrder(order);
+    boolean isInMeasuredRace = !isBaseLoad && races.record(order);
     if (sample != null) {
-      sample.writeSample(order, isInMeasuredRace);
+      sample.write(order, isInMeasuredRace);
     }
-    if (!periods.isMeasured(trueTimeNs)) {
-      return;
-    }
-    if (lastDeliveryNs != RunFacts.NEVER) {
-      latency.recordDuration(trueTimeNs, lastDeliveryNs);
-    } else if (deliveries.hasHealthyParticipants()) {
-      latency.recordInfinite(trueTimeNs, trueTimeNs);
-    }
-    clocks.recordOrder(order);
-    if (isBaseLoad && order.isHealthy) {
-      calibration.recordOrder(order);
+    if (isBaseLoad && order.isHealthy && periods.isMeasured(order.trueTimeNs)) {
+      calibration.record(order);
     }
   }
 }

@@ -8,7 +8,7 @@ import org.agrona.collections.MutableLong;
 import org.bilbrook.bench.report.Report;
 import org.jspecify.annotations.Nullable;
 
-/** Consumes the events of all gateways: outcomes, refusal shares, flags and outages. */
+/** Consumes the events of gateways: outcomes, refusal shares, flags and outages. */
 final class GatewayAudit implements GatewayRecorder {
   private static final class Counts {
     long submitted;
@@ -17,6 +17,19 @@ final class GatewayAudit implements GatewayRecorder {
     long fenced;
     long unresolved;
     final Map<String, MutableLong> refusedByReason = new TreeMap<>();
+
+    void addCounts(Counts other) {
+      submitted += other.submitted;
+      acknowledged += other.acknowledged;
+      refused += other.refused;
+      fenced += other.fenced;
+      unresolved += other.unresolved;
+      other.refusedByReason.forEach((reason, count) -> addRefusals(reason, count.get()));
+    }
+
+    void addRefusals(String reason, long count) {
+      refusedByReason.computeIfAbsent(reason, _ -> new MutableLong()).addAndGet(count);
+    }
   }
 
   private final class Gateway {
@@ -126,7 +139,7 @@ final class GatewayAudit implements GatewayRecorder {
       long trueTimeNs = gateway.ledger.getTrueTimeNs(gatewaySequence);
       Counts counts = getCounts(trueTimeNs);
       counts.refused++;
-      counts.refusedByReason.computeIfAbsent(reason, _ -> new MutableLong()).increment();
+      counts.addRefusals(reason, 1);
       if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
         gateway.refusalCount++;
       }
@@ -158,6 +171,23 @@ final class GatewayAudit implements GatewayRecorder {
 
   @Override
   public void flush() {}
+
+  /** Takes over {@code gatewayIds}, whose events only {@code other} has consumed. */
+  void mergeAudit(GatewayAudit other, int[] gatewayIds) {
+    for (int gatewayId : gatewayIds) {
+      gateways[gatewayId] = other.gateways[gatewayId];
+    }
+    acknowledgementLatency.addSeries(other.acknowledgementLatency);
+    outages.mergeTracker(other.outages, gatewayIds);
+    measured.addCounts(other.measured);
+    warmUp.addCounts(other.warmUp);
+    for (int i = 0; i < acknowledgedBySecond.length; i++) {
+      acknowledgedBySecond[i] += other.acknowledgedBySecond[i];
+      refusedBySecond[i] += other.refusedBySecond[i];
+    }
+    notSubmittedCount += other.notSubmittedCount;
+    lastEventTimeNs = Math.max(lastEventTimeNs, other.lastEventTimeNs);
+  }
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
   void finishAudit() {

@@ -5,7 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Carries the events of one gateway thread to the checker's thread. An event is a header of u8
+ * Carries the events of one gateway thread to one shard of the checker. An event is a header of u8
  * type, u16 gatewayId at byte 2 and an i32 at byte 4, followed by 64-bit values, with its time at
  * byte 24.
  */
@@ -20,7 +20,7 @@ final class GatewayEventQueue implements GatewayRecorder {
   private static final int SUBMITTED_LENGTH = 64;
   private static final int OTHER_LENGTH = 32;
 
-  private final EventQueue queue = new EventQueue(256 * 1024, 32, 2048);
+  private final EventQueue queue = new EventQueue(256 * 1024, 16, 1024);
   private final EventQueue.Producer producer = queue.getProducer();
   private final List<String> refusalReasons = new CopyOnWriteArrayList<>();
 

@@ -39,6 +39,19 @@ final class OutageTracker {
     return maxOutageByFaultNs[faultIndex];
   }
 
+  /** Takes over the state of {@code gatewayIds}, which only {@code other} has recorded. */
+  void mergeTracker(OutageTracker other, int[] gatewayIds) {
+    for (int gatewayId : gatewayIds) {
+      waitStartNs[gatewayId] = other.waitStartNs[gatewayId];
+      lastOutcomeNs[gatewayId] = other.lastOutcomeNs[gatewayId];
+      availableSinceNs[gatewayId] = other.availableSinceNs[gatewayId];
+    }
+    Arrays.setAll(
+        maxOutageByFaultNs, i -> Math.max(maxOutageByFaultNs[i], other.maxOutageByFaultNs[i]));
+    maxOutageNs = Math.max(maxOutageNs, other.maxOutageNs);
+    maxFullRestartNs = Math.max(maxFullRestartNs, other.maxFullRestartNs);
+  }
+
   /** Called when a gateway with no outstanding order submits one. */
   void startWait(int gatewayId, long nowNs) {
     waitStartNs[gatewayId] = Math.max(nowNs, lastOutcomeNs[gatewayId]);

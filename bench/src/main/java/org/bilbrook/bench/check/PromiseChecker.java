@@ -1,5 +1,11 @@
 package org.bilbrook.bench.check;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import java.util.stream.Stream;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -16,28 +22,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a run while it is recorded, and produces its report and sample.
  *
- * <p>A recorder only copies values into an off-heap queue. One thread joins the queues, and a
- * second checks probabilities. Neither reads a clock, so recorded streams can be replayed at any
+ * <p>A recorder only copies values into an off-heap queue. One thread follows the feed and the
+ * deliveries, the {@link JoinShard}s join its orders with the gateways' events, and a further
+ * thread checks probabilities. None reads a clock, so recorded streams can be replayed at any
  * speed, provided that they are roughly merged by time.
  */
 public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
-  private static final long LOOKAHEAD_STEP_NS = 500_000;
-  private static final long MAX_LOOKAHEAD_NS = 60_000_000_000L;
   private static final int MAX_STALLED_CYCLES = 50;
   private static final long IDLE_PARK_NS = 2_000_000;
 
-  private final List<GatewayEventQueue> gatewayQueues = new CopyOnWriteArrayList<>();
+  private final List<JoinShard> shards = new ArrayList<>();
   private final List<DeliveryEventQueue> deliveryQueues = new CopyOnWriteArrayList<>();
   private final BatchQueue feedQueue = new BatchQueue();
   private final BatchQueue probabilityQueue = new BatchQueue();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Writer sampleOutput;
   private final ReportAssembler audits;
-  private final Thread joinThread = createThread("checker-join", this::runJoin);
+  private final ExecutorService shardExecutor =
+      Executors.newFixedThreadPool(
+          JoinShard.SHARD_COUNT, Thread.ofPlatform().name("checker-join-", 0).daemon().factory());
+  private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
   private volatile boolean isInputComplete;
-  private volatile boolean isJoinComplete;
+  private volatile boolean isFeedComplete;
   private volatile boolean isStopped;
 
   /** Starts the checker's threads; {@code sampleFile} is null if no sample is requested. */
@@ -48,23 +56,29 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
             : Files.newBufferedWriter(sampleFile, StandardCharsets.US_ASCII);
     SampleWriter sample = sampleFile == null ? null : new SampleWriter(facts, sampleOutput);
     var violations = new ViolationLog();
-    var latency = new DurationSeries(new RunPeriods(facts));
-    var gateways = new GatewayAudit(facts, violations, latency);
     var deliveries = new DeliveryAudit(facts, violations);
-    var feed = new FeedAudit(facts, violations, gateways, deliveries, latency, sample);
-    var probabilities = new ProbabilityCheck(facts.gateways().size(), violations);
+    for (int index = 0; index < JoinShard.SHARD_COUNT; index++) {
+      shards.add(new JoinShard(index, facts, violations, deliveries.hasHealthyParticipants()));
+    }
+    JoinShard mergeTarget = shards.getFirst();
     audits =
-        new ReportAssembler(facts, violations, gateways, deliveries, feed, probabilities, latency);
-    joinThread.start();
+        new ReportAssembler(
+            facts,
+            violations,
+            mergeTarget.getGateways(),
+            deliveries,
+            new FeedAudit(facts, violations, deliveries, sample),
+            new ProbabilityCheck(facts.gateways().size(), violations),
+            mergeTarget.getClocks(),
+            mergeTarget.getLatency());
+    feedThread.start();
     probabilityThread.start();
     createThread("checker-memory", this::runReserve).start();
   }
 
   @Override
   public GatewayRecorder createGatewayRecorder() {
-    var queue = new GatewayEventQueue();
-    gatewayQueues.add(queue);
-    return queue;
+    return new ShardedGatewayRecorder(shards);
   }
 
   @Override
@@ -81,7 +95,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   /** Processes the remaining events. Call once, after every recording thread has been joined. */
   public Report finish() throws IOException {
-    gatewayQueues.forEach(GatewayEventQueue::flush);
+    getGatewayQueues().forEach(GatewayEventQueue::flush);
     deliveryQueues.forEach(DeliveryEventQueue::flush);
     isInputComplete = true;
     awaitThreads();
@@ -90,8 +104,10 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     if (cause != null) {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
-    audits.feed().finishAudit();
-    return audits.assembleReport();
+    shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
+    audits.gateways().finish();
+    audits.feed().finish();
+    return audits.assemble();
   }
 
   @Override
@@ -101,65 +117,94 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     sampleOutput.close();
   }
 
-  private void runJoin() {
-    int stalledCycleCount = 0;
+  /** While the shards join one window, this thread checks the previous one and fills it again. */
+  private void runFeed() {
+    var joining = new FeedWindow(audits.facts().gateways().size());
+    var other = new FeedWindow(audits.facts().gateways().size());
+    int idleCycleCount = 0;
     while (!isStopped) {
       boolean wasInputComplete = isInputComplete;
-      stalledCycleCount = followFeed() ? 0 : stalledCycleCount + 1;
-      boolean isDrained = true;
-      if (wasInputComplete || stalledCycleCount > MAX_STALLED_CYCLES || feedQueue.isHalfFull()) {
-        isDrained = processStalledFeed(wasInputComplete);
+      idleCycleCount = joining.isEmpty() ? idleCycleCount + 1 : 0;
+      boolean isLastCycle = wasInputComplete && joining.isEmpty() && !feedQueue.hasBatch();
+      // Gateway events are read without a batch only when the feed has stalled or ended.
+      List<CompletableFuture<Boolean>> joins =
+          joining.isEmpty() && idleCycleCount <= MAX_STALLED_CYCLES && !isLastCycle
+              ? List.of()
+              : startJoins(joining, wasInputComplete);
+      audits.feed().checkWindow(other);
+      fillWindow(other, wasInputComplete);
+      while (!awaitJoins(joins) && !isStopped) {
+        drainDeliveries();
+        parkUnlessUrgent(isInputComplete);
+        joins = startJoins(joining, isInputComplete);
       }
-      if (isDrained && wasInputComplete && !feedQueue.hasBatch()) {
+      if (isLastCycle) {
         break;
-      } else if (isDrained && !wasInputComplete && !feedQueue.isHalfFull()) {
-        LockSupport.parkNanos(IDLE_PARK_NS);
+      } else if (!feedQueue.hasBatch() || !audits.feed().isDelivered(feedQueue.getBatch())) {
+        parkUnlessUrgent(wasInputComplete);
       }
+      FeedWindow filled = other;
+      other = joining;
+      joining = filled;
     }
-    isJoinComplete = true;
+    isFeedComplete = true;
   }
 
-  /**
-   * Processes the batches whose events are recorded, and returns whether there was one. Gateway
-   * events are read only as far as a batch needs them, so that its orders are still in the cache.
-   */
-  private boolean followFeed() {
-    boolean hasProgressed = false;
-    long lookaheadNs = 0;
-    while (!isStopped && lookaheadNs < MAX_LOOKAHEAD_NS && feedQueue.hasBatch()) {
-      if (processBatch(false)) {
-        hasProgressed = true;
-        lookaheadNs = 0;
-      } else if (audits.feed().isWaitingForOrder()) {
-        lookaheadNs += LOOKAHEAD_STEP_NS + lookaheadNs / 4;
-        drainGateways(Integer.MAX_VALUE, audits.feed().getLastOrderTimeNs() + lookaheadNs);
-      } else if (drainDeliveries() == 0 || audits.deliveries().isOverloaded()) {
+  /** Waiting for missing events ends with the input, or before the feed's producer would block. */
+  private boolean isUrgent(boolean wasInputComplete) {
+    return wasInputComplete || feedQueue.isHalfFull() || audits.deliveries().isOverloaded();
+  }
+
+  private void parkUnlessUrgent(boolean wasInputComplete) {
+    if (!isUrgent(wasInputComplete)) {
+      LockSupport.parkNanos(IDLE_PARK_NS);
+    }
+  }
+
+  private List<CompletableFuture<Boolean>> startJoins(FeedWindow window, boolean wasInputComplete) {
+    boolean isFinal = isUrgent(wasInputComplete);
+    return shards.stream()
+        .map(shard -> supplyAsync(() -> shard.joinWindow(window, isFinal), shardExecutor))
+        .toList();
+  }
+
+  /** Waits for every shard, and returns whether all of them have completed their window. */
+  private static boolean awaitJoins(List<CompletableFuture<Boolean>> joins) {
+    return joins.stream().map(CompletableFuture::join).reduce(true, Boolean::logicalAnd);
+  }
+
+  /** Replaces the window's batches with those that follow and have their deliveries. */
+  private void fillWindow(FeedWindow window, boolean wasInputComplete) {
+    window.clear();
+    while (feedQueue.hasBatch() && window.hasCapacityFor(feedQueue.getBatch())) {
+      BatchView batch = feedQueue.getBatch();
+      if (!awaitDeliveries(batch) && !isUrgent(wasInputComplete)) {
         break;
       }
+      audits.feed().addBatch(batch, feedQueue.getDigest(), window);
+      int lengthWithoutPayloads = batch.getFirstPayloadOffset() - batch.getOffset();
+      probabilityQueue.onBatch(batch.getBuffer(), batch.getOffset(), lengthWithoutPayloads, 0);
+      feedQueue.removeBatch();
     }
-    return hasProgressed;
+    window.groupByGateway();
+    boolean hasEvents = !feedQueue.hasBatch();
+    while (hasEvents) {
+      hasEvents = drainDeliveries() == MAX_EVENTS_PER_DRAIN && wasInputComplete;
+    }
   }
 
-  /** Reads events regardless of the feed, and returns true if none was left. */
-  private boolean processStalledFeed(boolean wasInputComplete) {
-    int eventCount = drainGateways(MAX_EVENTS_PER_DRAIN, Long.MAX_VALUE);
-    boolean isDrained = Math.max(eventCount, drainDeliveries()) < MAX_EVENTS_PER_DRAIN;
-    // Waiting for missing events ends with the input, or before the feed's producer would block.
-    if (isDrained
-        && feedQueue.hasBatch()
-        && (wasInputComplete || feedQueue.isHalfFull() || audits.deliveries().isOverloaded())) {
-      processBatch(true);
+  /** Reads deliveries until {@code batch} has all of its own, and returns false if none is left. */
+  private boolean awaitDeliveries(BatchView batch) {
+    while (!audits.feed().isDelivered(batch)) {
+      if (drainDeliveries() < MAX_EVENTS_PER_DRAIN) {
+        return audits.feed().isDelivered(batch);
+      }
     }
-    return isDrained;
+    return true;
   }
 
-  /** Returns the largest number of events read from one queue. */
-  private int drainGateways(int maxEventCount, long maxTimeNs) {
-    int eventCount = 0;
-    for (GatewayEventQueue queue : gatewayQueues) {
-      eventCount = Math.max(eventCount, queue.drainTo(audits.gateways(), maxEventCount, maxTimeNs));
-    }
-    return eventCount;
+  private Stream<GatewayEventQueue> getGatewayQueues() {
+    return shards.stream().flatMap(shard -> shard.getQueues().stream());
   }
 
   /** Returns the largest number of events read from one queue. */
@@ -171,24 +216,13 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     return eventCount;
   }
 
-  private boolean processBatch(boolean isFinal) {
-    BatchView batch = feedQueue.getBatch();
-    if (!audits.feed().processBatch(batch, feedQueue.getDigest(), isFinal)) {
-      return false;
-    }
-    int lengthWithoutPayloads = batch.getFirstPayloadOffset() - batch.getOffset();
-    probabilityQueue.onBatch(batch.getBuffer(), batch.getOffset(), lengthWithoutPayloads, 0);
-    feedQueue.removeBatch();
-    return true;
-  }
-
   private void runProbabilities() {
     while (!isStopped) {
-      boolean wasJoinComplete = isJoinComplete;
+      boolean wasFeedComplete = isFeedComplete;
       if (probabilityQueue.hasBatch()) {
         audits.probabilities().checkBatch(probabilityQueue.getBatch());
         probabilityQueue.removeBatch();
-      } else if (wasJoinComplete) {
+      } else if (wasFeedComplete) {
         return;
       } else {
         LockSupport.parkNanos(5 * IDLE_PARK_NS);
@@ -198,7 +232,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   private void runReserve() {
     while (!isStopped && !isInputComplete) {
-      gatewayQueues.forEach(queue -> queue.getQueue().fillReserve());
+      getGatewayQueues().forEach(queue -> queue.getQueue().fillReserve());
       deliveryQueues.forEach(queue -> queue.getQueue().fillReserve());
       feedQueue.getQueue().fillReserve();
       LockSupport.parkNanos(5 * IDLE_PARK_NS);
@@ -207,7 +241,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   private void stop() {
     isStopped = true;
-    gatewayQueues.forEach(queue -> queue.getQueue().abandon());
+    getGatewayQueues().forEach(queue -> queue.getQueue().abandon());
     deliveryQueues.forEach(queue -> queue.getQueue().abandon());
     feedQueue.getQueue().abandon();
     probabilityQueue.getQueue().abandon();
@@ -215,13 +249,14 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   private void awaitThreads() {
     try {
-      joinThread.join();
+      feedThread.join();
       probabilityThread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       failure.compareAndSet(null, e);
       stop();
     }
+    shardExecutor.shutdown();
   }
 
   private Thread createThread(String name, Runnable body) {

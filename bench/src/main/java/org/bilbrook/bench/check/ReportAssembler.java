@@ -12,6 +12,7 @@ record ReportAssembler(
     DeliveryAudit deliveries,
     FeedAudit feed,
     ProbabilityCheck probabilities,
+    ClockStatistics clocks,
     DurationSeries latency) {
 
   Report assembleReport() {
@@ -60,8 +61,8 @@ record ReportAssembler(
             feed.getRaces().getWinRatios(),
             feed.getCalibration().getBins(),
             leadsUs,
-            feed.getClocks().getMeanErrors(),
-            feed.getClocks().getTraces(gateways)));
+            clocks.getMeanErrors(),
+            clocks.getTraces(gateways)));
   }
 
   private Report.Fairness summarizeFairness() {
@@ -85,8 +86,8 @@ record ReportAssembler(
         Ratios.findMax(degradedRatios),
         feed.getCalibration().getError(),
         feed.getMaxThreshold(),
-        feed.getClocks().getBoundRatio(50),
-        feed.getClocks().getBoundRatio(99),
+        clocks.getBoundRatio(50),
+        clocks.getBoundRatio(99),
         races.getPairCount());
   }
 
