@@ -56,19 +56,28 @@ public final class BatchWriter {
       DirectBuffer payload,
       int sourceOffset,
       int payloadLength) {
-    buffer.putShort(recordOffset, (short) gatewayId, LITTLE_ENDIAN);
-    buffer.putShort(
-        recordOffset + BatchView.RECORD_PAYLOAD_LENGTH_OFFSET,
-        (short) payloadLength,
-        LITTLE_ENDIAN);
-    buffer.putInt(
-        recordOffset + BatchView.RECORD_TIME_OFFSET,
-        Math.toIntExact(correctedTimeNs - baseTimeNs),
+    buffer.putBytes(payloadOffset, payload, sourceOffset, payloadLength);
+    addRecordHeader(gatewayId, correctedTimeNs, declaredBoundNs, payloadLength);
+  }
+
+  /** Adds the next record without its payload, which the caller copies. */
+  public void addRecordHeader(
+      int gatewayId, long correctedTimeNs, int declaredBoundNs, int payloadLength) {
+    long timeOffsetNs = Math.toIntExact(correctedTimeNs - baseTimeNs);
+    buffer.putLong(
+        recordOffset,
+        timeOffsetNs << (Byte.SIZE * BatchView.RECORD_TIME_OFFSET)
+            | (long) payloadLength << (Byte.SIZE * BatchView.RECORD_PAYLOAD_LENGTH_OFFSET)
+            | gatewayId,
         LITTLE_ENDIAN);
     buffer.putInt(recordOffset + BatchView.RECORD_BOUND_OFFSET, declaredBoundNs, LITTLE_ENDIAN);
-    buffer.putBytes(payloadOffset, payload, sourceOffset, payloadLength);
     recordOffset += BatchView.RECORD_LENGTH;
     payloadOffset += payloadLength;
+  }
+
+  /** Returns the offset of the next record's payload. */
+  public int getPayloadOffset() {
+    return payloadOffset;
   }
 
   /** Returns the length of the batch once all of its records are added. */

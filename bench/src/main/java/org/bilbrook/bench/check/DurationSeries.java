@@ -33,7 +33,7 @@ final class DurationSeries {
     return Math.clamp(durationNs, 0, INFINITE_NS);
   }
 
-  static Report.Percentiles summarize(Histogram histogram) {
+  static Report.Percentiles summarizeDurations(Histogram histogram) {
     return new Report.Percentiles(
         getPercentileUs(histogram, 50),
         getPercentileUs(histogram, 99),
@@ -42,13 +42,13 @@ final class DurationSeries {
   }
 
   /** Records {@code endNs - startNs}. */
-  void record(long startNs, long endNs) {
-    record(startNs, endNs, endNs - startNs);
+  void recordDuration(long startNs, long endNs) {
+    recordDuration(startNs, endNs, endNs - startNs);
   }
 
   /** Records an infinite duration for something that started and failed at the given times. */
   void recordInfinite(long startNs, long failureTimeNs) {
-    record(startNs, failureTimeNs, INFINITE_NS);
+    recordDuration(startNs, failureTimeNs, INFINITE_NS);
   }
 
   void addSeries(DurationSeries other) {
@@ -57,8 +57,8 @@ final class DurationSeries {
     addSeconds(faultedBySecond, other.faultedBySecond);
   }
 
-  Report.Percentiles summarize() {
-    return summarize(total);
+  Report.Percentiles summarizeDurations() {
+    return summarizeDurations(total);
   }
 
   @Nullable Double getWorstSecondP99Us() {
@@ -81,12 +81,12 @@ final class DurationSeries {
       if (faultedBySecond[i] != null) {
         merged.add(faultedBySecond[i]);
       }
-      seconds.add(summarize(merged));
+      seconds.add(summarizeDurations(merged));
     }
     return seconds;
   }
 
-  private void record(long startNs, long endNs, long durationNs) {
+  private void recordDuration(long startNs, long endNs, long durationNs) {
     if (!periods.isMeasured(startNs)) {
       return;
     }

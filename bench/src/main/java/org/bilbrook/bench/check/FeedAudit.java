@@ -80,9 +80,9 @@ final class FeedAudit {
   }
 
   /** Completes the audits of the feed and the deliveries once every event is processed. */
-  void finish() {
-    races.finish();
-    deliveries.finish(firstSequence, nextSequence);
+  void finishAudit() {
+    races.finishRaces();
+    deliveries.finishAudit(firstSequence, nextSequence);
   }
 
   TrueTimeCheck getTrueTime() {
@@ -123,7 +123,7 @@ final class FeedAudit {
     if (firstSequence == Long.MAX_VALUE) {
       firstSequence = batch.getFirstSequence();
     } else if (batchNumber != nextBatchNumber || batch.getFirstSequence() != nextSequence) {
-      violations.add(
+      violations.addViolation(
           Violation.GAP,
           "the feed has batch %d at sequence %d, expected batch %d at sequence %d",
           batchNumber,
@@ -164,10 +164,7 @@ final class FeedAudit {
     long oldestOrderNs = Long.MAX_VALUE;
     long newestOrderNs = Long.MIN_VALUE;
     for (int index = firstIndex; index < batch.endIndex(); index++) {
-      window.readRecord(index, order);
-      if (order.gatewayId >= isHealthy.length) {
-        violations.addUnmatchedOrder(order);
-      } else if (window.readResult(index, order)) {
+      if (window.readOrder(index, order)) {
         oldestOrderNs = Math.min(oldestOrderNs, order.trueTimeNs);
         newestOrderNs = Math.max(newestOrderNs, order.trueTimeNs);
         checkOrder();
@@ -188,14 +185,14 @@ final class FeedAudit {
   private void checkOrder() {
     order.isHealthy = isHealthy[order.gatewayId];
     order.penaltyNs = penaltiesNs[order.gatewayId];
-    trueTime.check(order);
+    trueTime.checkOrder(order);
     boolean isBaseLoad = order.raceId == GatewayRecorder.NO_RACE;
-    boolean isInMeasuredRace = !isBaseLoad && races.record(order);
+    boolean isInMeasuredRace = !isBaseLoad && races.recordOrder(order);
     if (sample != null) {
-      sample.write(order, isInMeasuredRace);
+      sample.writeSample(order, isInMeasuredRace);
     }
     if (isBaseLoad && order.isHealthy && periods.isMeasured(order.trueTimeNs)) {
-      calibration.record(order);
+      calibration.recordOrder(order);
     }
   }
 }

@@ -1,5 +1,10 @@
 package org.bilbrook.bench.check;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -14,6 +19,8 @@ final class JoinShard {
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
 
   private final List<GatewayEventQueue> queues = new CopyOnWriteArrayList<>();
+  private final ExecutorService executor;
+  private final int shardIndex;
   private final RunPeriods periods;
   private final ViolationLog violations;
   private final int[] gatewayIds;
@@ -23,9 +30,24 @@ final class JoinShard {
   private final GatewayAudit gateways;
   private final ClockStatistics clocks;
 
+  // This thread's copy of the window in progress. Its indexes are grouped by gateway, so that each
+  // ledger is read sequentially; the last group is for identifiers that no gateway has.
+  private final OrderStream orders = new OrderStream();
+  private final UnsafeBuffer payloads = new UnsafeBuffer(new byte[FeedWindow.MAX_PAYLOADS_LENGTH]);
+  private final int[] groupedIndexes = new int[FeedWindow.MAX_ORDER_COUNT];
+  private final int[] groupCursors;
+  private final int[] groupEnds;
+  private List<FeedWindow.Batch> batches = List.of();
+
   JoinShard(
       int shardIndex, RunFacts facts, ViolationLog violations, boolean hasHealthyParticipants) {
+    this.shardIndex = shardIndex;
     this.violations = violations;
+    executor =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("checker-join-" + shardIndex).daemon().factory());
+    groupCursors = new int[facts.gateways().size() + 1];
+    groupEnds = new int[groupCursors.length];
     this.hasHealthyParticipants = hasHealthyParticipants;
     periods = new RunPeriods(facts);
     isHealthy = new boolean[facts.gateways().size()];
@@ -78,22 +100,60 @@ final class JoinShard {
   }
 
   /**
-   * Continues with {@code window}. Returns false if it needs events that are not recorded yet; the
-   * caller then passes the same window again. An empty window reads all recorded events.
+   * Starts to join {@code window} on the shard's thread. The result is false if that needs events
+   * that are not recorded yet; the caller then resumes it. An empty window reads all events.
    *
+   * @param isResumed true if the previous call had the same batches
    * @param isFinal true to treat missing events as missing for good
    */
-  boolean joinWindow(FeedWindow window, boolean isFinal) {
-    var order = new SequencedOrder();
-    // Reading only as far as the window needs leaves the ledgers' records in the cache.
-    long deliveryNs =
-        window.isEmpty() ? RunFacts.NEVER : window.getBatches().getLast().lastDeliveryNs();
-    if (deliveryNs != RunFacts.NEVER) {
-      drainEvents(Integer.MAX_VALUE, deliveryNs);
+  CompletableFuture<Boolean> startJoin(FeedWindow window, boolean isResumed, boolean isFinal) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (!isResumed) {
+            loadWindow(window);
+          }
+          boolean isComplete = joinWindow(isFinal);
+          window.getStream(shardIndex).copyResultsFrom(orders);
+          return isComplete;
+        },
+        executor);
+  }
+
+  void stopThread() {
+    executor.shutdown();
+  }
+
+  private void loadWindow(FeedWindow window) {
+    batches = List.copyOf(window.getBatches());
+    orders.copyRecordsFrom(window.getStream(shardIndex));
+    window.copyPayloadsTo(payloads);
+    Arrays.fill(groupEnds, 0);
+    for (int index = 0; index < orders.getOrderCount(); index++) {
+      groupEnds[getGroup(index)]++;
     }
-    while (window.isEmpty() || !joinOrders(window, order, false)) {
+    int start = 0;
+    for (int group = 0; group < groupEnds.length; group++) {
+      groupCursors[group] = start;
+      start += groupEnds[group];
+      groupEnds[group] = groupCursors[group];
+    }
+    for (int index = 0; index < orders.getOrderCount(); index++) {
+      groupedIndexes[groupEnds[getGroup(index)]++] = index;
+    }
+    // Reading only as far as the window needs leaves the ledgers' records in the cache.
+    if (!batches.isEmpty() && batches.getLast().lastDeliveryNs() != RunFacts.NEVER) {
+      drainEvents(Integer.MAX_VALUE, batches.getLast().lastDeliveryNs());
+    }
+  }
+
+  private int getGroup(int index) {
+    return Math.min(orders.getGatewayId(index), isHealthy.length);
+  }
+
+  private boolean joinWindow(boolean isFinal) {
+    while (batches.isEmpty() || !joinOrders(false)) {
       if (drainEvents(MAX_EVENTS_PER_DRAIN, Long.MAX_VALUE) < MAX_EVENTS_PER_DRAIN) {
-        return joinOrders(window, order, isFinal);
+        return joinOrders(isFinal);
       }
     }
     return true;
@@ -108,39 +168,42 @@ final class JoinShard {
     return eventCount;
   }
 
-  private boolean joinOrders(FeedWindow window, SequencedOrder order, boolean isFinal) {
+  private boolean joinOrders(boolean isFinal) {
+    var order = new SequencedOrder();
     boolean isComplete = true;
-    for (int gatewayId : gatewayIds) {
-      OrderLedger ledger = gateways.getLedger(gatewayId);
-      int slot = window.getNextSlot(gatewayId);
-      int endSlot = window.getEndSlot(gatewayId);
-      while (slot < endSlot && joinOrder(window, slot, ledger, order, isFinal)) {
-        slot++;
+    for (int group = 0; group < groupEnds.length; group++) {
+      int cursor = groupCursors[group];
+      while (cursor < groupEnds[group] && joinOrder(groupedIndexes[cursor], order, isFinal)) {
+        cursor++;
       }
-      window.setNextSlot(gatewayId, slot);
-      isComplete &= slot == endSlot;
+      groupCursors[group] = cursor;
+      isComplete &= cursor == groupEnds[group];
     }
     return isComplete;
   }
 
-  private boolean joinOrder(
-      FeedWindow window, int slot, OrderLedger ledger, SequencedOrder order, boolean isFinal) {
-    FeedWindow.Batch batch = window.readSlot(slot, order);
+  private boolean joinOrder(int index, SequencedOrder order, boolean isFinal) {
+    FeedWindow.Batch batch = batches.get(orders.readRecord(index, order));
     order.earliestAcknowledgementNs = batch.earliestAcknowledgementNs();
-    long gatewaySequence = ledger.findOrder(order, window.getPayloads(), isFinal);
-    if (gatewaySequence == OrderLedger.NOT_FOUND) {
-      if (isFinal) {
-        violations.addUnmatchedOrder(order);
-        window.writeEmptyResult(slot);
+    orders.writeEmptyResult(index);
+    if (order.gatewayId < isHealthy.length) {
+      OrderLedger ledger = gateways.getLedger(order.gatewayId);
+      long gatewaySequence = ledger.findOrder(order, payloads, isFinal);
+      if (gatewaySequence != OrderLedger.NOT_FOUND) {
+        if (ledger.addFeedRecord(gatewaySequence, order, payloads)) {
+          orders.writeResult(index, order);
+          recordOrder(order, batch.lastDeliveryNs());
+        }
+        return true;
+      } else if (!isFinal) {
+        return false;
       }
-      return isFinal;
     }
-    if (ledger.addFeedRecord(gatewaySequence, order, window.getPayloads())) {
-      window.writeResult(slot, order);
-      recordOrder(order, batch.lastDeliveryNs());
-    } else {
-      window.writeEmptyResult(slot);
-    }
+    violations.addViolation(
+        Violation.DUPLICATED,
+        "sequence %d matches no recent order of gateway %d",
+        order.sequence,
+        order.gatewayId);
     return true;
   }
 
@@ -149,11 +212,11 @@ final class JoinShard {
       return;
     }
     if (lastDeliveryNs != RunFacts.NEVER) {
-      latency.record(order.trueTimeNs, lastDeliveryNs);
+      latency.recordDuration(order.trueTimeNs, lastDeliveryNs);
     } else if (hasHealthyParticipants) {
       latency.recordInfinite(order.trueTimeNs, order.trueTimeNs);
     }
     order.isHealthy = isHealthy[order.gatewayId];
-    clocks.record(order);
+    clocks.recordOrder(order);
   }
 }

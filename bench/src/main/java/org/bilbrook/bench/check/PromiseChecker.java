@@ -39,9 +39,6 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Writer sampleOutput;
   private final ReportAssembler audits;
-  private final ExecutorService shardExecutor =
-      Executors.newFixedThreadPool(
-          JoinShard.SHARD_COUNT, Thread.ofPlatform().name("checker-join-", 0).daemon().factory());
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
   private volatile boolean isInputComplete;
@@ -105,9 +102,9 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
     shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
-    audits.gateways().finish();
-    audits.feed().finish();
-    return audits.assemble();
+    audits.gateways().finishAudit();
+    audits.feed().finishAudit();
+    return audits.assembleReport();
   }
 
   @Override
@@ -119,8 +116,8 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   /** While the shards join one window, this thread checks the previous one and fills it again. */
   private void runFeed() {
-    var joining = new FeedWindow(audits.facts().gateways().size());
-    var other = new FeedWindow(audits.facts().gateways().size());
+    var joining = new FeedWindow();
+    var other = new FeedWindow();
     int idleCycleCount = 0;
     while (!isStopped) {
       boolean wasInputComplete = isInputComplete;
@@ -130,13 +127,13 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       List<CompletableFuture<Boolean>> joins =
           joining.isEmpty() && idleCycleCount <= MAX_STALLED_CYCLES && !isLastCycle
               ? List.of()
-              : startJoins(joining, wasInputComplete);
+              : startJoins(joining, false, wasInputComplete);
       audits.feed().checkWindow(other);
       fillWindow(other, wasInputComplete);
       while (!awaitJoins(joins) && !isStopped) {
         drainDeliveries();
         parkUnlessUrgent(isInputComplete);
-        joins = startJoins(joining, isInputComplete);
+        joins = startJoins(joining, true, isInputComplete);
       }
       if (isLastCycle) {
         break;
@@ -161,10 +158,10 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     }
   }
 
-  private List<CompletableFuture<Boolean>> startJoins(FeedWindow window, boolean wasInputComplete) {
+  private List<CompletableFuture<Boolean>> startJoins(FeedWindow window, boolean isResumed, boolean wasInputComplete) {
     boolean isFinal = isUrgent(wasInputComplete);
     return shards.stream()
-        .map(shard -> supplyAsync(() -> shard.joinWindow(window, isFinal), shardExecutor))
+        .map(shard -> shard.startJoin(window, isResumed, isFinal))
         .toList();
   }
 
@@ -186,7 +183,6 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       probabilityQueue.onBatch(batch.getBuffer(), batch.getOffset(), lengthWithoutPayloads, 0);
       feedQueue.removeBatch();
     }
-    window.groupByGateway();
     boolean hasEvents = !feedQueue.hasBatch();
     while (hasEvents) {
       hasEvents = drainDeliveries() == MAX_EVENTS_PER_DRAIN && wasInputComplete;
@@ -256,7 +252,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       failure.compareAndSet(null, e);
       stop();
     }
-    shardExecutor.shutdown();
+    shards.forEach(JoinShard::stopThread);
   }
 
   private Thread createThread(String name, Runnable body) {

@@ -18,15 +18,6 @@ final class ViolationLog {
     addAll(violation, 1, format, arguments);
   }
 
-  /** Reports a record of the feed that has no submission. */
-  void addUnmatchedOrder(SequencedOrder order) {
-    add(
-        Violation.DUPLICATED,
-        "sequence %d matches no recent order of gateway %d",
-        order.sequence,
-        order.gatewayId);
-  }
-
   synchronized void addAll(Violation violation, long count, String format, Object... arguments) {
     counts.merge(violation, count, Long::sum);
     List<String> descriptions =

@@ -81,7 +81,7 @@ public final class BatchOrderer {
   }
 
   /**
-   * Marks the entries that tie with their sorted predecessor or pass it. No branch and no store
+   * Marks the entries that tie with their sorted predecessor or may pass it. No branch and no store
    * address depends on a margin, so that the cache misses in the margin table overlap.
    */
   private void findCandidates(long[] entries, int count, PreparedModel model) {
@@ -90,8 +90,8 @@ public final class BatchOrderer {
       int end = Math.min(count, first + Long.SIZE);
       for (int index = Math.max(1, first); index < end; index++) {
         long gapNs = getKeyOffsetNs(entries[index]) - getKeyOffsetNs(entries[index - 1]);
-        int marginNs =
-            model.getMarginNs(getGatewayId(entries[index - 1]), getGatewayId(entries[index]));
+        long marginNs =
+            model.getMarginLimitNs(getGatewayId(entries[index - 1]), getGatewayId(entries[index]));
         mask |= ((gapNs - 1) | (gapNs - marginNs)) >>> (Long.SIZE - 1) << (index - first);
       }
       candidateMasks[first / Long.SIZE] = mask;

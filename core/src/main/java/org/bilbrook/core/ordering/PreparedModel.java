@@ -22,6 +22,9 @@ public final class PreparedModel {
   /** A median that is an integer up to rounding error is an even pair, which is not swapped. */
   private static final double MARGIN_TOLERANCE_NS = 0.01;
 
+  private static final int COARSE_MARGIN_SHIFT = 3;
+  private static final int UNLIMITED_COARSE_MARGIN = 0xff;
+
   private final Model model;
   private final MedianTable medianTable;
   private final int entryCount;
@@ -35,6 +38,9 @@ public final class PreparedModel {
 
   /** At {@code later * entryCount + earlier}: the key gap below which the later key goes first. */
   private final int[] marginsNs;
+
+  /** The margins rounded up to units of 8 ns, in a table that fits the processor's cache. */
+  private final byte[] coarseMargins;
 
   /** The median of each entry's residual. */
   private final int[] locationsNs;
@@ -56,6 +62,11 @@ public final class PreparedModel {
     marginsNs = new int[entryCount * entryCount];
     locationsNs = entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray();
     int[] boundsNs = fillMargins();
+    coarseMargins = new byte[marginsNs.length];
+    for (int i = 0; i < marginsNs.length; i++) {
+      int units = ((Math.max(0, marginsNs[i]) - 1) >> COARSE_MARGIN_SHIFT) + 1;
+      coarseMargins[i] = (byte) Math.min(UNLIMITED_COARSE_MARGIN, units);
+    }
     Arrays.setAll(shapeOffsetsNs, gatewayId -> model.getEntry(gatewayId).getShapeOffsetNs());
     Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
     Arrays.setAll(movementBoundsNs, gatewayId -> boundsNs[indexByGateway[gatewayId]]);
@@ -113,13 +124,24 @@ public final class PreparedModel {
    * {@code earlierGatewayId} whose key is lower by {@code keyGapNs}, which is not negative.
    */
   public boolean isLaterKeyLikelierFirst(int earlierGatewayId, int laterGatewayId, long keyGapNs) {
-    return keyGapNs < getMarginNs(earlierGatewayId, laterGatewayId);
+    return keyGapNs < getMarginLimitNs(earlierGatewayId, laterGatewayId)
+        && keyGapNs < getMarginNs(earlierGatewayId, laterGatewayId);
   }
 
   /** Returns the key gap below which the later key is the likelier first; may be negative. */
   int getMarginNs(int earlierGatewayId, int laterGatewayId) {
-    return marginsNs[
-        indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId]];
+    return marginsNs[getPairIndex(earlierGatewayId, laterGatewayId)];
+  }
+
+  /** Returns an upper limit on {@link #getMarginNs}, without a branch and at a lower cost. */
+  long getMarginLimitNs(int earlierGatewayId, int laterGatewayId) {
+    long units = coarseMargins[getPairIndex(earlierGatewayId, laterGatewayId)] & 0xff;
+    // Only UNLIMITED_COARSE_MARGIN carries into the ninth bit.
+    return units << COARSE_MARGIN_SHIFT | ((units + 1) >> Byte.SIZE) << Integer.SIZE;
+  }
+
+  private int getPairIndex(int earlierGatewayId, int laterGatewayId) {
+    return indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId];
   }
 
   /**

@@ -23,7 +23,6 @@ final class GatewayQueue {
   private final int gatewayId;
   private @Nullable Run firstRun;
   private @Nullable Run lastRun;
-  private @Nullable Run currentRun;
   private long nextInputSequence;
   private long nextOutcomeSequence;
   private long confirmedSequence;
@@ -123,50 +122,32 @@ final class GatewayQueue {
   }
 
   /**
-   * Prepares for a batch.
+   * Prepares for a batch, and returns how many of its records are this gateway's.
    *
    * @param movementNs how far the ordering may move this gateway's times
    * @param indexOffset where this gateway's part of the batch indexes starts
    */
-  void startBatch(long movementNs, int indexOffset) {
+  int startBatch(BatchAssembler assembler, long movementNs, int indexOffset) {
     declaredBoundNs = Math.clamp(maxBoundNs + movementNs, 0, Integer.MAX_VALUE);
     firstIndexOffset = indexOffset;
-    currentRun = firstRun;
+    takenCount = assembler.startGroup(gatewayId, indexOffset, declaredBoundNs);
+    return takenCount;
   }
 
-  /** Moves the head order into the batch at {@code batchIndex}, and returns its stamp. */
-  long takeOrder(
-      RunBuffer runs,
-      BatchWriter batch,
-      short[] batchIndexes,
-      int batchIndex,
-      long correctedTimeNs) {
-    Run run = requireNonNull(currentRun);
-    while (run.queuedCount == 0) {
-      run = requireNonNull(run.next);
-      currentRun = run;
-    }
-    run.queuedCount--;
-    batchIndexes[firstIndexOffset + takenCount++] = (short) batchIndex;
-    DirectBuffer buffer = runs.getRecords();
-    int offset = runs.getRecordOffset(run);
-    int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
-    batch.addRecord(
-        gatewayId,
-        correctedTimeNs,
-        declaredBoundNs,
-        buffer,
-        offset + OrderRecord.HEADER_LENGTH,
-        payloadLength);
-    run.recordPosition += OrderRecord.HEADER_LENGTH + payloadLength;
-    return run.baseStampNs + OrderRecord.getTimeOffsetNs(buffer, offset);
-  }
-
-  /** Moves the head result into the batch at {@code batchIndex}. */
-  void takeResult(
-      RunBuffer runs, BatchWriter batch, short[] batchIndexes, int batchIndex, long baseTimeNs) {
+  /** Acknowledges this batch's records as results, which have no bound. */
+  void clearDeclaredBound() {
     declaredBoundNs = 0;
-    takeOrder(runs, batch, batchIndexes, batchIndex, baseTimeNs);
+  }
+
+  /** Moves the head records into the batch. */
+  void takeRecords(BatchAssembler assembler, RunBuffer runs) {
+    Run run = firstRun;
+    for (int doneCount = 0; doneCount < takenCount; run = run.next) {
+      int count = Math.min(requireNonNull(run).queuedCount, takenCount - doneCount);
+      assembler.takeRecords(runs, run, firstIndexOffset + doneCount, count);
+      doneCount += count;
+    }
+    assembler.finishGroup(gatewayId);
   }
 
   /**

@@ -38,16 +38,13 @@ final class OrderMerger {
   private static final int MAX_DISTINCT_RUN_COUNT = 8192;
 
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
-
-  private final int[] batchRecordCounts = new int[Limits.MAX_GATEWAY_COUNT];
-  private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
   private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
-  private final int[] stampOffsetsNs = new int[PendingTimes.MAX_SELECTED_COUNT];
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final RunBuffer runs = new RunBuffer();
   private final BatchOrderer orderer = new BatchOrderer();
+  private final BatchAssembler assembler = new BatchAssembler();
   private final BatchWriter batch = new BatchWriter();
   private final PendingTimes times;
   private final RandomGenerator seedSource;
@@ -193,6 +190,7 @@ final class OrderMerger {
    * Writes the next batch at {@code offset}, unless it would be empty. {@link
    * #writePrivateSections} must follow.
    *
+   * @param buffer wraps a whole byte array
    * @param closedThroughNs no source will send an order whose time is below it
    * @return the batch's length, or 0
    */
@@ -230,11 +228,12 @@ final class OrderMerger {
         resultCount);
     unpublishedModel = NO_MODEL;
     orderer.orderKeys(times.getSelectedKeys(), orderCount, model, baseTimeNs, tieSeed);
-    startQueues();
-    writeOrders(baseTimeNs);
-    for (int index = orderCount; index < recordCount; index++) {
-      queues[resultGatewayIds.pollInt()].takeResult(runs, batch, batchIndexes, index, baseTimeNs);
-    }
+    takeRecords();
+    assembler.copyPayloads(
+        runs.getRecords().byteArray(), buffer.byteArray(), batch.getPayloadOffset(), recordCount);
+    assembler.writeOrderHeaders(
+        batch, times.getSelectedKeys(), orderCount, baseTimeNs, penaltiesNs);
+    assembler.writeResultHeaders(batch, orderCount, recordCount, baseTimeNs);
     return batch.getLength();
   }
 
@@ -253,10 +252,8 @@ final class OrderMerger {
    * @return the offset after the last outcome block
    */
   int writePrivateSections(MutableDirectBuffer buffer, int offset, long firstSequence) {
-    for (int i = 0; i < orderCount; i++) {
-      buffer.putInt(offset + i * Integer.BYTES, stampOffsetsNs[i], LITTLE_ENDIAN);
-    }
-    int limit = offset + orderCount * Integer.BYTES;
+    int limit = assembler.writeStampOffsets(buffer, offset, orderCount);
+    short[] batchIndexes = assembler.getBatchIndexes();
     int refusalLimit = limit + MAX_TRAILING_REFUSAL_BYTES + recordCount * Short.BYTES;
     int queueCount = listedCount;
     listedCount = 0;
@@ -301,23 +298,28 @@ final class OrderMerger {
     }
   }
 
-  /** Lists the gateways of the batch, and gives each a consecutive part of the batch indexes. */
-  private void startQueues() {
+  /** Lists the gateways of the batch, and gives their head records their batch indexes. */
+  private void takeRecords() {
     long[] keys = times.getSelectedKeys();
     var results = resultGatewayIds.iterator();
     for (int i = 0; i < recordCount; i++) {
       int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
-      if (batchRecordCounts[gatewayId]++ == 0) {
+      if (assembler.addRecord(i, gatewayId)) {
         listQueue(queues[gatewayId]);
       }
     }
     int indexOffset = 0;
     for (int i = 0; i < listedCount; i++) {
       int gatewayId = listedGatewayIds[i];
-      queues[gatewayId].startBatch(
-          movementsNs[gatewayId] + times.getClampNs(gatewayId), indexOffset);
-      indexOffset += batchRecordCounts[gatewayId];
-      batchRecordCounts[gatewayId] = 0;
+      long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
+      indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
+    }
+    assembler.fillGroups(recordCount);
+    for (int i = 0; i < listedCount; i++) {
+      queues[listedGatewayIds[i]].takeRecords(assembler, runs);
+    }
+    for (int i = orderCount; i < recordCount; i++) {
+      queues[resultGatewayIds.pollInt()].clearDeclaredBound();
     }
   }
 
@@ -331,18 +333,6 @@ final class OrderMerger {
       }
     }
     return resultCount;
-  }
-
-  private void writeOrders(long baseTimeNs) {
-    long[] keys = times.getSelectedKeys();
-    for (int i = 0; i < orderCount; i++) {
-      int gatewayId = BatchOrderer.getGatewayId(keys[i]);
-      long correctedTimeNs =
-          baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[i]) - penaltiesNs[gatewayId];
-      long stampNs = queues[gatewayId].takeOrder(runs, batch, batchIndexes, i, correctedTimeNs);
-      stampOffsetsNs[i] =
-          Math.clamp(stampNs - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
-    }
   }
 
   private Run addAccepted(RunHeaderDecoder header, int recordsOffset, int knownCount) {

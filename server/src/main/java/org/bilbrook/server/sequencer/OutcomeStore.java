@@ -13,7 +13,7 @@ import org.bilbrook.server.sequencer.OutcomeQueue.BlockConsumer;
  * through one shared queue, and only the rest are filed by gateway.
  */
 final class OutcomeStore {
-  private static final int MAX_RECENT_LENGTH = 512 * 1024;
+  private static final int MAX_RECENT_LENGTH = 2 * 1024 * 1024;
 
   /**
    * About four million outcomes. Only a client that keeps sending without confirming can exceed it,

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.ordering.PreparedModel;
-import org.bilbrook.core.ordering.ResidualQuantiles;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Limits;
@@ -24,7 +23,7 @@ final class MergeBenchmark {
   private static final int GATEWAY_COUNT = 600;
   private static final int SLOT_NS = 500_000;
   private static final int SLOTS_PER_FRAME = 4;
-  private static final int SLOTS_PER_ROUND = 1000;
+  private static final int SLOTS_PER_ROUND = 3000;
   private static final int ROUND_COUNT = 5;
   private static final int KNOT_NOISE_NS = 300;
 
@@ -52,7 +51,7 @@ final class MergeBenchmark {
   }
 
   private PublishableModel createModel() {
-    int[] normalKnotsNs = ResidualQuantiles.computeNormalQuantiles(8000);
+    int[] normalKnotsNs = PreparedModel.createInitial().getModel().getDefaultEntry().copyKnotsNs();
     Map<Integer, GatewayModel> entries = new HashMap<>();
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       int[] knotsNs =
@@ -63,7 +62,7 @@ final class MergeBenchmark {
       entries.put(gatewayId, new GatewayModel(0, 0, 0, knotsNs));
     }
     return new PublishableModel(
-        PreparedModel.prepare(
+        PreparedModel.createInitial().prepareNext(
             new Model(500_000, new GatewayModel(0, 0, 0, normalKnotsNs), entries)));
   }
 

@@ -1,0 +1,137 @@
+package org.bilbrook.server.sequencer;
+
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.ordering.BatchOrderer;
+import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
+
+/**
+ * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
+ *
+ * <p>It makes three passes, in none of which a load waits for the previous order's: the keys are
+ * grouped by gateway, each gateway's runs are read sequentially, and the payloads are gathered in
+ * batch order. See journal/merge-layout.md.
+ */
+final class BatchAssembler {
+  private static final int SHORT_COPY_LENGTH = 48;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+  /** The batch indexes, grouped by gateway and ascending within each group. */
+  private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
+
+  // By batch index.
+  private final short[] gatewayIds = new short[Limits.MAX_BATCH_RECORD_COUNT];
+  private final long[] payloadLocations = new long[Limits.MAX_BATCH_RECORD_COUNT];
+  private final long[] stampsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
+
+  // By gateway. A count turns into the next free offset of the gateway's group.
+  private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
+
+  /** Makes a record of {@code gatewayId} the one at {@code batchIndex}; true for its first. */
+  boolean addRecord(int batchIndex, int gatewayId) {
+    gatewayIds[batchIndex] = (short) gatewayId;
+    return recordCounts[gatewayId]++ == 0;
+  }
+
+  /** Puts the group of {@code gatewayId} at {@code indexOffset}, and returns its record count. */
+  int startGroup(int gatewayId, int indexOffset, int declaredBoundNs) {
+    int recordCount = recordCounts[gatewayId];
+    recordCounts[gatewayId] = indexOffset;
+    declaredBoundsNs[gatewayId] = declaredBoundNs;
+    return recordCount;
+  }
+
+  /** Fills the groups, once every gateway's is started. */
+  void fillGroups(int recordCount) {
+    for (int batchIndex = 0; batchIndex < recordCount; batchIndex++) {
+      batchIndexes[recordCounts[gatewayIds[batchIndex]]++] = (short) batchIndex;
+    }
+  }
+
+  void finishGroup(int gatewayId) {
+    recordCounts[gatewayId] = 0;
+  }
+
+  short[] getBatchIndexes() {
+    return batchIndexes;
+  }
+
+  /** Gives the next {@code count} records of {@code run} the batch indexes at {@code indexOffset}. */
+  void takeRecords(RunBuffer runs, Run run, int indexOffset, int count) {
+    DirectBuffer records = runs.getRecords();
+    long baseStampNs = run.baseStampNs;
+    int firstOffset = runs.getRecordOffset(run);
+    int offset = firstOffset;
+    for (int i = indexOffset; i < indexOffset + count; i++) {
+      int batchIndex = batchIndexes[i];
+      int payloadLength = OrderRecord.getPayloadLength(records, offset);
+      stampsNs[batchIndex] = baseStampNs + OrderRecord.getTimeOffsetNs(records, offset);
+      offset += OrderRecord.HEADER_LENGTH;
+      payloadLocations[batchIndex] = (long) offset << Integer.SIZE | payloadLength;
+      offset += payloadLength;
+    }
+    run.recordPosition += offset - firstOffset;
+    run.queuedCount -= count;
+  }
+
+  /** Writes the orders' headers, and replaces each stamp with its distance from its time. */
+  void writeOrderHeaders(
+      BatchWriter batch, long[] keys, int orderCount, long baseTimeNs, int[] penaltiesNs) {
+    for (int batchIndex = 0; batchIndex < orderCount; batchIndex++) {
+      int gatewayId = gatewayIds[batchIndex];
+      long correctedTimeNs =
+          baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[batchIndex]) - penaltiesNs[gatewayId];
+      stampsNs[batchIndex] -= correctedTimeNs;
+      batch.addRecordHeader(
+          gatewayId,
+          correctedTimeNs,
+          declaredBoundsNs[gatewayId],
+          (int) payloadLocations[batchIndex]);
+    }
+  }
+
+  void writeResultHeaders(BatchWriter batch, int orderCount, int recordCount, long baseTimeNs) {
+    for (int batchIndex = orderCount; batchIndex < recordCount; batchIndex++) {
+      batch.addRecordHeader(
+          gatewayIds[batchIndex], baseTimeNs, 0, (int) payloadLocations[batchIndex]);
+    }
+  }
+
+  /**
+   * Gathers the payloads at {@code offset}. A short one is copied with a fixed length, which needs
+   * neither a call nor an unpredictable branch; the next payload overwrites the excess, and up to
+   * {@link #SHORT_COPY_LENGTH} bytes after the last are undefined.
+   */
+  void copyPayloads(byte[] records, byte[] target, int offset, int recordCount) {
+    int targetOffset = offset;
+    for (int batchIndex = 0; batchIndex < recordCount; batchIndex++) {
+      int sourceOffset = (int) (payloadLocations[batchIndex] >>> Integer.SIZE);
+      int length = (int) payloadLocations[batchIndex];
+      if (length <= SHORT_COPY_LENGTH && sourceOffset <= records.length - SHORT_COPY_LENGTH) {
+        for (int i = 0; i < SHORT_COPY_LENGTH; i += Long.BYTES) {
+          LONGS.set(target, targetOffset + i, (long) LONGS.get(records, sourceOffset + i));
+        }
+      } else {
+        System.arraycopy(records, sourceOffset, target, targetOffset, length);
+      }
+      targetOffset += length;
+    }
+  }
+
+  /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
+  int writeStampOffsets(MutableDirectBuffer buffer, int offset, int orderCount) {
+    for (int i = 0; i < orderCount; i++) {
+      int stampOffsetNs = Math.clamp(stampsNs[i], Integer.MIN_VALUE, Integer.MAX_VALUE);
+      buffer.putInt(offset + i * Integer.BYTES, stampOffsetNs, LITTLE_ENDIAN);
+    }
+    return offset + orderCount * Integer.BYTES;
+  }
+}
