@@ -1,5 +1,6 @@
 package org.bilbrook.server.sequencer;
 
+import java.util.Objects;
 import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -14,9 +15,9 @@ import org.bilbrook.protocol.OrderRecord;
 /**
  * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
  *
- * <p>It makes three passes, in none of which a load waits for the previous order's: the keys are
- * grouped by gateway, each gateway's runs are read sequentially, and the payloads are gathered in
- * batch order. See journal/merge-layout.md.
+ * <p>It makes three passes, in none of which a cache miss waits for the previous order's: the keys
+ * are grouped by gateway, the runs are read in arrival order, and the payloads are gathered in batch
+ * order. See journal/merge-layout.md.
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
@@ -31,8 +32,9 @@ final class BatchAssembler {
   private final long[] payloadLocations = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] stampsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
 
-  // By gateway. A count turns into the next free offset of the gateway's group.
+  // By gateway.
   private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] groupCursors = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
 
   /** Makes a record of {@code gatewayId} the one at {@code batchIndex}; true for its first. */
@@ -43,21 +45,27 @@ final class BatchAssembler {
 
   /** Puts the group of {@code gatewayId} at {@code indexOffset}, and returns its record count. */
   int startGroup(int gatewayId, int indexOffset, int declaredBoundNs) {
-    int recordCount = recordCounts[gatewayId];
-    recordCounts[gatewayId] = indexOffset;
+    groupCursors[gatewayId] = indexOffset + recordCounts[gatewayId];
     declaredBoundsNs[gatewayId] = declaredBoundNs;
-    return recordCount;
+    return recordCounts[gatewayId];
   }
 
-  /** Fills the groups, once every gateway's is started. */
-  void fillGroups(int recordCount) {
-    for (int batchIndex = 0; batchIndex < recordCount; batchIndex++) {
-      batchIndexes[recordCounts[gatewayIds[batchIndex]]++] = (short) batchIndex;
+  /** Gives each gateway's head records its batch indexes, once every group is started. */
+  void takeRecords(RunBuffer runs, int recordCount) {
+    // Filling backwards leaves each cursor at the start of its group.
+    for (int batchIndex = recordCount - 1; batchIndex >= 0; batchIndex--) {
+      batchIndexes[--groupCursors[gatewayIds[batchIndex]]] = (short) batchIndex;
     }
-  }
-
-  void finishGroup(int gatewayId) {
-    recordCounts[gatewayId] = 0;
+    for (int runIndex = 0, takenCount = 0; takenCount < recordCount; runIndex++) {
+      Run run = runs.getRun(Objects.checkIndex(runIndex, runs.getCount()));
+      int count = run.isFinished ? 0 : Math.min(run.queuedCount, recordCounts[run.gatewayId]);
+      if (count > 0) {
+        takeFromRun(runs, run, groupCursors[run.gatewayId], count);
+        groupCursors[run.gatewayId] += count;
+        recordCounts[run.gatewayId] -= count;
+        takenCount += count;
+      }
+    }
   }
 
   short[] getBatchIndexes() {
@@ -65,7 +73,7 @@ final class BatchAssembler {
   }
 
   /** Gives the next {@code count} records of {@code run} the batch indexes at {@code indexOffset}. */
-  void takeRecords(RunBuffer runs, Run run, int indexOffset, int count) {
+  private void takeFromRun(RunBuffer runs, Run run, int indexOffset, int count) {
     DirectBuffer records = runs.getRecords();
     long baseStampNs = run.baseStampNs;
     int firstOffset = runs.getRecordOffset(run);

@@ -139,17 +139,6 @@ final class GatewayQueue {
     declaredBoundNs = 0;
   }
 
-  /** Moves the head records into the batch. */
-  void takeRecords(BatchAssembler assembler, RunBuffer runs) {
-    Run run = firstRun;
-    for (int doneCount = 0; doneCount < takenCount; run = run.next) {
-      int count = Math.min(requireNonNull(run).queuedCount, takenCount - doneCount);
-      assembler.takeRecords(runs, run, firstIndexOffset + doneCount, count);
-      doneCount += count;
-    }
-    assembler.finishGroup(gatewayId);
-  }
-
   /**
    * Writes outcome blocks for the taken orders, and for the refusals that no queued order precedes.
    *

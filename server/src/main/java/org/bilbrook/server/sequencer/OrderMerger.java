@@ -52,6 +52,7 @@ final class OrderMerger {
   private byte[] unpublishedModel = NO_MODEL;
   private long modelVersion;
   private long scanNumber;
+  private int maxPayloadLength;
   private int listedCount;
   private int orderCount;
   private int recordCount;
@@ -202,7 +203,7 @@ final class OrderMerger {
       long firstSequence) {
     times.selectKeys(
         closedThroughNs - model.getMaxEarlyShiftNs(),
-        runs.getRecordBytes(),
+        maxPayloadLength,
         id -> queues[id].getMaxPayloadLength());
     orderCount = times.getSelectedCount();
     int resultCount = countFittingResults();
@@ -272,6 +273,7 @@ final class OrderMerger {
   /** Frees the finished runs, and derives bounds and retained fragments from the others. */
   private void scanRuns() {
     scanNumber++;
+    maxPayloadLength = 0;
     for (int i = 0; i < runs.getCount(); i++) {
       Run run = runs.getRun(i);
       if (run.isFinished) {
@@ -287,6 +289,7 @@ final class OrderMerger {
         continue;
       }
       queue.includeInMaxima(run);
+      maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
     }
     runs.removeFinishedRuns();
   }
@@ -314,10 +317,7 @@ final class OrderMerger {
       long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
       indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
     }
-    assembler.fillGroups(recordCount);
-    for (int i = 0; i < listedCount; i++) {
-      queues[listedGatewayIds[i]].takeRecords(assembler, runs);
-    }
+    assembler.takeRecords(runs, recordCount);
     for (int i = orderCount; i < recordCount; i++) {
       queues[resultGatewayIds.pollInt()].clearDeclaredBound();
     }
@@ -339,14 +339,15 @@ final class OrderMerger {
     DirectBuffer buffer = header.buffer();
     int gatewayId = header.gatewayId();
     int limit = recordsOffset + header.recordsLength();
-    int maxPayloadLength = validateRecords(header, recordsOffset);
+    int longestLength = validateRecords(header, recordsOffset);
     int offset = recordsOffset;
     for (int i = 0; i < knownCount; i++) {
       offset += OrderRecord.getRecordLength(buffer, offset);
     }
     Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
     runs.addRecords(buffer, offset, limit - offset);
-    run.maxPayloadLength = maxPayloadLength;
+    run.maxPayloadLength = longestLength;
+    maxPayloadLength = Math.max(maxPayloadLength, longestLength);
     run.baseStampNs = header.baseStampNs();
     run.boundNs = header.boundNs();
     if (header.kind() == RunKind.RESULTS) {

@@ -48,6 +48,11 @@ final class OutcomeQueue {
     bytes.removeBefore(visitSection(bytes.getHeadPosition(), consumer));
   }
 
+  /** Visits the blocks of the first section; the queue must not be empty. */
+  void forEachFirstSectionBlock(BlockConsumer consumer) {
+    visitSection(bytes.getHeadPosition(), consumer);
+  }
+
   void forEachBlock(BlockConsumer consumer) {
     for (long position = bytes.getHeadPosition(); position < bytes.getTailPosition(); ) {
       position = visitSection(position, consumer);

@@ -13,7 +13,10 @@ import org.bilbrook.server.sequencer.OutcomeQueue.BlockConsumer;
  * through one shared queue, and only the rest are filed by gateway.
  */
 final class OutcomeStore {
-  private static final int MAX_RECENT_LENGTH = 2 * 1024 * 1024;
+  private static final int MIN_RECENT_LENGTH = 256 * 1024;
+
+  /** Confirmations wait behind a backlog, during which filing would slow the leader further. */
+  private static final int MAX_RECENT_LENGTH = 16 * 1024 * 1024;
 
   /**
    * About four million outcomes. Only a client that keeps sending without confirming can exceed it,
@@ -29,6 +32,9 @@ final class OutcomeStore {
   private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeBlock block = new OutcomeBlock();
   private final BlockConsumer archiver = this::archiveBlock;
+  private final BlockConsumer confirmationCounter =
+      (candidate, _) -> this.confirmedExcess += isConfirmed(candidate) ? 1 : -1;
+  private int confirmedExcess;
 
   OutcomeStore() {
     Arrays.fill(nextSequences, 1);
@@ -42,7 +48,8 @@ final class OutcomeStore {
           Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());
     }
     recent.appendSection(gateBatchNumber, buffer, offset, length);
-    while (recent.getLength() > MAX_RECENT_LENGTH) {
+    while (recent.getLength() > MAX_RECENT_LENGTH
+        || (recent.getLength() > MIN_RECENT_LENGTH && isFirstSectionMostlyConfirmed())) {
       recent.removeFirstSection(archiver);
     }
   }
@@ -63,8 +70,17 @@ final class OutcomeStore {
             consumer.acceptBlock(candidate, gateBatchNumber);
           }
         };
-    olderByGateway.values().forEach(queue -> queue.forEachBlock(filter));
+    for (OutcomeQueue queue : olderByGateway.values()) {
+      removeObsoleteBlocks(queue);
+      queue.forEachBlock(filter);
+    }
     recent.forEachBlock(filter);
+  }
+
+  private boolean isFirstSectionMostlyConfirmed() {
+    confirmedExcess = 0;
+    recent.forEachFirstSectionBlock(confirmationCounter);
+    return confirmedExcess >= 0;
   }
 
   private void archiveBlock(OutcomeBlock aged, long gateBatchNumber) {
@@ -73,11 +89,15 @@ final class OutcomeStore {
     }
     OutcomeQueue queue =
         olderByGateway.computeIfAbsent(aged.getGatewayId(), _ -> new OutcomeQueue());
+    removeObsoleteBlocks(queue);
+    queue.appendSection(gateBatchNumber, aged.getBuffer(), aged.getOffset(), aged.getLength());
+  }
+
+  private void removeObsoleteBlocks(OutcomeQueue queue) {
     while (queue.getLength() > MAX_LENGTH_PER_GATEWAY
         || (queue.getLength() > 0 && isConfirmed(queue.getFirstBlock()))) {
       queue.removeFirstSection(DISCARD);
     }
-    queue.appendSection(gateBatchNumber, aged.getBuffer(), aged.getOffset(), aged.getLength());
   }
 
   private boolean isConfirmed(OutcomeBlock candidate) {

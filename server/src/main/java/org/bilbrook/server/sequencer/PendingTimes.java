@@ -77,10 +77,10 @@ final class PendingTimes {
    * Advances the horizon toward {@code targetNs}, as far as one batch can hold, and selects the
    * keys that it passes.
    *
-   * @param pendingBytes an upper limit on the total payload length of all pending orders
+   * @param maxPayloadLength the longest pending payload
    * @param maxPayloadLengths each gateway's longest pending payload
    */
-  void selectKeys(long targetNs, long pendingBytes, IntUnaryOperator maxPayloadLengths) {
+  void selectKeys(long targetNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
     // Equal keys that were split over batches keep their clamps until the horizon passes them.
     if (hasClamps && horizonNs > baseTimeNs) {
       Arrays.fill(clampsNs, 0);
@@ -94,10 +94,10 @@ final class PendingTimes {
       return;
     }
     long spanNs = Math.min(targetNs - baseTimeNs, MAX_SPAN_NS);
-    if (count > MAX_SELECTED_COUNT || pendingBytes > MAX_SELECTED_BYTES) {
-      for (double load = measureLoad(spanNs, maxPayloadLengths);
+    if (count > MAX_SELECTED_COUNT || (long) count * maxPayloadLength > MAX_SELECTED_BYTES) {
+      for (double load = measureLoad(spanNs, maxPayloadLength, maxPayloadLengths);
           load > 1;
-          load = measureLoad(spanNs, maxPayloadLengths)) {
+          load = measureLoad(spanNs, maxPayloadLength, maxPayloadLengths)) {
         if (spanNs == 1) {
           selectEqualKeys();
           return;
@@ -140,13 +140,16 @@ final class PendingTimes {
   }
 
   /** Returns the share of a batch's capacity that the keys within {@code spanNs} may need. */
-  private double measureLoad(long spanNs, IntUnaryOperator maxPayloadLengths) {
+  private double measureLoad(long spanNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
     long keyCount = 0;
-    long byteCount = 0;
     for (int i = 0; i < count; i++) {
-      if (getKeyOffsetNs(i) < spanNs) {
-        keyCount++;
-        byteCount += maxPayloadLengths.applyAsInt(gatewayIds[i]);
+      keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;
+    }
+    long byteCount = keyCount * maxPayloadLength;
+    if (maxPayloadLength > MAX_SELECTED_BYTES / MAX_SELECTED_COUNT) {
+      byteCount = 0;
+      for (int i = 0; i < count; i++) {
+        byteCount += getKeyOffsetNs(i) < spanNs ? maxPayloadLengths.applyAsInt(gatewayIds[i]) : 0;
       }
     }
     return Math.max(
