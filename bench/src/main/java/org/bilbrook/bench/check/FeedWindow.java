@@ -109,8 +109,8 @@ final class FeedWindow {
   }
 
   /**
-   * Reads the order at {@code index}, which must follow that of the previous call, and returns false
-   * if it has no submission of its own.
+   * Reads the order at {@code index}, which must follow that of the previous call, and returns
+   * false if it has no submission of its own.
    */
   boolean readOrder(int index, SequencedOrder order) {
     int shardIndex = shardIndexes[index];

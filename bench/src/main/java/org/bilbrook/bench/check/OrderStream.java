@@ -71,7 +71,8 @@ final class OrderStream {
 
   void writeResult(int index, SequencedOrder order) {
     int offset = index * RESULT_FIELD_COUNT;
-    results[offset] = (long) order.raceId << 32 | JOINED | (order.isExemptFromTrueTime ? EXEMPT : 0);
+    results[offset] =
+        (long) order.raceId << 32 | JOINED | (order.isExemptFromTrueTime ? EXEMPT : 0);
     results[offset + 1] = order.gatewaySequence;
     results[offset + 2] = order.trueTimeNs;
     results[offset + 3] = order.stampNs;

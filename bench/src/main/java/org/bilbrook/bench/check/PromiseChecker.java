@@ -1,20 +1,17 @@
 package org.bilbrook.bench.check;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import java.util.stream.Stream;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.bilbrook.bench.report.Report;
 import org.bilbrook.protocol.BatchView;
 import org.jspecify.annotations.Nullable;
@@ -158,11 +155,10 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     }
   }
 
-  private List<CompletableFuture<Boolean>> startJoins(FeedWindow window, boolean isResumed, boolean wasInputComplete) {
+  private List<CompletableFuture<Boolean>> startJoins(
+      FeedWindow window, boolean isResumed, boolean wasInputComplete) {
     boolean isFinal = isUrgent(wasInputComplete);
-    return shards.stream()
-        .map(shard -> shard.startJoin(window, isResumed, isFinal))
-        .toList();
+    return shards.stream().map(shard -> shard.startJoin(window, isResumed, isFinal)).toList();
   }
 
   /** Waits for every shard, and returns whether all of them have completed their window. */

@@ -1,10 +1,10 @@
 package org.bilbrook.server.sequencer;
 
-import java.util.Objects;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.ordering.BatchOrderer;
@@ -16,8 +16,8 @@ import org.bilbrook.protocol.OrderRecord;
  * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
  *
  * <p>It makes three passes, in none of which a cache miss waits for the previous order's: the keys
- * are grouped by gateway, the runs are read in arrival order, and the payloads are gathered in batch
- * order. See journal/merge-layout.md.
+ * are grouped by gateway, the runs are read in arrival order, and the payloads are gathered in
+ * batch order. See journal/merge-layout.md.
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
@@ -72,7 +72,9 @@ final class BatchAssembler {
     return batchIndexes;
   }
 
-  /** Gives the next {@code count} records of {@code run} the batch indexes at {@code indexOffset}. */
+  /**
+   * Gives the next {@code count} records of {@code run} the batch indexes at {@code indexOffset}.
+   */
   private void takeFromRun(RunBuffer runs, Run run, int indexOffset, int count) {
     DirectBuffer records = runs.getRecords();
     long baseStampNs = run.baseStampNs;

@@ -1,11 +1,7 @@
 package org.bilbrook.server.sequencer;
 
-import static java.util.Objects.requireNonNull;
 
-import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.bilbrook.protocol.BatchWriter;
-import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package org.bilbrook.server.sequencer;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;

@@ -140,7 +140,8 @@ final class PendingTimes {
   }
 
   /** Returns the share of a batch's capacity that the keys within {@code spanNs} may need. */
-  private double measureLoad(long spanNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
+  private double measureLoad(
+      long spanNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
     long keyCount = 0;
     for (int i = 0; i < count; i++) {
       keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;

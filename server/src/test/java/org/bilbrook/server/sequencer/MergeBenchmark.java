@@ -40,7 +40,9 @@ final class MergeBenchmark {
 
   private MergeBenchmark(double ordersPerSecond) {
     busiestOrdersPerNs =
-        ordersPerSecond / 1e9 / IntStream.rangeClosed(1, GATEWAY_COUNT).mapToDouble(i -> 1.0 / i).sum();
+        ordersPerSecond
+            / 1e9
+            / IntStream.rangeClosed(1, GATEWAY_COUNT).mapToDouble(i -> 1.0 / i).sum();
   }
 
   public static void main(String[] arguments) {
@@ -62,8 +64,8 @@ final class MergeBenchmark {
       entries.put(gatewayId, new GatewayModel(0, 0, 0, knotsNs));
     }
     return new PublishableModel(
-        PreparedModel.createInitial().prepareNext(
-            new Model(500_000, new GatewayModel(0, 0, 0, normalKnotsNs), entries)));
+        PreparedModel.createInitial()
+            .prepareNext(new Model(500_000, new GatewayModel(0, 0, 0, normalKnotsNs), entries)));
   }
 
   private void runRound() {
@@ -107,7 +109,8 @@ final class MergeBenchmark {
           timeNs < SLOTS_PER_FRAME * SLOT_NS;
           timeNs += intervalNs * random.nextExponential(), count++) {
         length +=
-            OrderRecord.writeRecord(records, length, (int) timeNs, entry, 0, random.nextInt(24, 41));
+            OrderRecord.writeRecord(
+                records, length, (int) timeNs, entry, 0, random.nextInt(24, 41));
       }
       long sequence = merger.getNextInputSequence(id);
       writer
