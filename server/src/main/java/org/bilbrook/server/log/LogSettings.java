@@ -7,6 +7,11 @@ import java.nio.file.Path;
 /**
  * The {@code [log]} table of the cluster file.
  *
+ * <p>Retention bounds the disk use, and export keeps what retention deletes. Both are off by
+ * default, because a deleted order can be neither replayed nor audited. Set a retention limit if
+ * the disk is not extended as the log grows, and an export directory if the history must outlive
+ * that limit. See journal/retention.md.
+ *
  * @param electionTimeoutMs silence from the leader after which a follower starts an election; it
  *     grows up to fivefold while the leader's messages arrive late
  * @param diskTimeoutMs duration without progress after which a leader whose disk or sequencer has

@@ -1,5 +1,7 @@
 package org.bilbrook.server.log.history;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -8,6 +10,7 @@ import org.bilbrook.server.log.LogSettings;
 import org.bilbrook.server.log.storage.Disk;
 import org.bilbrook.server.log.storage.LogFiles;
 import org.bilbrook.server.log.storage.SegmentAllocator;
+import org.bilbrook.server.log.storage.SegmentBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes the oldest segments once they exceed the operator's limits, after exporting them. */
@@ -44,6 +47,9 @@ public final class Retention {
     Disk target = exportDisk == null ? null : exportDisk.get();
     if (target == null || target.hasFile(LogFiles.getSegmentName(number))) {
       return _ -> {
+        if (target != null) {
+          checkExportedSegment(context, target, number);
+        }
         deleteSegment(context, number);
         return HistoryTask.Progress.DONE;
       };
@@ -60,6 +66,21 @@ public final class Retention {
           history.getBuffer().storeSegment(target, temporaryName, number);
           deleteSegment(context, number);
         });
+  }
+
+  /** A file of that name may be from another cluster, or from before a restore. */
+  private static void checkExportedSegment(HistoryContext context, Disk target, long number) {
+    OptionalInt lastChecksum = context.history().findLastChecksum(number);
+    SegmentBuffer buffer = context.history().getBuffer();
+    boolean isCopy =
+        buffer.readSegment(target, number, 0, context.segmentLength())
+            && (lastChecksum.isEmpty() || buffer.verifySegment(number, lastChecksum.getAsInt()));
+    if (!isCopy) {
+      String message =
+          "%s in %s is damaged or from another log; move it away, or use a new export_directory"
+              .formatted(LogFiles.getSegmentName(number), target);
+      throw new UncheckedIOException(message, new IOException(message));
+    }
   }
 
   private boolean isExpired(HistoryContext context, long number) {
