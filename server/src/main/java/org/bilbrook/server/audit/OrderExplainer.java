@@ -33,7 +33,8 @@ public final class OrderExplainer {
       Model secondModel = moveToRecord(cursor, source, secondSequence);
       SequencedRecord second = readRecord(cursor, secondModel, secondSequence);
       long firstSequence = Math.min(sequenceA, sequenceB);
-      Model model = moveToRecord(cursor, source, firstSequence);
+      boolean isSameBatch = firstSequence >= cursor.getBatch().getFirstSequence();
+      Model model = isSameBatch ? secondModel : moveToRecord(cursor, source, firstSequence);
       SequencedRecord first = readRecord(cursor, model, firstSequence);
       Rule rule = findRule(first, second);
       return new Explanation(
@@ -53,7 +54,7 @@ public final class OrderExplainer {
     if (!cursor.moveToSequence(sequence)) {
       throw new IllegalArgumentException(
           "sequence number %d is not in %s, which holds %s"
-              .formatted(sequence, source, describeRange(cursor)));
+              .formatted(sequence, source, SequenceRange.readRange(cursor)));
     }
     long modelVersion = cursor.getBatch().getModelVersion();
     return cursor
@@ -63,12 +64,6 @@ public final class OrderExplainer {
                 new IllegalArgumentException(
                     "sequence number %d was ordered under model %d, which %s no longer holds"
                         .formatted(sequence, modelVersion, source)));
-  }
-
-  private static String describeRange(BatchCursor cursor) throws IOException {
-    long first = cursor.moveToFirst() ? cursor.getBatch().getFirstSequence() : 0;
-    long next = cursor.moveToLast() ? cursor.getBatch().getNextSequence() : 0;
-    return next > first ? first + " to " + (next - 1) : "no records";
   }
 
   private static SequencedRecord readRecord(BatchCursor cursor, Model model, long sequence) {

@@ -68,7 +68,9 @@ class OrderExplainerTest {
               IllegalArgumentException.class,
               () -> OrderExplainer.explainPair(file, sequence, 200));
 
-      assertTrue(exception.getMessage().endsWith("holds 123 to 2440"), exception.getMessage());
+      assertTrue(
+          exception.getMessage().endsWith("holds sequence numbers 123 to 2440"),
+          exception.getMessage());
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.bilbrook.server.log.storage.Disk;
 
@@ -158,8 +159,8 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public List<String> listNames() {
-    return List.copyOf(files.keySet());
+  public void visitNames(Consumer<String> visitor) {
+    List.copyOf(files.keySet()).forEach(visitor);
   }
 
   @Override

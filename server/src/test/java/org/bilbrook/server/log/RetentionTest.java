@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.bilbrook.server.log.storage.LogCopier;
 import org.bilbrook.server.log.storage.LogFiles;
+import org.bilbrook.server.log.storage.LogLoader;
+import org.bilbrook.server.log.storage.LogTail;
 import org.bilbrook.server.log.storage.SegmentReader;
 import org.bilbrook.server.log.storage.StoredRange;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,51 @@ class RetentionTest {
     assertEquals(0, reader.getFirstIndex());
     assertTrue(reader.getLastIndex() > 39 * SEGMENT_LENGTH);
     assertTrue(cluster.history.verifyReader(reader) > 500);
+  }
+
+  @Test
+  void keepsSegmentWhoseNameAnotherLogHasInExportDirectory() {
+    SimulatedLogCluster otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
+    otherCluster.startReplica(otherCluster.replicas.getFirst());
+    otherCluster.awaitCommits(100);
+    MemoryDisk export = otherCluster.replicas.getFirst().getDisk();
+    var cluster = new SimulatedLogCluster(1, 3, SIZE_LIMIT);
+    cluster.replicas.forEach(each -> each.setExportDisk(export));
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.awaitCommits(500);
+
+    cluster.replicas.forEach(each -> assertEquals(0, cluster.getStatus(each).firstIndex()));
+    export.listNames().forEach(export::deleteFile);
+    cluster.runUntil(() -> cluster.getStatus(cluster.replicas.getFirst()).firstIndex() > 0);
+  }
+
+  @Test
+  void offlineRangeEndsWhereLoadedTailDoes() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    for (int round = 0; round < 100; round++) {
+      SimulatedReplica replica = cluster.replicas.get(round % 3);
+      replica.getDisk().schedulePowerLoss(1 + cluster.simulation.getRandom().nextInt(40));
+      cluster.runUntil(() -> !replica.isRunning());
+      cluster.startReplica(replica);
+      var expected = new LogTail(SEGMENT_LENGTH, () -> 0);
+      LogLoader.loadLog(replica.getDisk(), expected);
+
+      assertEquals(
+          expected.getLastReadablePosition(), openOffline(replica.getDisk()).getLastIndex());
+      cluster.runUntil(() -> cluster.getStatus(replica).restored());
+    }
+  }
+
+  @Test
+  void offlineRangeStartsAfterMissingSegment() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    cluster.awaitCommits(500);
+    MemoryDisk disk = cluster.findLeader().getDisk();
+
+    disk.deleteFile(LogFiles.getSegmentName(2));
+
+    assertEquals(3L * SEGMENT_LENGTH, openOffline(disk).getFirstIndex());
   }
 
   @Test

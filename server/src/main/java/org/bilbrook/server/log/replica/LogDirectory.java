@@ -54,8 +54,7 @@ public final class LogDirectory {
   /**
    * Returns a thread-safe factory of readers of the entries that are known to be committed. It does
    * not modify the directory, which may be a replica's, a backup or an export directory. Finding
-   * the committed end loads the log's tail into memory, so several readers should share one
-   * factory.
+   * the committed end reads the last segment, so several readers should share one factory.
    */
   public static Supplier<LogReader> createReaderFactory(Path directory) {
     var range = StoredRange.load(new FileDisk(directory), LogFiles.SEGMENT_LENGTH);

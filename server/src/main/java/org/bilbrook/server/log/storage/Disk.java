@@ -1,7 +1,9 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,14 @@ public interface Disk {
 
   boolean hasFile(String name);
 
-  List<String> listNames();
+  /** Passes each file's name to {@code visitor}, in memory that does not depend on their count. */
+  void visitNames(Consumer<String> visitor);
+
+  default List<String> listNames() {
+    List<String> names = new ArrayList<>();
+    visitNames(names::add);
+    return names;
+  }
 
   /** Returns the time of the last write, in epoch milliseconds. */
   long getModifiedTimeMs(String name);

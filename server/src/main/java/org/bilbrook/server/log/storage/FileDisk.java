@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
@@ -144,14 +145,15 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public List<String> listNames() {
-    return call(
+  public void visitNames(Consumer<String> visitor) {
+    call(
         "list",
         "",
         path -> {
           try (Stream<Path> paths = Files.list(path)) {
-            return paths.map(file -> file.getFileName().toString()).toList();
+            paths.forEach(file -> visitor.accept(file.getFileName().toString()));
           }
+          return path;
         });
   }
 

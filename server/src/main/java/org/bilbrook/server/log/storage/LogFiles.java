@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.bilbrook.server.log.CorruptLogException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ public final class LogFiles {
   private static final String RETENTION_NAME = "retention";
   private static final String SEGMENT_SUFFIX = ".segment";
   private static final int DIGIT_COUNT = 12;
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("\\d{" + DIGIT_COUNT + "}" + Pattern.quote(SEGMENT_SUFFIX));
   private static final int FORMAT_VERSION = 1;
   private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
 
@@ -39,12 +42,15 @@ public final class LogFiles {
   /** Returns the numbers of the segments among {@code names}, ascending. */
   public static long[] selectSegmentNumbers(List<String> names) {
     return names.stream()
-        .filter(
-            name -> name.startsWith(SEGMENT_SUFFIX, DIGIT_COUNT) && name.endsWith(SEGMENT_SUFFIX))
-        .filter(name -> name.chars().limit(DIGIT_COUNT).allMatch(Character::isDigit))
-        .mapToLong(name -> Long.parseLong(name, 0, DIGIT_COUNT, 10))
+        .mapToLong(LogFiles::parseSegmentNumber)
+        .filter(number -> number >= 0)
         .sorted()
         .toArray();
+  }
+
+  /** Returns -1 unless {@code name} is that of a segment. */
+  static long parseSegmentNumber(String name) {
+    return SEGMENT_NAME.matcher(name).matches() ? Long.parseLong(name, 0, DIGIT_COUNT, 10) : -1;
   }
 
   /** Returns the lowest number from which {@code numbers} has no gap up to {@code endNumber}. */

@@ -71,6 +71,11 @@ public final class SegmentBuffer {
     return last != null && last.getChecksum() == lastChecksum;
   }
 
+  /** Returns the buffer's one view, at {@code offset}. */
+  RecordView moveToRecord(int offset) {
+    return view.moveTo(offset);
+  }
+
   /** Returns null unless the buffer is an unbroken chain of undamaged records, and then zeros. */
   @Nullable RecordView findLastRecord(long segmentNumber) {
     long startPosition = segmentNumber * content.capacity();

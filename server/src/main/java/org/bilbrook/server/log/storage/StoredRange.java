@@ -1,6 +1,11 @@
 package org.bilbrook.server.log.storage;
 
+import java.util.Comparator;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
 import org.bilbrook.server.log.CorruptLogException;
+import org.bilbrook.server.log.storage.Snapshot.LastRecord;
 
 /** The committed part of a log directory, determined once and without modifying it. */
 public final class StoredRange implements SegmentReader.Range {
@@ -19,20 +24,18 @@ public final class StoredRange implements SegmentReader.Range {
    * whose segments are complete.
    */
   public static StoredRange load(Disk disk, int segmentLength) {
-    long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
     if (!disk.hasFile(LogFiles.METADATA_NAME)
         && LogFiles.SNAPSHOT_NAMES.stream().noneMatch(disk::hasFile)) {
-      return loadExport(disk, segmentLength, numbers);
+      return loadExport(disk, segmentLength);
     }
-    var tail = new LogTail(segmentLength, () -> 0);
-    LogLoader.loadLog(disk, tail);
-    Snapshot snapshot = tail.getSnapshot();
+    Snapshot snapshot = loadLatestSnapshot(disk);
+    LastRecord last = CommitScanner.findLastCommittedRecord(disk, segmentLength, snapshot);
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
             ? snapshot.getSegmentNumber()
-            : LogFiles.findRunStart(numbers, snapshot.getSegmentNumber());
+            : findRunStart(disk, snapshot.getSegmentNumber());
     return new StoredRange(
-        tail.getLogId(), firstNumber * segmentLength, tail.getLastReadablePosition());
+        last.logId(), firstNumber * segmentLength, last.endPosition() == 0 ? -1 : last.position());
   }
 
   @Override
@@ -55,11 +58,54 @@ public final class StoredRange implements SegmentReader.Range {
     // Without a running replica there is no repair; the reader's exception is the report.
   }
 
-  private static StoredRange loadExport(Disk disk, int segmentLength, long[] numbers) {
-    if (numbers.length == 0) {
+  private static Snapshot loadLatestSnapshot(Disk disk) {
+    Optional<Snapshot> latest =
+        LogFiles.SNAPSHOT_NAMES.stream()
+            .map(disk::readAll)
+            .filter(Objects::nonNull)
+            .map(Snapshot::decode)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(Snapshot::getSegmentNumber));
+    if (latest.isEmpty()
+        && LogFiles.SNAPSHOT_NAMES.stream().anyMatch(disk::hasFile)
+        && !disk.hasFile(LogFiles.getSegmentName(0))) {
+      throw new CorruptLogException("every snapshot in " + disk + " is damaged");
+    }
+    return latest.orElse(Snapshot.INITIAL);
+  }
+
+  /** Returns the lowest number from which no segment is missing below {@code endNumber}. */
+  private static long findRunStart(Disk disk, long endNumber) {
+    LongSummaryStatistics numbers = summarizeSegmentNumbers(disk, endNumber);
+    if (numbers.getCount() == endNumber - numbers.getMin()) {
+      return numbers.getMin();
+    }
+    long number = endNumber;
+    while (number > 0 && disk.hasFile(LogFiles.getSegmentName(number - 1))) {
+      number--;
+    }
+    return number;
+  }
+
+  /** Keeps no list, since a day at the peak rate has over 200,000 segments. */
+  private static LongSummaryStatistics summarizeSegmentNumbers(Disk disk, long endNumber) {
+    var numbers = new LongSummaryStatistics();
+    disk.visitNames(
+        name -> {
+          long number = LogFiles.parseSegmentNumber(name);
+          if (number >= 0 && number < endNumber) {
+            numbers.accept(number);
+          }
+        });
+    return numbers;
+  }
+
+  private static StoredRange loadExport(Disk disk, int segmentLength) {
+    LongSummaryStatistics numbers = summarizeSegmentNumbers(disk, Long.MAX_VALUE);
+    if (numbers.getCount() == 0) {
       throw new IllegalArgumentException(disk + " holds no log");
     }
-    long lastNumber = numbers[numbers.length - 1];
+    long lastNumber = numbers.getMax();
     var buffer = new SegmentBuffer(segmentLength);
     RecordView last =
         buffer.readSegment(disk, lastNumber, 0, segmentLength)
@@ -70,8 +116,6 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(),
-        LogFiles.findRunStart(numbers, lastNumber) * segmentLength,
-        last.getPosition());
+        last.getLogId(), findRunStart(disk, lastNumber) * segmentLength, last.getPosition());
   }
 }
