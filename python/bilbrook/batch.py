@@ -2,6 +2,7 @@
 
 import struct
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -13,8 +14,7 @@ _RECORD = struct.Struct("<HHii")
 _NONCE = bytes(12)
 
 
-@dataclass(frozen=True)
-class Record:
+class Record(NamedTuple):
     """An order, or a publisher's result, whose time and bound have no meaning."""
 
     sequence: int
@@ -53,12 +53,12 @@ def decode_batch(encoded: bytes) -> Batch:
     ):
         records.append(
             Record(
-                sequence=first_sequence + index,
-                gateway_id=gateway_id,
-                is_result=index >= order_count,
-                corrected_time_ns=base_time_ns + time_offset_ns,
-                declared_bound_ns=bound_ns,
-                payload=encoded[offset : offset + length],
+                first_sequence + index,
+                gateway_id,
+                index >= order_count,
+                base_time_ns + time_offset_ns,
+                bound_ns,
+                encoded[offset : offset + length],
             )
         )
         offset += length

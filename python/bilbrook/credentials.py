@@ -31,10 +31,10 @@ class Credentials:
     @staticmethod
     def load(path: str | Path) -> "Credentials":
         """Reads a credentials file; raises ValueError if it is malformed or of another version."""
-        lines = Path(path).read_text(encoding="utf-8-sig").splitlines()
-        pairs = (line.partition("=") for line in lines if not line.lstrip().startswith("#"))
-        values = {key.strip(): value.strip() for key, _, value in pairs}
         try:
+            lines = Path(path).read_text(encoding="utf-8-sig").splitlines()
+            pairs = (line.partition("=") for line in lines if not line.lstrip().startswith("#"))
+            values = {key.strip(): value.strip() for key, _, value in pairs}
             if values["version"] != FORMAT_VERSION:
                 raise ValueError(f"version is {values['version']}, expected {FORMAT_VERSION}")
             return Credentials(
@@ -62,5 +62,8 @@ def _split_list(value: str) -> list[str]:
 
 
 def _parse_endpoint(value: str) -> Endpoint:
-    node, _zone, host, port = value.split()
+    fields = value.split()
+    if len(fields) != 4:
+        raise ValueError(f"expected 'node zone host port', but got {value!r}")
+    node, _zone, host, port = fields
     return Endpoint(node, host, int(port))

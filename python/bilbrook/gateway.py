@@ -16,6 +16,7 @@ from bilbrook.wire import CONNECTION_ERRORS, Connection, Prober, ServiceError
 _RETRY_DELAY_S = 0.1
 _LOGON_SILENCE_TIMEOUT_S = 2.0
 _MAX_OUTSTANDING_COUNT = 100_000
+_MIN_FRAME_INTERVAL_NS = 250_000
 
 
 class Gateway:
@@ -24,20 +25,25 @@ class Gateway:
     It reconnects by itself and resends without duplicates. The service waits only milliseconds for
     a gateway, so orders are refused as late if other code blocks the event loop.
 
-    `reported_bound_ns` is the largest error of this host's clock, if known. `on_missed_outcome`
-    receives the outcomes that an earlier process of this gateway did not confirm.
+    `gateway_id` defaults to the firm's first. `reported_bound_ns` is the largest error of this
+    host's clock, if known. `on_missed_outcome` receives the outcomes that an earlier process of
+    this gateway did not confirm.
     """
 
     def __init__(
         self,
         credentials: Credentials,
-        gateway_id: int,
+        gateway_id: int | None = None,
         *,
         reported_bound_ns: int | None = None,
         is_publisher: bool = False,
         logon_timeout_s: float = 30,
         on_missed_outcome: Callable[[Outcome], None] = lambda _: None,
     ) -> None:
+        if not credentials.gateway_ids or not credentials.ingresses:
+            raise ValueError(f"firm {credentials.firm} has no gateway or no ingress endpoint")
+        if gateway_id is None:
+            gateway_id = credentials.gateway_ids[0]
         if gateway_id not in credentials.gateway_ids:
             raise ValueError(f"gateway_id {gateway_id} is not one of {credentials.gateway_ids}")
         self._credentials = credentials
@@ -51,6 +57,9 @@ class Gateway:
         self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
         self._next_sequence = 0
         self._confirmed_sequence = 0
+        self._session: tuple[Connection, Prober] | None = None
+        self._first_unsent_sequence = 0
+        self._frame_time_ns = 0
         self._frame_interval_s = 0.001
         self._has_logged_on = asyncio.Event()
         self._has_unsent_orders = asyncio.Event()
@@ -91,6 +100,9 @@ class Gateway:
         self._outstanding[self._next_sequence] = (Order(time.time_ns(), bytes(payload)), future)
         self._next_sequence += 1
         self._has_unsent_orders.set()
+        # A caller that submits in a loop does not yield to the sending task.
+        if self._session and time.monotonic_ns() - self._frame_time_ns > _MIN_FRAME_INTERVAL_NS:
+            self._send_frame(*self._session)
         return future
 
     async def _run_sessions(self) -> None:
@@ -122,11 +134,11 @@ class Gateway:
                         prober.record_timestamp(market_time_ns, message.receive_time_ns)
                         self._frame_interval_s, timeout_s = interval_ns / 1e9, timeout_ms / 1e3
                     case messages.LOGON_ACCEPTED:
-                        sequence = self._accept_logon(*message.unpack_fields("qq"))
-                        sender = asyncio.create_task(
-                            self._send_frames(connection, prober, sequence)
-                        )
-                        cleanup.callback(sender.cancel)
+                        sequences = message.unpack_fields("qq")
+                        self._first_unsent_sequence = self._accept_logon(*sequences)
+                        self._session = (connection, prober)
+                        sender = asyncio.create_task(self._send_frames(connection, prober))
+                        cleanup.callback(self._end_session, sender)
                     case messages.OUTCOMES:
                         for outcome in messages.decode_outcomes(message.data):
                             self._deliver_outcome(outcome)
@@ -163,18 +175,27 @@ class Gateway:
             )
         return next_sequence
 
-    async def _send_frames(self, connection: Connection, prober: Prober, sequence: int) -> None:
-        while True:
-            self._has_unsent_orders.clear()
-            orders = [self._outstanding[i][0] for i in range(sequence, self._next_sequence)]
-            probe = prober.sample_probe()
-            base_time_ns = orders[0].stamp_ns if orders else probe[0]
-            connection.send(
-                messages.encode_frames(
-                    sequence, self._confirmed_sequence, base_time_ns, probe, orders
-                )
+    def _end_session(self, sender: asyncio.Task[None]) -> None:
+        self._session = None
+        sender.cancel()
+
+    def _send_frame(self, connection: Connection, prober: Prober) -> None:
+        sequences = range(self._first_unsent_sequence, self._next_sequence)
+        orders = [self._outstanding[sequence][0] for sequence in sequences]
+        probe = prober.sample_probe()
+        base_time_ns = orders[0].stamp_ns if orders else probe[0]
+        connection.send(
+            messages.encode_frames(
+                sequences.start, self._confirmed_sequence, base_time_ns, probe, orders
             )
-            sequence += len(orders)
+        )
+        self._first_unsent_sequence = sequences.stop
+        self._frame_time_ns = time.monotonic_ns()
+        self._has_unsent_orders.clear()
+
+    async def _send_frames(self, connection: Connection, prober: Prober) -> None:
+        while True:
+            self._send_frame(connection, prober)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(self._frame_interval_s):
                     await self._has_unsent_orders.wait()

@@ -4,6 +4,7 @@ import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import NamedTuple
 
 from bilbrook.wire import PROBE_FORMAT, encode_message, encode_text
 
@@ -47,8 +48,7 @@ class Refusal:
 Outcome = Acknowledgement | Refusal
 
 
-@dataclass(frozen=True)
-class Order:
+class Order(NamedTuple):
     stamp_ns: int
     payload: bytes
 

@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
 
@@ -93,6 +94,21 @@ def test_receives_live_batch_on_time(cluster: Cluster) -> None:
                 delivery = await anext(item async for item in feed if not item.is_late)
             submitter.cancel()
         assert delivery.batch.records[0].payload == b"live"
+
+    run_test(check())
+
+
+def test_sends_orders_while_caller_blocks_event_loop(cluster: Cluster) -> None:
+    async def check() -> None:
+        async with Gateway(cluster.credentials) as gateway:
+            futures = []
+            for _ in range(100):
+                futures.append(gateway.submit(b"blocking"))
+                time.sleep(0.002)
+            # If nothing were sent before the loop runs again, every window would have closed.
+            time.sleep(0.2)
+            outcomes = await asyncio.gather(*futures)
+        assert any(isinstance(outcome, Acknowledgement) for outcome in outcomes)
 
     run_test(check())
 

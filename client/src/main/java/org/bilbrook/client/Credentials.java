@@ -3,6 +3,7 @@ package org.bilbrook.client;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -51,8 +52,13 @@ public record Credentials(
    * @throws IOException if {@code file} is unreadable, malformed or of another format version
    */
   public static Credentials load(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a directory; expected a credentials file");
+    }
     try {
       return parse(Files.readString(file));
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not a valid credentials file: it is not UTF-8", e);
     } catch (IllegalArgumentException e) {
       throw new IOException(file + " is not a valid credentials file: " + e.getMessage(), e);
     }
@@ -66,7 +72,7 @@ public record Credentials(
   public static Credentials parse(String text) {
     Properties properties = new Properties();
     try {
-      properties.load(new StringReader(text));
+      properties.load(new StringReader(text.replaceFirst("^\uFEFF", "")));
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

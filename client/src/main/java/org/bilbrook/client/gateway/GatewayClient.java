@@ -35,6 +35,12 @@ public final class GatewayClient implements AutoCloseable {
   /** The thread blocks for whole milliseconds, so it polls this long before a frame is due. */
   private static final long POLLING_LEAD_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
+  /**
+   * {@code connect} waits for eight frames, each of which calls the order supplier twice. A new JVM
+   * needs longer than an order's window for its first frames; see journal/client-bursts.md.
+   */
+  private static final int WARM_UP_SUPPLIER_CALL_COUNT = 2 * 8;
+
   private static final int HANDOFF_CAPACITY = 1 << 20;
   private static final int ORDER_TYPE_ID = 1;
 
@@ -54,6 +60,7 @@ public final class GatewayClient implements AutoCloseable {
   private String stateReason = "no connection attempt has ended";
   private long nextSequence;
   private long nextOutcomeSequence;
+  private int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
 
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
     this.network = network;
@@ -73,7 +80,8 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Starts a client and waits for its first logon, which fences any other client of the gateway.
+   * Starts a client and waits for its first logon, which fences any other client of the gateway,
+   * and for its first few clock probes.
    *
    * @throws GatewayException if the logon is rejected or {@code logonTimeout} elapses
    */
@@ -167,7 +175,7 @@ public final class GatewayClient implements AutoCloseable {
 
   private void awaitLogon(Duration timeout) throws GatewayException, InterruptedException {
     synchronized (lock) {
-      if (!waitUntil(() -> nextSequence > 0, timeout)) {
+      if (!waitUntil(() -> remainingWarmUpCallCount == 0, timeout)) {
         throw new GatewayException("no logon within " + timeout.toMillis() + " ms; " + stateReason);
       }
     }
@@ -216,6 +224,9 @@ public final class GatewayClient implements AutoCloseable {
       // One read stops at the end of the ring buffer, and the second continues from its start.
       handoff.controlledRead(handoffHandler);
       handoff.controlledRead(handoffHandler);
+      if (remainingWarmUpCallCount > 0 && --remainingWarmUpCallCount == 0) {
+        lock.notifyAll();
+      }
     }
   }
 

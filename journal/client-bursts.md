@@ -1,0 +1,49 @@
+# Bursts from `submit` and the Python client
+
+## Problem
+
+An order is refused if its frame leaves more than a few milliseconds after its stamp. Both clients
+lost orders that way when given a file or a loop, which is the first thing that a new firm tries.
+
+All figures are from three hosts with 4 virtual cores, each running a replica, an ingress and a
+relay, with the client on one of them. An outcome takes about 20 ms there. Payloads have 32 bytes.
+
+## Python
+
+`submit` only queued the order, and a task sent it when the event loop next ran. Now `submit` sends a
+frame itself if none has left for 250 µs. One run each:
+
+| Orders | Submitted between two awaits | Refused before | Refused now |
+|---|---|---|---|
+| 200,000 | 1,000 | 109,825 | 207 |
+| 100,000 | 100,000 | 100,000 | 78 |
+
+A frame for every order was not tried: it costs a TLS record and a system call each. Making `Record`
+a named tuple instead of a frozen data class took the replay of 2 million orders from 8.7 to 5.0 s.
+
+## `bilbrook submit`
+
+It allowed 512 outstanding orders, which limited it to 25,000 a second. My first guess was to raise
+the limit to 16,384. That was four times as fast and refused 73% of 200,000 orders: the JVM had not
+compiled the TLS code yet, so each large frame took longer than its window. The limit now grows
+with the number of outcomes, as the compiled code does. Two runs each, including 1.5 s of start-up:
+
+| First limit | Last limit | Outcomes for each increase | 5,000 orders: refused | 200,000 orders: time | Refused |
+|---|---|---|---|---|---|
+| 512 | 512 | | 227, 171 | 7.1, 6.5 s | 402, 194 |
+| 32 | 512 | 16 | 0, 0 | 7.7, 7.2 s | 841, 434 |
+| **32** | **2,048** | **16** | 0, 0 | 3.7, 3.6 s | 1,386, 539 |
+| 32 | 2,048 | 64 | 0, 0 | 5.8, 5.9 s | 247, 1,628 |
+| 64 | 8,192 | 32 | 0, 0 | 3.9, 3.7 s | 4,436, 4,872 |
+
+The remaining refusals come in groups, and the ingress logs frames that are 5 to 6 ms late, so the
+client's thread is probably being descheduled. Resubmitting them was rejected: it would reorder a
+firm's orders without being asked to.
+
+## The first order of a Java client
+
+The example in the gateway client's page submits as soon as `connect` returns. With default settings
+its order was refused in 22 of 22 runs; the test that runs it has a window of a second, so it passed.
+After the logon the client's thread loads and links the code for frames, which takes longer than the
+window. With a pause of 50 or 250 ms before the order, 0 of 44 were refused. `connect` now returns
+after eight frames instead, which adapts to the host: 0 of 45 were refused.
