@@ -37,7 +37,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "TABLE.KEY=VALUE",
-      description = "Change a service setting, for experiments. VALUE is in TOML syntax.")
+      description = "Change a service setting, for experiments, such as ingress.slot=1ms.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Default: from the load.")

@@ -1,6 +1,7 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -10,8 +11,10 @@ import org.bilbrook.server.config.ConfigException;
 import org.bilbrook.server.log.CorruptLogException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The root of the command line. */
 @Command(
@@ -24,30 +27,37 @@ public final class BilbrookCommand {
   /** Exit status for bad input or an unusable environment; 1 is reserved for a failed check. */
   static final int ERROR_EXIT_STATUS = 2;
 
+  /** In the order of the help text: first steps, firms, operators, audits and measurements. */
   private static final Class<?>[] SUBCOMMANDS = {
     DemoCommand.class,
-    BenchCommand.class,
-    BenchCoordinatorCommand.class,
-    BenchLoadCommand.class,
-    AcceptanceCommand.class,
-    CompareCommand.class,
-    ExplainCommand.class,
-    SimulateCommand.class,
-    SubmitCommand.class,
-    VerifyCommand.class,
-    TailCommand.class,
-    BenchReleaseCommand.class,
-    DeliveriesCommand.class,
-    ExampleEngineCommand.class,
     LocalCommand.class,
+    SubmitCommand.class,
+    TailCommand.class,
+    ExampleEngineCommand.class,
     InitCommand.class,
     NodeCommand.class,
     StatusCommand.class,
     FirmCommand.class,
     LogCommand.class,
     CertificateCommand.class,
+    ExplainCommand.class,
+    VerifyCommand.class,
+    DeliveriesCommand.class,
+    BenchCommand.class,
+    BenchCoordinatorCommand.class,
+    BenchLoadCommand.class,
+    BenchReleaseCommand.class,
+    CompareCommand.class,
+    SimulateCommand.class,
+    AcceptanceCommand.class,
     CommandLine.HelpCommand.class,
   };
+
+  static {
+    // These unused features of picocli load classes and open every jar, which delays each command.
+    System.setProperty("picocli.converters.excludes", "java\\.(sql|time)\\..*");
+    System.setProperty("picocli.disable.closures", "true");
+  }
 
   private BilbrookCommand() {}
 
@@ -59,6 +69,7 @@ public final class BilbrookCommand {
     CommandLine root = new CommandLine(new BilbrookCommand());
     selectSubcommands(arguments).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
         .setExecutionExceptionHandler(BilbrookCommand::reportException)
         .execute(arguments);
   }
@@ -72,6 +83,21 @@ public final class BilbrookCommand {
       }
     }
     return List.of(SUBCOMMANDS);
+  }
+
+  /** Prints the usage text only if a subcommand is missing, since it would hide any other error. */
+  private static int reportUsageError(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    PrintWriter errors = command.getErr();
+    errors.println("bilbrook: " + exception.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(exception, errors)
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(errors);
+    } else {
+      errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    errors.flush();
+    return ERROR_EXIT_STATUS;
   }
 
   /** Prints one line for an operating error, and a stack trace for a defect. */

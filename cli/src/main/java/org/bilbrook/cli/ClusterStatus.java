@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.bilbrook.server.admin.AdminClient;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready whether a replica leads and every node is ready
  * @param leader name of the leading replica with the highest term
+ * @param committedSequence sequence number of the last committed order or result, on the leader
+ * @param halted whether orders are refused for lack of disk space
  * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
  * @param lateParticipants firms that are replaying, silent or beyond the spread target
  */
@@ -27,6 +30,8 @@ record ClusterStatus(
     String cluster,
     boolean ready,
     @Nullable String leader,
+    @Nullable Long committedSequence,
+    boolean halted,
     List<JsonNode> degradedGateways,
     Set<String> lateParticipants,
     List<Node> nodes) {
@@ -54,6 +59,8 @@ record ClusterStatus(
             .max(Comparator.comparingLong(entry -> getLog(entry.getValue()).path("term").asLong()));
     JsonNode leaderLog =
         leader.map(entry -> getLog(entry.getValue())).orElse(MissingNode.getInstance());
+    Optional<JsonNode> sequencer =
+        leader.map(entry -> getDetails(entry.getValue()).path("sequencer"));
     List<JsonNode> degradedGateways = new ArrayList<>();
     Set<String> lateParticipants = new TreeSet<>();
     List<Node> nodes = new ArrayList<>();
@@ -81,6 +88,8 @@ record ClusterStatus(
         cluster,
         leader.isPresent() && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
         leader.map(entry -> entry.getKey().name()).orElse(null),
+        sequencer.map(status -> status.path("committed_sequence").asLong()).orElse(null),
+        sequencer.map(status -> status.path("halted").asBoolean()).orElse(false),
         degradedGateways,
         lateParticipants,
         nodes);
@@ -94,9 +103,15 @@ record ClusterStatus(
     }
     var text = new StringBuilder();
     text.append(
-        "Cluster %s is %s. Leader: %s.\n\n"
+        "Cluster %s is %s. Leader: %s."
             .formatted(cluster, ready ? "ready" : "not ready", leader == null ? "none" : leader));
-    text.append(table).append("\nDegraded gateways: ");
+    if (committedSequence != null) {
+      text.append(" Last sequence number: ").append(committedSequence).append('.');
+    }
+    if (halted) {
+      text.append("\nTrading is halted, because free disk space is below reserved_space_bytes.");
+    }
+    text.append("\n\n").append(table).append("\nDegraded gateways: ");
     if (degradedGateways.isEmpty()) {
       text.append("none\n");
     } else {

@@ -29,7 +29,9 @@ final class ExplainCommand implements Callable<Integer> {
       names = "--source",
       required = true,
       paramLabel = "PATH",
-      description = "A replica's data directory, or a file written by 'tail --record'.")
+      description =
+          "A replica's data directory, a backup, an export directory, or a file written by 'tail"
+              + " --record'.")
   private Path source = Path.of("");
 
   @Override

@@ -162,9 +162,11 @@ final class FirmCommand {
       System.out.println(AdminJson.MAPPER.valueToTree(firms).toPrettyString());
       return;
     }
-    TextTable table = new TextTable("FIRM", "STATE", "ROLES", "GATEWAYS", "RATE LIMIT", "DELAY");
+    TextTable table =
+        new TextTable("ID", "FIRM", "STATE", "ROLES", "GATEWAYS", "RATE LIMIT", "DELAY");
     for (Firm firm : firms) {
       table.addRow(
+          firm.id(),
           firm.name(),
           firm.isRevoked() ? "revoked" : "active",
           firm.roles().stream()

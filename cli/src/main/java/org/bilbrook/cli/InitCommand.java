@@ -101,17 +101,29 @@ final class InitCommand implements Callable<Integer> {
         ClusterInitializer.initializeCluster(
             directory, name, nodes, Retention.parse(retention), Map.of());
 
-    System.out.println("Wrote " + cluster.getFile() + " and certificates/ beside it.");
-    System.out.println(
-        "A node needs that file, certificates/ca.pem and its own NAME.pem and NAME.key.");
-    System.out.println(
-        "Keep ca.key and admin.key off the nodes. Start each node for the first time with:\n");
-    for (NodeConfig node : cluster.getNodes()) {
-      System.out.printf(
-          "  bilbrook node --config cluster.toml --name %s%s  # on %s%n",
-          node.name(), node.role() == NodeRole.REPLICA ? " --create-cluster" : "", node.host());
-    }
+    printNextSteps(cluster);
     return 0;
+  }
+
+  private static void printNextSteps(ClusterConfig cluster) {
+    System.out.printf(
+        """
+        Wrote %s and certificates/ beside it. Keep ca.key and admin.key off the hosts.
+        Give each host cluster.toml, certificates/ca.pem, and NAME.pem and NAME.key of its nodes.
+        Then create each replica's log once, and start the nodes:
+        """,
+        cluster.getFile());
+    for (String host : cluster.getNodes().stream().map(NodeConfig::host).distinct().toList()) {
+      System.out.printf("%n  # On %s%n", host);
+      for (NodeConfig node : cluster.getNodes()) {
+        if (node.host().equals(host)) {
+          if (node.role() == NodeRole.REPLICA) {
+            System.out.println("  bilbrook log create " + node.name());
+          }
+          System.out.println("  bilbrook node --name " + node.name() + " &");
+        }
+      }
+    }
   }
 
   private List<NodeConfig> createNodes(NodeRole role, List<String> roleHosts, int threadCount) {
@@ -121,6 +133,10 @@ final class InitCommand implements Callable<Integer> {
     for (String hostAndZone : hosts) {
       String[] parts = hostAndZone.split("@", 2);
       String host = parts[0];
+      if (!NodeConfig.isValidHost(host)) {
+        throw new IllegalArgumentException(
+            "expected HOST or HOST@ZONE, without a port (see --base-port), but got " + hostAndZone);
+      }
       // Without a stated zone, each host counts as its own failure domain.
       String zone = parts.length == 2 ? parts[1] : host.replaceAll("^:+", "").replace(':', '-');
       int port = nextPorts.getOrDefault(host, basePort);

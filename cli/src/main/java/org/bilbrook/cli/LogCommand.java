@@ -2,8 +2,10 @@ package org.bilbrook.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.bilbrook.server.admin.AdminClient;
+import org.bilbrook.server.audit.SequenceRange;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.log.replica.LogDirectory;
@@ -16,13 +18,21 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "log", description = "Operates the replicated log; see docs/replication.md.")
+@Command(name = "log", description = "Create, back up, restore and repair the replicated log.")
 final class LogCommand {
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Command(
-      name = "transfer",
-      description = "Moves the leadership to another replica while trading.")
+      name = "create",
+      description = "Create the empty log of a replica on this host. Only for a new cluster.")
+  void createLog(
+      @Mixin ClusterOptions clusterOptions, @Parameters(paramLabel = "REPLICA") String name) {
+    Path directory = getLogDirectory(clusterOptions, name);
+    LogDirectory.createLog(directory);
+    getOutput().println("Created " + directory);
+  }
+
+  @Command(name = "transfer", description = "Move the leadership to another replica while trading.")
   void transferLeadership(
       @Mixin ClusterOptions clusterOptions,
       @Parameters(
@@ -39,8 +49,7 @@ final class LogCommand {
 
   @Command(
       name = "replace",
-      description =
-          "Checks that a replica's disk or host can be replaced, and ends its leadership.")
+      description = "Check that a replica's disk or host can be replaced, and end its leadership.")
   void prepareReplacement(
       @Mixin ClusterOptions clusterOptions, @Parameters(paramLabel = "REPLICA") String name)
       throws IOException {
@@ -50,13 +59,13 @@ final class LogCommand {
     getOutput()
         .printf(
             "The other replicas hold the whole log. Stop %s, start it on an empty data directory"
-                + " without --create-cluster, and wait for 'bilbrook status' to show it ready.%n",
+                + " without 'log create', and wait for 'bilbrook status' to show it ready.%n",
             name);
   }
 
   @Command(
       name = "recover",
-      description = "Shows what a forced recovery would lose, after a majority of disks was lost.")
+      description = "Show what a forced recovery would lose, after a majority of disks was lost.")
   void recoverCluster(
       @Mixin ClusterOptions clusterOptions,
       @Option(names = "--accept-data-loss", description = "Carry out the recovery.")
@@ -74,9 +83,7 @@ final class LogCommand {
     }
   }
 
-  @Command(
-      name = "scrub",
-      description = "Starts to verify and repair the segments of all replicas.")
+  @Command(name = "scrub", description = "Start to verify and repair the segments of all replicas.")
   void startScrub(@Mixin ClusterOptions clusterOptions) throws IOException {
     try (AdminClient client = clusterOptions.openAdminClient()) {
       getOutput().println("Scrubbing on " + new LogOperations(client).startScrub());
@@ -85,25 +92,29 @@ final class LogCommand {
 
   @Command(
       name = "backup",
-      description = "Copies and verifies the log of a replica on this host, which may be running.")
+      description = "Copy and verify the log of a replica on this host, which may be running.")
   void createBackup(
       @Mixin ClusterOptions clusterOptions,
       @Parameters(paramLabel = "REPLICA") String name,
       @Parameters(paramLabel = "DIRECTORY", description = "New, or an earlier backup to extend.")
-          Path backupDirectory) {
-    printCopy(
-        backupDirectory,
-        LogDirectory.createBackup(getLogDirectory(clusterOptions, name), backupDirectory));
+          Path backupDirectory)
+      throws IOException {
+    Path directory = getLogDirectory(clusterOptions, name);
+    if (!Files.isDirectory(directory)) {
+      throw new IllegalArgumentException(
+          directory + " is not a readable directory; run this on the host of " + name);
+    }
+    printCopy(backupDirectory, LogDirectory.createBackup(directory, backupDirectory));
   }
 
   @Command(
       name = "restore",
-      description =
-          "Copies and verifies a backup into the empty log directory of a stopped replica.")
+      description = "Copy and verify a backup into the empty log directory of a stopped replica.")
   void restoreBackup(
       @Mixin ClusterOptions clusterOptions,
       @Parameters(paramLabel = "REPLICA") String name,
-      @Parameters(paramLabel = "DIRECTORY", description = "The backup.") Path backupDirectory) {
+      @Parameters(paramLabel = "DIRECTORY", description = "The backup.") Path backupDirectory)
+      throws IOException {
     Path directory = getLogDirectory(clusterOptions, name);
     printCopy(directory, LogDirectory.restoreBackup(backupDirectory, directory));
   }
@@ -116,11 +127,11 @@ final class LogCommand {
     return LogDirectory.getPath(node);
   }
 
-  private void printCopy(Path directory, LogCopier.Result result) {
+  private void printCopy(Path directory, LogCopier.Result result) throws IOException {
     getOutput()
         .printf(
-            "%s holds the log from position %d to %s; %d segments were copied%n",
-            directory, result.firstPosition(), result.version(), result.copiedSegmentCount());
+            "Segments copied: %d. %s holds %s.%n",
+            result.copiedSegmentCount(), directory, SequenceRange.readRange(directory));
   }
 
   private PrintWriter getOutput() {

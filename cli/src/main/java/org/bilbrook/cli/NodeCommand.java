@@ -27,7 +27,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--create-cluster",
-      description = "Only for the first start of each replica of a new cluster.")
+      description = "Run 'log create' first. Only for the first start of a new cluster.")
   private boolean isCreatingCluster;
 
   @Override

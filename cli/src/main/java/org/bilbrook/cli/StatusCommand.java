@@ -8,7 +8,6 @@ import org.bilbrook.server.admin.AdminClient;
 import org.bilbrook.server.admin.AdminJson;
 import org.bilbrook.server.admin.NodeHealth;
 import org.bilbrook.server.config.ClusterConfig;
-import org.bilbrook.server.config.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,16 +30,16 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
+      converter = DurationConverter.class,
       description = "Wait up to this long, such as 60s, for the cluster to be ready.")
-  private String timeout = "0s";
+  private Duration timeout = Duration.ZERO;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long timeoutNs = Units.parseDurationNs(timeout);
     try (AdminClient client = clusterOptions.openAdminClient()) {
       long startTimeNs = System.nanoTime();
       ClusterStatus status = fetchStatus(client);
-      while (!status.ready() && System.nanoTime() - startTimeNs < timeoutNs) {
+      while (!status.ready() && System.nanoTime() - startTimeNs < timeout.toNanos()) {
         Thread.sleep(POLL_INTERVAL);
         status = fetchStatus(client);
       }

@@ -62,9 +62,10 @@ final class TailCommand implements Callable<Integer> {
 
   @Option(
       names = "--timeout",
-      paramLabel = "SECONDS",
-      description = "Longest time without a relay; default: ${DEFAULT-VALUE}.")
-  private int timeoutSeconds = 15;
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Longest time without a relay; default: 15s.")
+  private Duration timeout = Duration.ofSeconds(15);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -76,7 +77,7 @@ final class TailCommand implements Callable<Integer> {
     ParticipantSettings settings =
         ParticipantSettings.createDefault()
             .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
-            .withConnectTimeout(Duration.ofSeconds(timeoutSeconds));
+            .withConnectTimeout(timeout);
     try (var output = new Output(recordingFile)) {
       ParticipantClient client = ParticipantClient.start(credentials, settings, output);
       // Ctrl-C must not leave the end of the recording in a buffer.

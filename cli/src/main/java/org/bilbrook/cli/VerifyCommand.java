@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.bilbrook.server.audit.OrderVerifier;
+import org.bilbrook.server.audit.SequenceRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,14 +18,20 @@ import picocli.CommandLine.Parameters;
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SOURCE",
-      description = "A replica's data directory, or a file written by 'tail --record'.")
+      description =
+          "A replica's data directory, a backup, an export directory, or a file written by 'tail"
+              + " --record'.")
   private Path source = Path.of("");
 
-  @Option(names = "--threads", description = "Most threads to use (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Most threads to use (default: ${DEFAULT-VALUE}).")
   private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Override
   public Integer call() throws IOException {
+    System.out.println(source + " holds " + SequenceRange.readRange(source) + ".");
     OrderVerifier.Result result = OrderVerifier.verifyHistory(source, threadCount);
     System.out.printf(
         "Verified %,d orders in %,d batches, which carry %,d models.%n",

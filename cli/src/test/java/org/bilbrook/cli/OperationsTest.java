@@ -66,7 +66,7 @@ class OperationsTest {
       Polling.waitUntil("the feed is rejected", () -> feed.getError() != null);
     }
     String list = runSuccessfully("firm", "list", configOption);
-    assertTrue(list.matches("(?s).*acme +revoked +gateway,participant +0 +10 .*"), list);
+    assertTrue(list.matches("(?s).*\\n0 +acme +revoked +gateway,participant +0 +10 .*"), list);
 
     runSuccessfully("firm", "limit", configOption, "acme", "--rate=0");
     Credentials rotated = runFirmCommand("rotate", "acme");
@@ -114,6 +114,7 @@ class OperationsTest {
     JsonNode status =
         AdminJson.MAPPER.readTree(runSuccessfully("status", configOption, "--json", "--wait=90s"));
     assertTrue(status.path("leader").asText().startsWith("replica-"), status.toString());
+    assertEquals("0", status.path("committed_sequence").asText());
     assertEquals(
         2, status.findValues("replica_lag_bytes").stream().filter(JsonNode::isNumber).count());
   }

@@ -18,12 +18,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
 import org.bilbrook.client.gateway.GatewayListener;
+import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.admin.FirmSpec;
 import org.bilbrook.server.launch.LocalCluster;
@@ -132,6 +136,29 @@ class OrderEntryClusterTest {
     for (long sequence : listener.sequences.values()) {
       assertTrue(sequence > previousSequence, sequence + " follows " + previousSequence);
       previousSequence = sequence;
+    }
+  }
+
+  @Test
+  void connectReturnsAfterFirstProbes() throws Exception {
+    var probeCount = new AtomicInteger();
+    var clockSource =
+        new ClockSource() {
+          @Override
+          public long getTimeNs() {
+            return TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+          }
+
+          @Override
+          public long getBoundNs() {
+            probeCount.incrementAndGet();
+            return NO_BOUND;
+          }
+        };
+    var settings = GatewaySettings.create(addFirm("probes")).withClockSource(clockSource);
+
+    try (var _ = GatewayClient.connect(settings, new RecordingListener())) {
+      assertTrue(probeCount.get() >= 8, probeCount + " probes");
     }
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +16,10 @@ import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.PortAllocator;
 import org.bilbrook.server.launch.SettingsTables;
+import org.bilbrook.server.log.LogSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +61,65 @@ class SetupCommandsTest {
         "expected keep",
         runCommand("init", "a", "b", "c", "--directory", directory, "--retention", "30"));
     assertFalse(Files.exists(directory.resolve("certificates")));
+  }
+
+  @Test
+  void initRejectsHostWithPort() {
+    assertError(
+        "without a port (see --base-port), but got 127.0.0.1:7000",
+        runCommand(
+            "init", "127.0.0.1:7000", "::1", "::1", "--directory", directory, "--retention=keep"));
+    runSuccessfully("init", "::1", "::1", "::1", "--directory", directory, "--retention=keep");
+  }
+
+  @Test
+  void explicitRetentionSettingReplacesTopologyRetention() throws IOException {
+    ClusterConfig cluster;
+    try (var ports = new PortAllocator()) {
+      cluster =
+          LocalTopology.createDefault()
+              .withRetention(0, 1L << 30)
+              .withSetting("log.retention_bytes", "5GiB")
+              .initializeCluster(directory, ports);
+    }
+
+    assertEquals(5L << 30, cluster.getSettings(LogSettings.DEFAULTS).retentionBytes());
+  }
+
+  @Test
+  void createsLogOnlyOnceAndBacksItUp() {
+    String configOption = "--config=" + initializeCluster().getFile();
+    Path backupDirectory = directory.resolve("backup");
+
+    runSuccessfully("log", "create", configOption, "replica-1");
+
+    assertError("already holds a log", runCommand("log", "create", configOption, "replica-1"));
+    assertError("not a replica", runCommand("log", "create", configOption, "relay-1"));
+    assertError(
+        "run this on the host of replica-2",
+        runCommand("log", "backup", configOption, "replica-2", backupDirectory));
+    assertEquals(
+        "Segments copied: 0. " + backupDirectory + " holds no orders.",
+        runSuccessfully("log", "backup", configOption, "replica-1", backupDirectory).strip());
+  }
+
+  @Test
+  void usageErrorNamesValueWithoutUsageText() {
+    CommandResult result = runCommand("status", "--wait=soon");
+
+    assertError("but got \"soon\"", result);
+    assertEquals("See 'bilbrook status --help'.", result.output().lines().toList().get(1));
+    assertError("Commands:", runCommand("firm"));
+  }
+
+  @Test
+  void namesCredentialsFileThatIsNotUtf8OrNotFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("acme"), "version=1", StandardCharsets.UTF_16);
+
+    assertError(
+        file + " is not a valid credentials file: it is not UTF-8",
+        runCommand("tail", "--credentials", file));
+    assertError(directory + " is a directory", runCommand("submit", "--credentials", directory));
   }
 
   @Test

@@ -74,6 +74,9 @@ public final class LocalRun {
     printLine(
         "Scenario %s, seed %d: starting %s in %s"
             .formatted(scenario.name(), scenario.seed(), planner.describeTopology(), directory));
+    if (!options.settings().isEmpty()) {
+      printLine("Settings that replace the defaults and the plan: " + options.settings());
+    }
     return LocalCluster.start(directory, topology);
   }
 

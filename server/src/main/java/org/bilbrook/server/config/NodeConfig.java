@@ -3,6 +3,7 @@ package org.bilbrook.server.config;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One {@code [[nodes]]} entry of the cluster file.
@@ -28,9 +29,18 @@ public record NodeConfig(
     List<String> parents,
     Path dataDirectory) {
 
+  /** An IPv6 address has at least two colons, so one colon means that a port was appended. */
+  private static final Pattern HOST =
+      Pattern.compile("[A-Za-z0-9._-]{1,253}|([0-9A-Fa-f]*:){2,8}[0-9A-Fa-f.]*");
+
   /** Copies {@code parents}. */
   public NodeConfig {
     parents = List.copyOf(parents);
+  }
+
+  /** Returns whether {@code host} has the syntax of a host name or an IP address. */
+  public static boolean isValidHost(String host) {
+    return HOST.matcher(host).matches();
   }
 
   /** Returns the address to which others connect for {@code port}, one of {@link #ports}. */

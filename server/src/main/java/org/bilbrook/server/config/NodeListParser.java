@@ -3,12 +3,12 @@ package org.bilbrook.server.config;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Parses and validates the {@code [[nodes]]} tables of the cluster file. */
 final class NodeListParser {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
   private static final int MAX_PORT = 65535;
   private static final int MAX_RELAY_DEPTH = 3;
 
@@ -39,17 +39,19 @@ final class NodeListParser {
 
   /** Returns a value that is safe in a file name, a certificate and a credentials file. */
   static String getName(TomlTable table, String key) {
-    return getMatchingString(table, key, NAME, "up to 63 letters, digits, '.', '_' or '-'");
+    return getMatchingString(
+        table, key, NAME.asMatchPredicate(), "up to 63 letters, digits, '.', '_' or '-'");
   }
 
   private static String getHost(TomlTable table, String key) {
-    return getMatchingString(table, key, HOST, "a host name or an IP address");
+    return getMatchingString(
+        table, key, NodeConfig::isValidHost, "a host name or an IP address, without a port");
   }
 
   private static String getMatchingString(
-      TomlTable table, String key, Pattern pattern, String expected) {
+      TomlTable table, String key, Predicate<String> isValid, String expected) {
     String value = table.getString(key);
-    if (!pattern.matcher(value).matches()) {
+    if (!isValid.test(value)) {
       throw table.createError(key, "expected " + expected + ", but got \"" + value + "\"");
     }
     return value;

@@ -67,7 +67,8 @@ public final class ClusterInitializer {
    * Creates {@code directory} with a cluster file, a CA, an admin certificate and a certificate for
    * each node.
    *
-   * @param settings values in TOML syntax by {@code table.key}, for keys that are not defaults
+   * @param settings values in TOML syntax by {@code table.key}, for keys that are not defaults;
+   *     they take precedence over {@code retention}
    * @throws FileAlreadyExistsException if {@code directory} already holds a cluster
    */
   public static ClusterConfig initializeCluster(
@@ -82,8 +83,8 @@ public final class ClusterInitializer {
       throw new FileAlreadyExistsException(file.toString());
     }
     Map<String, String> values = new TreeMap<>(settings);
-    values.put("log.retention_age", '"' + Units.formatDuration(retention.ageNs()) + '"');
-    values.put("log.retention_bytes", '"' + Units.formatSize(retention.sizeBytes()) + '"');
+    values.putIfAbsent("log.retention_age", '"' + Units.formatDuration(retention.ageNs()) + '"');
+    values.putIfAbsent("log.retention_bytes", '"' + Units.formatSize(retention.sizeBytes()) + '"');
     String text = formatCluster(name, nodes, values);
     ClusterConfig cluster = SettingsTables.validateCluster(ClusterConfig.parse(text, file));
 
@@ -111,7 +112,7 @@ public final class ClusterInitializer {
               (key, defaultValue) -> {
                 String value = values.remove(table + "." + key);
                 text.append(value == null ? "# " : "").append(key).append(" = ");
-                text.append(value == null ? defaultValue : value).append('\n');
+                text.append(value == null ? defaultValue : quoteUnlessToml(value)).append('\n');
               });
     }
     if (!values.isEmpty()) {
@@ -140,6 +141,11 @@ public final class ClusterInitializer {
           node.parents().stream().collect(Collectors.joining("\", \"", "parents = [\"", "\"]\n")));
     }
     return text.append(formatString("data_directory", node.dataDirectory().toString())).toString();
+  }
+
+  /** A shell removes the quotes of a value such as {@code "4GiB"}. */
+  private static String quoteUnlessToml(String value) {
+    return Toml.parse("key = " + value).hasErrors() ? "\"" + Toml.tomlEscape(value) + "\"" : value;
   }
 
   private static String formatString(String key, String value) {

@@ -1,0 +1,89 @@
+package org.bilbrook.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetEncoder;
+import java.util.Base64;
+import org.bilbrook.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** Reads payloads from a sequence of JSON objects, usually one on each line. */
+final class OrderReader {
+  private static final String EXPECTED_OBJECT =
+      "expected an object with one string field, \"payload\" or \"payload_base64\"";
+
+  private final CharsetEncoder encoder = UTF_8.newEncoder();
+  private final JsonParser parser;
+
+  /** Blocks until {@code input} has the first four bytes, which show its encoding. */
+  OrderReader(InputStream input) throws IOException {
+    parser = new JsonFactory().createParser(input);
+  }
+
+  /**
+   * Returns the next payload, or null at the end of the input.
+   *
+   * @throws IllegalArgumentException with the line number, if the next order is malformed
+   */
+  byte @Nullable [] readPayload() throws IOException {
+    int lineNumber = 0;
+    try {
+      if (parser.nextToken() == null) {
+        return null;
+      }
+      lineNumber = parser.currentTokenLocation().getLineNr();
+      return parseOrder();
+    } catch (JsonProcessingException e) {
+      throw createError(
+          lineNumber > 0 ? lineNumber : parser.currentLocation().getLineNr(),
+          "invalid JSON: " + e.getOriginalMessage(),
+          e);
+    } catch (CharacterCodingException e) {
+      throw createError(lineNumber, "\"payload\" has an unpaired UTF-16 surrogate", e);
+    } catch (IllegalArgumentException e) {
+      throw createError(lineNumber, e.getMessage(), e);
+    }
+  }
+
+  private byte[] parseOrder() throws IOException {
+    String fieldName = parser.isExpectedStartObjectToken() ? parser.nextFieldName() : null;
+    String value = fieldName == null ? null : parser.nextTextValue();
+    if (fieldName == null || value == null || parser.nextToken() != JsonToken.END_OBJECT) {
+      throw new IllegalArgumentException(EXPECTED_OBJECT);
+    }
+    byte[] payload =
+        switch (fieldName) {
+          case "payload" -> encodeText(value);
+          case "payload_base64" -> Base64.getDecoder().decode(value);
+          default -> throw new IllegalArgumentException(EXPECTED_OBJECT);
+        };
+    if (payload.length > Limits.MAX_PAYLOAD_LENGTH) {
+      throw new IllegalArgumentException(
+          "the payload has %d bytes; the limit is %d"
+              .formatted(payload.length, Limits.MAX_PAYLOAD_LENGTH));
+    }
+    return payload;
+  }
+
+  /** Unlike {@link String#getBytes}, rejects text that has no UTF-8 form. */
+  private byte[] encodeText(String text) throws CharacterCodingException {
+    ByteBuffer encoded = encoder.encode(CharBuffer.wrap(text.toCharArray()));
+    byte[] payload = new byte[encoded.remaining()];
+    encoded.get(payload);
+    return payload;
+  }
+
+  private static IllegalArgumentException createError(
+      int lineNumber, @Nullable String problem, Exception cause) {
+    return new IllegalArgumentException("line " + lineNumber + ": " + problem, cause);
+  }
+}

@@ -1,0 +1,116 @@
+package org.bilbrook.cli;
+
+import java.io.PrintWriter;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.bilbrook.client.gateway.GatewayListener;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.RefusalReason;
+
+/**
+ * Prints outcomes as JSON Lines. It formats and prints on its own thread, because a delay on the
+ * client's thread gets orders refused. Each order needs a permit, which bounds the queue.
+ */
+final class OutcomePrinter implements GatewayListener, AutoCloseable {
+  /**
+   * The permits grow as the JVM compiles the sending code. Until then a large frame takes so long
+   * to encrypt that its orders are refused; see journal/client-bursts.md.
+   */
+  private static final int INITIAL_PERMIT_COUNT = 32;
+
+  private static final int MAX_PERMIT_COUNT = 2048;
+  private static final int OUTCOMES_PER_ADDED_PERMIT = 16;
+  private static final long PERMIT_TIMEOUT_MS = 100;
+
+  private final Semaphore permits = new Semaphore(INITIAL_PERMIT_COUNT);
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final AtomicLong refusedCount = new AtomicLong();
+  private final ExecutorService executor = Executors.newSingleThreadExecutor();
+  private final PrintWriter output;
+  private final boolean isPrintingUnconfirmed;
+  private long firstOwnSequence;
+  private int permitCount = INITIAL_PERMIT_COUNT;
+
+  OutcomePrinter(PrintWriter output, boolean isPrintingUnconfirmed) {
+    this.output = output;
+    this.isPrintingUnconfirmed = isPrintingUnconfirmed;
+    // Starts the thread now, instead of on the client's thread with the first outcome.
+    executor.execute(output::flush);
+  }
+
+  /** Returns false if no outcome was printed for a while, and too many are outstanding. */
+  boolean tryAcquirePermit() throws InterruptedException {
+    return permits.tryAcquire(PERMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns how many of this process's orders were refused. */
+  long getRefusedCount() {
+    return refusedCount.get();
+  }
+
+  @Override
+  public void onLoggedOn(long nextGatewaySequence) {
+    firstOwnSequence = nextGatewaySequence;
+  }
+
+  @Override
+  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+    enqueueOutcome(
+        gatewaySequence,
+        () ->
+            "\"acknowledged\",\"sequence\":"
+                + sequence
+                + ",\"declared_bound_ns\":"
+                + declaredBoundNs);
+  }
+
+  @Override
+  public void onRefused(long gatewaySequence, RefusalReason reason) {
+    if (gatewaySequence >= firstOwnSequence) {
+      refusedCount.incrementAndGet();
+    }
+    enqueueOutcome(gatewaySequence, () -> "\"refused\",\"reason\":\"" + reason.name() + '"');
+  }
+
+  @Override
+  public void onClockStatus(ClockStatus status) {
+    executor.execute(() -> System.err.println("bilbrook: clock: " + status.getReason()));
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  private void enqueueOutcome(long gatewaySequence, Supplier<String> outcome) {
+    boolean isOwn = gatewaySequence >= firstOwnSequence;
+    if (!isOwn && !isPrintingUnconfirmed) {
+      return;
+    }
+    queuedCount.incrementAndGet();
+    executor.execute(
+        () -> {
+          output.print(
+              "{\"gateway_sequence\":" + gatewaySequence + ",\"outcome\":" + outcome.get() + "}\n");
+          if (queuedCount.decrementAndGet() == 0) {
+            output.flush();
+          }
+          if (isOwn) {
+            releasePermit(gatewaySequence);
+          }
+        });
+  }
+
+  private void releasePermit(long gatewaySequence) {
+    permits.release();
+    if (permitCount < MAX_PERMIT_COUNT && gatewaySequence % OUTCOMES_PER_ADDED_PERMIT == 0) {
+      permitCount++;
+      permits.release();
+    }
+  }
+}

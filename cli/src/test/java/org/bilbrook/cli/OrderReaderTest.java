@@ -1,0 +1,63 @@
+package org.bilbrook.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OrderReaderTest {
+  private static final String FIRST_LINE = "{\"payload\": \"a\"}\n";
+
+  @Test
+  void readsByteOrderMarkCrlfAndUtf16() throws IOException {
+    String text = "\uFEFF{\"payload\": \"5 €\"}\r\n\r\n{\r\n \"payload_base64\": \"YWI=\"\r\n}";
+
+    assertEquals(List.of("5 €", "ab"), readPayloads(text, UTF_8));
+    assertEquals(List.of("5 €", "ab"), readPayloads(text, UTF_16LE));
+    assertEquals(List.of(), readPayloads("", UTF_8));
+  }
+
+  @Test
+  void rejectsTextThatWouldBeAltered() {
+    assertRejected("line 2: invalid JSON: Invalid UTF-8", "{\"payload\": \"Köln\"}");
+    assertRejected("line 2: \"payload\" has an unpaired", "{\"payload\": \"\\ud800\"}");
+  }
+
+  @Test
+  void namesLineOfMalformedOrder() {
+    assertRejected("line 2: invalid JSON", "buy");
+    assertRejected("line 2: invalid JSON", "{\"payload\": \"a\"\n" + FIRST_LINE);
+    assertRejected("line 2: expected an object", "[" + FIRST_LINE + "]");
+    assertRejected("line 2: expected an object", "{\"payload\": 1}");
+    assertRejected("line 2: expected an object", "{\"payload\": \"a\", \"payload\": \"b\"}");
+    assertRejected("line 2: Illegal base64", "{\"payload_base64\": \"**\"}");
+    assertRejected("line 2: the payload has 1025", "{\"payload\": \"" + "x".repeat(1025) + "\"}");
+  }
+
+  private static void assertRejected(String expectedPrefix, String secondLine) {
+    String message =
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> readPayloads(FIRST_LINE + secondLine, ISO_8859_1))
+            .getMessage();
+    assertTrue(message.startsWith(expectedPrefix), message);
+  }
+
+  private static List<String> readPayloads(String text, Charset charset) throws IOException {
+    var reader = new OrderReader(new ByteArrayInputStream(text.getBytes(charset)));
+    List<String> payloads = new ArrayList<>();
+    for (byte[] payload = reader.readPayload(); payload != null; payload = reader.readPayload()) {
+      payloads.add(new String(payload, UTF_8));
+    }
+    return payloads;
+  }
+}
