@@ -32,6 +32,8 @@ final class FragmentQueue {
   private Fragment open = new Fragment();
   private long nextNumber = 1;
   private long retainedBytes;
+  private long sealedLength;
+  private long resolvedLength;
   private long lastSealedClosedThroughNs;
 
   FragmentQueue() {
@@ -49,6 +51,16 @@ final class FragmentQueue {
   /** Returns the memory of the sealed, unresolved fragments. */
   long getRetainedBytes() {
     return retainedBytes;
+  }
+
+  /** Returns the total length of the sealed, unresolved fragments. */
+  long getBacklogLength() {
+    return sealedLength - resolvedLength;
+  }
+
+  /** Returns the total length of all fragments that have been resolved. */
+  long getResolvedLength() {
+    return resolvedLength;
   }
 
   /** Returns the time since the oldest unresolved fragment was sealed, or 0 if there is none. */
@@ -109,6 +121,7 @@ final class FragmentQueue {
     while (!fragments.isEmpty() && fragments.getFirst().number <= lastNumber) {
       Fragment fragment = fragments.removeFirst();
       retainedBytes -= fragment.buffer.capacity();
+      resolvedLength += fragment.length;
       if (free.size() < MAX_FREE_COUNT) {
         free.addLast(fragment);
       }
@@ -121,6 +134,7 @@ final class FragmentQueue {
     open.length = writer.finishFragment(open.number, closedThroughNs);
     open.sealTimeNs = nowNs;
     retainedBytes += open.buffer.capacity();
+    sealedLength += open.length;
     unsent.addLast(open);
     // The most recently released buffer is the most likely to be in the processor's cache.
     open = free.isEmpty() ? new Fragment() : free.removeLast();

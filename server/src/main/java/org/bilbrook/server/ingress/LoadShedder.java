@@ -9,9 +9,10 @@ import java.util.List;
  * Decides how many bytes each gateway may add in one period while the backlog is too large. The
  * limit is max-min fair, so the heaviest senders are refused first.
  *
- * <p>The admitted share falls with the backlog's memory, and with its age while the leader makes
- * progress. Age does not count during an outage, and counts only from 2 s on in the catch-up after
- * it, so a failover refuses nothing. See journal/overload.md.
+ * <p>The admitted share falls with the backlog's memory, and with its delay while the leader makes
+ * progress. The delay is the backlog's age, or the time that it will take to resolve if that is
+ * longer. It does not count during an outage, and counts only from 2 s on in the catch-up after it,
+ * so a failover refuses nothing. See journal/overload.md.
  */
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
@@ -24,15 +25,29 @@ final class LoadShedder {
 
   private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
 
+  /**
+   * Below this, a backlog may be a burst in a quiet market, whose rate is not the leader's limit.
+   */
+  private static final long MIN_ESTIMATED_BACKLOG_LENGTH = 2 << 20;
+
+  /** A younger backlog is orders in flight, however large it is. */
+  private static final long MIN_ESTIMATED_AGE_NS = MILLISECONDS.toNanos(30);
+
+  private static final long RATE_TIME_CONSTANT_NS = MILLISECONDS.toNanos(250);
+
   private final FragmentQueue fragments;
   private final long maxRetainedBytes;
   private long lastProgressTimeNs;
   private long lastOutageTimeNs;
   private long byteLimit = Long.MAX_VALUE;
+  private double resolvedBytesPerNs;
+  private long rateResolvedLength;
+  private long rateTimeNs;
 
   LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
     this.maxRetainedBytes = maxRetainedBytes;
+    rateTimeNs = nowNs;
     lastProgressTimeNs = nowNs;
     lastOutageTimeNs = nowNs - CATCH_UP_NS;
   }
@@ -64,6 +79,7 @@ final class LoadShedder {
 
   /** Starts a period, whose limit follows from what the sessions offered in the last one. */
   void startPeriod(List<GatewaySession> sessions, long nowNs) {
+    updateResolutionRate(nowNs);
     double admittedShare = computeAdmittedShare(nowNs);
     byteLimit =
         admittedShare >= 1
@@ -90,6 +106,27 @@ final class LoadShedder {
     return remaining;
   }
 
+  /** Periods without progress are left out, so that the rate outlasts a stall. */
+  private void updateResolutionRate(long nowNs) {
+    long length = fragments.getResolvedLength() - rateResolvedLength;
+    long elapsedNs = nowNs - rateTimeNs;
+    if (length > 0) {
+      resolvedBytesPerNs =
+          (resolvedBytesPerNs * RATE_TIME_CONSTANT_NS + length)
+              / (RATE_TIME_CONSTANT_NS + elapsedNs);
+    }
+    rateResolvedLength += length;
+    rateTimeNs = nowNs;
+  }
+
+  /** The age alone responds only after its limit, when a surge has queued many times that much. */
+  private double estimateDelayNs(long ageNs) {
+    long excessLength = fragments.getBacklogLength() - MIN_ESTIMATED_BACKLOG_LENGTH;
+    return ageNs < MIN_ESTIMATED_AGE_NS || resolvedBytesPerNs == 0
+        ? ageNs
+        : Math.max(ageNs, excessLength / resolvedBytesPerNs);
+  }
+
   private double computeAdmittedShare(long nowNs) {
     long ageNs = fragments.getBacklogAgeNs(nowNs);
     if (Math.min(ageNs, nowNs - lastProgressTimeNs) >= PROGRESS_TIMEOUT_NS) {
@@ -98,10 +135,11 @@ final class LoadShedder {
     double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
     boolean isCatchingUp = nowNs - lastOutageTimeNs < CATCH_UP_NS;
     long permittedAgeNs = isCatchingUp ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
-    if (ageNs <= permittedAgeNs || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
+    double delayNs = estimateDelayNs(ageNs);
+    if (delayNs <= permittedAgeNs || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
       return memoryShare;
     }
     // The age responds late and overshoots, so this share never reaches 0 and light senders pass.
-    return Math.min(memoryShare, Math.pow((double) permittedAgeNs / ageNs, 3));
+    return Math.min(memoryShare, Math.pow(permittedAgeNs / delayNs, 3));
   }
 }

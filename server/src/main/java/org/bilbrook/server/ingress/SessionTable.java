@@ -256,10 +256,18 @@ final class SessionTable {
               DisconnectCode.FENCED,
               "another client logged on as gateway " + session.gatewayId,
               nowNs);
-      case STALE ->
-          disconnect(session, DisconnectCode.UNAVAILABLE, "the client logged on again", nowNs);
+      case STALE -> {
+        // The normal end of a move, so it is neither logged nor counted as an error.
+        removeSession(session);
+        replies.sendDisconnect(
+            session.connection, DisconnectCode.UNAVAILABLE, "the client logged on again");
+      }
       default ->
-          disconnect(session, DisconnectCode.EVICTED, "the leader evicted this worker", nowNs);
+          disconnect(
+              session,
+              DisconnectCode.EVICTED,
+              "the leader evicted this worker, or the handover timed out",
+              nowNs);
     }
   }
 }

@@ -35,7 +35,7 @@ public final class ReplicaService {
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
     if (Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORE_COUNT) {
-      modelExecutor.execute(MergeWarmUp::runWarmUp);
+      modelExecutor.execute(LeaderWarmUp::runWarmUp);
     }
     var sequencer =
         new Sequencer(

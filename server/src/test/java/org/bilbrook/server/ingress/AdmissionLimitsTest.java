@@ -125,6 +125,34 @@ class AdmissionLimitsTest {
     assertEquals(Map.of(), light.refusals);
   }
 
+  /** The same path, under 130 MB/s. */
+  @Test
+  void boundsDelayAtTenTimesTheSustainableLoad() {
+    var overloaded = new OrderEntryFixture(1);
+    overloaded.startTrading(2, 500);
+    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    SimulatedGateway heavy = overloaded.gateways.get(0);
+    SimulatedGateway light = overloaded.gateways.get(1);
+    heavy.payloadLength = 1000;
+    heavy.setOrderRate(6500);
+    overloaded.runMilliseconds(1000);
+    heavy.setOrderRate(130_000);
+    overloaded.runMilliseconds(2000);
+    heavy.setOrderRate(6500);
+    overloaded.runMilliseconds(1000);
+    long maxLatencyNs = light.maxLatencyNs;
+    light.maxLatencyNs = 0;
+    overloaded.runMilliseconds(100);
+    long recoveredLatencyNs = light.maxLatencyNs;
+    overloaded.drainAndVerify();
+
+    System.out.println(
+    assertTrue(maxLatencyNs < 1000 * MILLISECOND_NS, "latency " + maxLatencyNs);
+    assertTrue(recoveredLatencyNs < 50 * MILLISECOND_NS, "latency " + recoveredLatencyNs);
+    assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
+    assertEquals(Map.of(), light.refusals);
+  }
+
   @Test
   void boundsMemoryWhileNothingCommits() {
     fixture.startTrading(2, 5000);
