@@ -137,7 +137,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private void acceptStandby(Connection connection, StandbyRequest request, long nowNs) {
     Firm firm = authorizeGateway(connection, request, nowNs);
     if (firm != null) {
-      standbys.add(connection, request, firm, getLimits(request, nowNs), nowNs);
+      standbys.add(connection, request, firm, nowNs);
     }
   }
 

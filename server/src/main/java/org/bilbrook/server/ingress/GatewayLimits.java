@@ -21,13 +21,8 @@ final class GatewayLimits {
 
   private static final int STATUS_REPORT_BURST_COUNT = 5;
 
-  /** A gateway can stall the market during a handover, so it is invited only rarely. */
-  private static final double INVITATIONS_PER_SECOND = 1.0 / 600;
-
-  private static final int INVITATION_BURST_COUNT = 3;
-
   final TokenBucket logons;
-  final TokenBucket invitations;
+
   final TokenBucket shortFrames;
   final TokenBucket refusalLogLines;
   final TokenBucket statusReports;
@@ -39,7 +34,7 @@ final class GatewayLimits {
     shortFrames = new TokenBucket(MAX_SHORT_FRAMES_PER_SECOND, MAX_SHORT_FRAMES_PER_SECOND, nowNs);
     refusalLogLines = new TokenBucket(REFUSAL_LOG_LINES_PER_SECOND, 1, nowNs);
     statusReports = new TokenBucket(STATUS_REPORTS_PER_SECOND, STATUS_REPORT_BURST_COUNT, nowNs);
-    invitations = new TokenBucket(INVITATIONS_PER_SECOND, INVITATION_BURST_COUNT, nowNs);
+
     orders = new TokenBucket(0, Double.MAX_VALUE, nowNs);
   }
 

@@ -30,6 +30,8 @@ final class GatewaySession {
   /** Whether the leader holds its horizon at {@link #closedThroughNs} for the resent orders. */
   boolean isInHandover;
 
+  long handoverDueTimeNs;
+
   // Orders
   long nextGatewaySequence;
 

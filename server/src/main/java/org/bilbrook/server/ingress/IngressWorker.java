@@ -92,8 +92,8 @@ public final class IngressWorker implements Agent {
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
     processor = new FrameProcessor(config, admission, pacer, replies, leader, monitor);
-    sessions = new SessionTable(config, closer, replies, leader, monitor);
-    standbys = new StandbyTable(replies);
+    sessions = new SessionTable(config, closer, admission, replies, leader, monitor);
+    standbys = new StandbyTable(replies, config.settings(), nowNs);
     acceptor =
         new GatewayAcceptor(
             config.firmRegistry(), clock, sessions, standbys, processor, shedder, replies, monitor);
@@ -234,6 +234,9 @@ public final class IngressWorker implements Agent {
       return;
     }
     standbys.sendHeartbeats(nowNs);
+    if (leader.getConnection() != null) {
+      standbys.recordLeaderContact(leader.getLastMessageTimeNs());
+    }
     boolean isHealthy =
         leader.getConnection() != null
             && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongHashSet;
@@ -123,6 +124,11 @@ final class LeaderLink {
   void announceDrain(long nowNs) {
     heartbeat.isDraining(Flag.YES);
     heartbeatDueNs = nowNs;
+  }
+
+  /** Returns when the leader was last heard, if {@link #getConnection} is not null. */
+  long getLastMessageTimeNs() {
+    return Objects.requireNonNull(leader).lastMessageTimeNs;
   }
 
   /** Reconnects and sends heartbeats. */

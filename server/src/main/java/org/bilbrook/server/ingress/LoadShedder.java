@@ -124,7 +124,7 @@ final class LoadShedder {
     long excessLength = fragments.getBacklogLength() - MIN_ESTIMATED_BACKLOG_LENGTH;
     return ageNs < MIN_ESTIMATED_AGE_NS || resolvedBytesPerNs == 0
         ? ageNs
-        : Math.max(ageNs, excessLength / resolvedBytesPerNs);
+        : Math.max((double) ageNs, excessLength / resolvedBytesPerNs);
   }
 
   private double computeAdmittedShare(long nowNs) {

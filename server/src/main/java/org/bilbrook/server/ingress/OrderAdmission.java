@@ -102,10 +102,14 @@ final class OrderAdmission {
    */
   void tryEndHandover(GatewaySession session, long watermarkNs, long timeNs) {
     if (watermarkNs >= closer.getClosedThroughNs() || !session.window.isAwaited) {
-      nowNs = timeNs;
       session.isInHandover = false;
-      startRun(session, 0).addHandoverEnd();
+      releaseHorizon(session.gatewayId, session.sessionId, timeNs);
     }
+  }
+
+  /** Tells the leader that the handover of a session, which may be closed, has ended. */
+  void releaseHorizon(int gatewayId, long sessionId, long timeNs) {
+    fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addHandoverEnd();
   }
 
   /** Appends the refusals for overload that were only counted so far. */

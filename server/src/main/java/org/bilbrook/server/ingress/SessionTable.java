@@ -30,6 +30,7 @@ final class SessionTable {
 
   private final IngressConfig config;
   private final SlotCloser closer;
+  private final OrderAdmission admission;
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final IngressMonitor monitor;
@@ -41,11 +42,13 @@ final class SessionTable {
   SessionTable(
       IngressConfig config,
       SlotCloser closer,
+      OrderAdmission admission,
       ReplyWriter replies,
       LeaderLink leader,
       IngressMonitor monitor) {
     this.config = config;
     this.closer = closer;
+    this.admission = admission;
     this.replies = replies;
     this.leader = leader;
     this.monitor = monitor;
@@ -91,6 +94,9 @@ final class SessionTable {
   /** Establishes the session that the log accepted, if it is still pending. */
   void establishSession(LogonAcceptedDecoder message, long nowNs) {
     GatewaySession session = sessionsById.get(message.sessionId());
+    if (session == null && message.isHandover() == Flag.YES) {
+      admission.releaseHorizon(message.gatewayId(), message.sessionId(), nowNs);
+    }
     if (session == null || session.isEstablished) {
       return;
     }
@@ -107,6 +113,10 @@ final class SessionTable {
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
     session.isInHandover = message.isHandover() == Flag.YES;
+    session.handoverDueTimeNs =
+        nowNs
+            + Math.max(
+                config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
     session.tradingUntilTimeNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
@@ -167,6 +177,9 @@ final class SessionTable {
   void closeExpiredSessions(long drainTimeNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
+      if (drainTimeNs - session.handoverDueTimeNs > 0) {
+        endHandover(session, drainTimeNs);
+      }
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {
         session.lastFrameTimeNs = drainTimeNs;
@@ -215,6 +228,7 @@ final class SessionTable {
     }
     sessions.remove(session);
     closer.removeWindow(session.window);
+    endHandover(session, session.lastFrameTimeNs);
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
     }
@@ -230,6 +244,13 @@ final class SessionTable {
       long slackNs = config.settings().slackNs();
       long watermarkNs = config.marketClock().toMarketTimeNs(nowNs) - slackNs / 2;
       session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0);
+    }
+  }
+
+  private void endHandover(GatewaySession session, long nowNs) {
+    if (session.isInHandover) {
+      session.isInHandover = false;
+      admission.releaseHorizon(session.gatewayId, session.sessionId, nowNs);
     }
   }
 

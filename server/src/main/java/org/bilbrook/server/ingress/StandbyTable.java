@@ -3,6 +3,7 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.server.admin.Firm;
@@ -10,8 +11,10 @@ import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.transport.Connection;
 
 /**
- * A worker's authenticated connections without a session, at most one for each gateway. It invites
- * the gateways that prefer this worker to move back to it. See journal/gateway-handover.md.
+ * A worker's authenticated connections without a session, at most one for each gateway. After an
+ * outage it invites the gateways that prefer this worker to move back. Any gateway can claim that,
+ * and a handover stalls the market, so each is invited at most once for each outage. See
+ * journal/gateway-handover.md.
  */
 final class StandbyTable {
   private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(1000);
@@ -22,35 +25,44 @@ final class StandbyTable {
   /** Doubles in each round, so that a restarted process compiles its code under a light load. */
   private static final int FIRST_ROUND_INVITATION_COUNT = 4;
 
+  /** Long enough for every client to retry its preferred worker, and for all rounds. */
+  private static final long RETURN_PERIOD_NS = MILLISECONDS.toNanos(30_000);
+
   private static final class Standby {
     final Connection connection;
     final StandbyRequest request;
     final Firm firm;
-    final GatewayLimits limits;
+
     long heartbeatDueNs;
     long invitationEndNs;
 
-    Standby(Connection connection, StandbyRequest request, Firm firm, GatewayLimits limits) {
+    Standby(Connection connection, StandbyRequest request, Firm firm) {
       this.connection = connection;
       this.request = request;
       this.firm = firm;
-      this.limits = limits;
     }
   }
 
   private final ReplyWriter replies;
   private final List<Standby> standbys = new ArrayList<>();
+  private final BitSet invitedGatewayIds = new BitSet();
+  private final long minOutageNs;
+  private long leaderContactTimeNs;
+  private long returnEndNs;
   private long roundNumber;
   private boolean wasHealthyInRound;
   private int invitationLimit = FIRST_ROUND_INVITATION_COUNT;
 
-  StandbyTable(ReplyWriter replies) {
+  StandbyTable(ReplyWriter replies, IngressSettings settings, long nowNs) {
     this.replies = replies;
+    // A little below the silence after which gateways leave.
+    minOutageNs = settings.silenceTimeoutNs() * 3 / 4;
+    leaderContactTimeNs = nowNs - minOutageNs;
+    returnEndNs = nowNs;
   }
 
   /** Accepts an authorized request, and closes the gateway's previous standby connection. */
-  void add(
-      Connection connection, StandbyRequest request, Firm firm, GatewayLimits limits, long nowNs) {
+  void add(Connection connection, StandbyRequest request, Firm firm, long nowNs) {
     remove(connection);
     for (Standby previous : standbys) {
       if (previous.request.gatewayId() == request.gatewayId()) {
@@ -60,7 +72,7 @@ final class StandbyTable {
             "the gateway opened another standby connection");
       }
     }
-    var standby = new Standby(connection, request, firm, limits);
+    var standby = new Standby(connection, request, firm);
     standby.heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
     standby.invitationEndNs = nowNs;
     standbys.add(standby);
@@ -91,6 +103,15 @@ final class StandbyTable {
     }
   }
 
+  /** Starts a return period after a start, a pause or a partition, which all interrupt contact. */
+  void recordLeaderContact(long timeNs) {
+    if (timeNs - leaderContactTimeNs >= minOutageNs) {
+      returnEndNs = timeNs + RETURN_PERIOD_NS;
+      invitedGatewayIds.clear();
+    }
+    leaderContactTimeNs = timeNs;
+  }
+
   /** Sends the invitations of a new round, if {@code isHealthy} held throughout the last one. */
   void inviteGateways(boolean isHealthy, long marketTimeNs, long nowNs) {
     wasHealthyInRound &= isHealthy;
@@ -98,7 +119,7 @@ final class StandbyTable {
     if (currentRoundNumber == roundNumber) {
       return;
     }
-    if (wasHealthyInRound && currentRoundNumber == roundNumber + 1) {
+    if (wasHealthyInRound && currentRoundNumber == roundNumber + 1 && nowNs - returnEndNs < 0) {
       boolean isLimitReached = sendInvitations(nowNs) == invitationLimit;
       invitationLimit = isLimitReached ? 2 * invitationLimit : FIRST_ROUND_INVITATION_COUNT;
     }
@@ -126,7 +147,9 @@ final class StandbyTable {
     int invitedCount = 0;
     for (int index = 0; index < standbys.size() && invitedCount < invitationLimit; index++) {
       Standby standby = standbys.get(index);
-      if (standby.request.isPreferred() && standby.limits.invitations.tryTakeToken(nowNs)) {
+      int gatewayId = standby.request.gatewayId();
+      if (standby.request.isPreferred() && !invitedGatewayIds.get(gatewayId)) {
+        invitedGatewayIds.set(gatewayId);
         standby.invitationEndNs = nowNs + ROUND_NS;
         replies.sendMove(standby.connection);
         invitedCount++;

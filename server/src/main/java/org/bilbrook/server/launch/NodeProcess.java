@@ -82,8 +82,8 @@ public final class NodeProcess {
 
   /** Drains and closes the services, but does not let a hung disk keep the process alive. */
   private static void stopNode(NodeRuntime runtime) {
-    runtime.drainServices();
     try {
+      runtime.drainServices();
       boolean isClosed = Thread.ofPlatform().daemon().start(runtime::close).join(SHUTDOWN_TIMEOUT);
       LOG.info("{} stopped{}", runtime.getNode().name(), isClosed ? "" : " after a timeout");
     } catch (InterruptedException e) {

@@ -1,6 +1,7 @@
 package org.bilbrook.server.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -15,7 +16,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -30,6 +30,7 @@ import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Poller;
 import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,8 +42,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private static final int MAX_ADMIN_THREAD_COUNT = 16;
   private static final long LIVENESS_TIMEOUT_S = 2;
 
-  private static final long DRAIN_TIMEOUT_MS = 1500;
-  private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(1500);
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -58,7 +58,8 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
   private volatile @Nullable MarketClock marketClock;
-  private volatile Runnable drainAction = () -> {};
+  private volatile Runnable drainStart = () -> {};
+  private volatile BooleanSupplier drainCondition = () -> true;
   private volatile boolean isClosing;
 
   /**
@@ -156,16 +157,19 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
 
   @Override
   public void drainOnShutdown(Runnable start, BooleanSupplier isDrained) {
-    drainAction =
-        () -> {
-          start.run();
-          awaitDrain(isDrained);
-        };
+    drainStart = start;
+    drainCondition = isDrained;
   }
 
   /** Hands this node's work to other nodes, as far as they take it within a timeout. */
-  public void drainServices() {
-    drainAction.run();
+  public void drainServices() throws InterruptedException {
+    drainStart.run();
+    if (!Poller.waitUntil(drainCondition, DRAIN_TIMEOUT)) {
+      LOG.warn(
+          "{} could not hand over all of its work within {} ms",
+          node.name(),
+          DRAIN_TIMEOUT.toMillis());
+    }
   }
 
   @Override
@@ -207,18 +211,6 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
       } catch (Exception e) {
         failNode("shutdown", e);
       }
-    }
-  }
-
-  private void awaitDrain(BooleanSupplier isDrained) {
-    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS);
-    while (!isDrained.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNs > 0) {
-        LOG.warn(
-            "{} could not hand over all of its work within {} ms", node.name(), DRAIN_TIMEOUT_MS);
-        return;
-      }
-      LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NS);
     }
   }
 

@@ -1,22 +1,22 @@
 package org.bilbrook.server.sequencer;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.BitSet;
 
 /**
  * The gateways that have moved to another source and are resending their orders. The horizon waits
  * for them, so that a move refuses nothing. See journal/gateway-handover.md.
  */
 final class Handovers {
-  private final Map<Integer, Long> startTimesNsByGatewayId = new LinkedHashMap<>();
+  private static final int[] NO_GATEWAY_IDS = {};
+
+  private final BitSet gatewayIds = new BitSet();
   private long floorNs;
 
-  /** Advances only while the leader is ready for fragments. */
+  /** Counts from the first of overlapping handovers, so that a series cannot extend the wait. */
   private long waitedNs;
 
   boolean isEmpty() {
-    return startTimesNsByGatewayId.isEmpty();
+    return gatewayIds.isEmpty();
   }
 
   /** Returns the earliest time that a resent order may have, or {@link Long#MAX_VALUE}. */
@@ -25,23 +25,20 @@ final class Handovers {
   }
 
   void add(int gatewayId, long sessionFloorNs) {
+    waitedNs = isEmpty() ? 0 : waitedNs;
     floorNs = Math.min(getFloorNs(), sessionFloorNs);
-    startTimesNsByGatewayId.putIfAbsent(gatewayId, waitedNs);
+    gatewayIds.set(gatewayId);
   }
 
   void remove(int gatewayId) {
-    startTimesNsByGatewayId.remove(gatewayId);
+    gatewayIds.clear(gatewayId);
   }
 
-  /** Adds {@code elapsedNs} to the wait, and returns the gateways that exceed {@code timeoutNs}. */
-  List<Integer> findExpired(long elapsedNs, long timeoutNs) {
-    if (isEmpty()) {
-      return List.of();
-    }
+  /**
+   * Adds {@code elapsedNs} to the wait, and returns all gateways if it exceeds {@code timeoutNs}.
+   */
+  int[] findExpired(long elapsedNs, long timeoutNs) {
     waitedNs += elapsedNs;
-    return startTimesNsByGatewayId.entrySet().stream()
-        .takeWhile(entry -> waitedNs - entry.getValue() > timeoutNs)
-        .map(Map.Entry::getKey)
-        .toList();
+    return isEmpty() || waitedNs <= timeoutNs ? NO_GATEWAY_IDS : gatewayIds.stream().toArray();
   }
 }

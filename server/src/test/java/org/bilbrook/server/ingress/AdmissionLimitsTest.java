@@ -146,7 +146,6 @@ class AdmissionLimitsTest {
     long recoveredLatencyNs = light.maxLatencyNs;
     overloaded.drainAndVerify();
 
-    System.out.println(
     assertTrue(maxLatencyNs < 1000 * MILLISECOND_NS, "latency " + maxLatencyNs);
     assertTrue(recoveredLatencyNs < 50 * MILLISECOND_NS, "latency " + recoveredLatencyNs);
     assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());

@@ -150,7 +150,7 @@ class HandoverTest {
 
     SimulatedGateway healthy = fixture.gateways.get(1);
     assertEquals(Map.of(), healthy.refusals);
-    assertTrue(healthy.maxLatencyNs < 220 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
+    assertTrue(healthy.maxLatencyNs < 70 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
   }
 
@@ -169,13 +169,59 @@ class HandoverTest {
   }
 
   @Test
-  void limitsInvitationsOfOneGateway() {
+  void invitesGatewayOnceForEachOutage() {
     var gateway = new RawGateway(fixture);
     gateway.sendMessage(RawGateway.createStandby(0));
-    fixture.runMilliseconds(6000);
+    fixture.runMilliseconds(3000);
+    assertEquals(1, gateway.moveCount);
 
-    assertEquals(3, gateway.moveCount);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(150);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(3000);
+    assertEquals(2, gateway.moveCount);
+  }
+
+  @Test
+  void invitesNoGatewayWithoutOutage() {
+    fixture.runMilliseconds(31_000);
+    var gateway = new RawGateway(fixture);
+    gateway.sendMessage(RawGateway.createStandby(0));
+    fixture.runMilliseconds(3000);
+
+    assertEquals(0, gateway.moveCount);
     assertFalse(gateway.connection.isClosed());
+  }
+
+  @Test
+  void refusesOrderThatIsBackdatedAcrossDelayedHandover() {
+    RawGateway gateway = requestInvitedLogon();
+    fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
+    long stampNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(70);
+    gateway.sendMessage(gateway.createFrame(8).putLong(24, stampNs));
+    fixture.runUntil(() -> gateway.outcomesMessageCount > 0);
+
+    assertTrue(fixture.leader.readFeed().stream().noneMatch(it -> it.gatewayId() == 10));
+    assertNoRefusal(fixture, 70, "ingress0", "ingress1");
+  }
+
+  @Test
+  void endsHandoverOfGatewayThatDisconnectsBeforeItsLogonIsAccepted() {
+    requestInvitedLogon().connection.closeAfterFlush("the gateway left");
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 15, "ingress0", "ingress1");
+  }
+
+  @Test
+  void endsHandoverOfGatewayThatDisconnectsBeforeItResends() {
+    RawGateway gateway = requestInvitedLogon();
+    fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
+    gateway.connection.close("the gateway left");
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 15, "ingress0", "ingress1");
   }
 
   @Test
@@ -200,6 +246,19 @@ class HandoverTest {
   private static void startTrading(OrderEntryFixture target, int gatewayCount) {
     target.startTrading(gatewayCount, 2000);
     target.runMilliseconds(STANDBY_DELAY_MS);
+  }
+
+  /** Gateway 10 logs on, claims on a second connection to prefer the worker, and moves there. */
+  private RawGateway requestInvitedLogon() {
+    fixture.startTrading(2, 1000);
+    var first = new RawGateway(fixture);
+    first.sendMessage(RawGateway.createLogon(10, 77));
+    fixture.runUntil(() -> first.nextGatewaySequence > 0);
+    var second = new RawGateway(fixture);
+    second.sendMessage(RawGateway.createStandby(10));
+    fixture.runUntil(() -> second.moveCount > 0);
+    second.sendMessage(RawGateway.createLogon(10, 77).putLong(16, 2));
+    return second;
   }
 
   private void drainWorker(int index) {
