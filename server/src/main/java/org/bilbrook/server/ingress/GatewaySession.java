@@ -30,7 +30,8 @@ final class GatewaySession {
   /** Whether the leader holds its horizon at {@link #closedThroughNs} for the resent orders. */
   boolean isInHandover;
 
-  long handoverDueTimeNs;
+  /** The time that the gateway has left to resend, which stalls of this worker do not reduce. */
+  long handoverAllowanceNs;
 
   // Orders
   long nextGatewaySequence;

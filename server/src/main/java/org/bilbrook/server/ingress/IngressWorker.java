@@ -192,7 +192,7 @@ public final class IngressWorker implements Agent {
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
-    sessions.closeExpiredSessions(drainTimeNs);
+    sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
     List<GatewaySession> openSessions = sessions.getSessions();
     shedder.startPeriod(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {

@@ -113,10 +113,8 @@ final class SessionTable {
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
     session.isInHandover = message.isHandover() == Flag.YES;
-    session.handoverDueTimeNs =
-        nowNs
-            + Math.max(
-                config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
+    session.handoverAllowanceNs =
+        Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
     session.tradingUntilTimeNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
@@ -173,12 +171,16 @@ final class SessionTable {
    * Closes the sessions that exceed a timeout.
    *
    * @param drainTimeNs every message that arrived before this time has been processed
+   * @param checkIntervalNs the shortest time between two calls
    */
-  void closeExpiredSessions(long drainTimeNs) {
+  void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
-      if (drainTimeNs - session.handoverDueTimeNs > 0) {
-        endHandover(session, drainTimeNs);
+      if (session.isInHandover) {
+        session.handoverAllowanceNs -= checkIntervalNs;
+        if (session.handoverAllowanceNs < 0) {
+          endHandover(session, drainTimeNs);
+        }
       }
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {

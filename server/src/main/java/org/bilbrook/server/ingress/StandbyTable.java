@@ -28,6 +28,9 @@ final class StandbyTable {
   /** Long enough for every client to retry its preferred worker, and for all rounds. */
   private static final long RETURN_PERIOD_NS = MILLISECONDS.toNanos(30_000);
 
+  /** Leaves time for the warm-up of a new process, and for the standby handshakes. */
+  private static final long RETURN_DELAY_NS = MILLISECONDS.toNanos(3000);
+
   private static final class Standby {
     final Connection connection;
     final StandbyRequest request;
@@ -48,7 +51,7 @@ final class StandbyTable {
   private final BitSet invitedGatewayIds = new BitSet();
   private final long minOutageNs;
   private long leaderContactTimeNs;
-  private long returnEndNs;
+  private long returnStartNs;
   private long roundNumber;
   private boolean wasHealthyInRound;
   private int invitationLimit = FIRST_ROUND_INVITATION_COUNT;
@@ -58,7 +61,7 @@ final class StandbyTable {
     // A little below the silence after which gateways leave.
     minOutageNs = settings.silenceTimeoutNs() * 3 / 4;
     leaderContactTimeNs = nowNs - minOutageNs;
-    returnEndNs = nowNs;
+    returnStartNs = nowNs - RETURN_PERIOD_NS;
   }
 
   /** Accepts an authorized request, and closes the gateway's previous standby connection. */
@@ -106,7 +109,7 @@ final class StandbyTable {
   /** Starts a return period after a start, a pause or a partition, which all interrupt contact. */
   void recordLeaderContact(long timeNs) {
     if (timeNs - leaderContactTimeNs >= minOutageNs) {
-      returnEndNs = timeNs + RETURN_PERIOD_NS;
+      returnStartNs = timeNs + RETURN_DELAY_NS;
       invitedGatewayIds.clear();
     }
     leaderContactTimeNs = timeNs;
@@ -119,7 +122,8 @@ final class StandbyTable {
     if (currentRoundNumber == roundNumber) {
       return;
     }
-    if (wasHealthyInRound && currentRoundNumber == roundNumber + 1 && nowNs - returnEndNs < 0) {
+    boolean isReturnPeriod = nowNs - returnStartNs >= 0 && nowNs - returnStartNs < RETURN_PERIOD_NS;
+    if (wasHealthyInRound && currentRoundNumber == roundNumber + 1 && isReturnPeriod) {
       boolean isLimitReached = sendInvitations(nowNs) == invitationLimit;
       invitationLimit = isLimitReached ? 2 * invitationLimit : FIRST_ROUND_INVITATION_COUNT;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
+import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.relay.RelayService;
@@ -18,9 +19,19 @@ final class NodeServices {
     ConfigurationStore store = null;
     switch (runtime.getNode().role()) {
       case REPLICA -> store = ReplicaService.start(runtime);
-      case INGRESS -> IngressService.start(runtime);
+      case INGRESS -> startIngress(runtime);
       case RELAY -> RelayService.start(runtime);
     }
     ControlService.start(runtime, store);
+  }
+
+  private static void startIngress(NodeRuntime runtime) {
+    IngressService.start(runtime);
+    if (NodeContext.isWarmUpEnabled()) {
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
+    }
   }
 }

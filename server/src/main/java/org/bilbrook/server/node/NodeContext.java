@@ -16,6 +16,14 @@ import org.bilbrook.transport.TlsMaterial;
 
 /** What the node process offers to the wiring class of each service. Thread-safe. */
 public interface NodeContext {
+  /** A host with fewer cores cannot take a load that needs the warm-ups, and would start slower. */
+  int MIN_WARM_UP_CORE_COUNT = 8;
+
+  /** Returns whether services run their code on synthetic input when they start. */
+  static boolean isWarmUpEnabled() {
+    return Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORE_COUNT;
+  }
+
   ClusterConfig getCluster();
 
   /** Returns this node's entry in the cluster file. */

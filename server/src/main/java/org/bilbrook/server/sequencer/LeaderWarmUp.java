@@ -22,7 +22,7 @@ import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.server.log.ReplicatedLog;
-import org.bilbrook.server.release.BatchDistributor;
+import org.bilbrook.server.release.ImmediateDistributor;
 import org.bilbrook.server.time.HostMarketClock;
 import org.bilbrook.transport.Connection;
 
@@ -58,8 +58,7 @@ final class LeaderWarmUp {
       new Sequencer.Services(
           SequencerSettings.DEFAULTS,
           createStub(ReplicatedLog.class, Map.of("append", this::appendEntry)),
-          createStub(
-              BatchDistributor.class, Map.of("getReleasedBatchNumber", _ -> Long.MAX_VALUE - 1)),
+          new ImmediateDistributor(),
           new HostMarketClock(clock, 0),
           clock,
           Runnable::run,

@@ -21,8 +21,6 @@ import org.bilbrook.transport.Security;
 
 /** Starts a replica: its log, its release service and the sequencer's thread. */
 public final class ReplicaService {
-  /** A smaller host cannot take a load that needs the warm-up, and its start would be slower. */
-  private static final int MIN_WARM_UP_CORE_COUNT = 8;
 
   private record Status(boolean leader, long committedSequence, boolean halted, long evictions) {}
 
@@ -34,7 +32,7 @@ public final class ReplicaService {
     ExecutorService modelExecutor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
-    if (Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORE_COUNT) {
+    if (NodeContext.isWarmUpEnabled()) {
       modelExecutor.execute(LeaderWarmUp::runWarmUp);
     }
     var sequencer =

@@ -119,7 +119,7 @@ class HandoverTest {
     threeIngresses.workerNetworks[1].close();
     threeIngresses.startWorker(0);
     threeIngresses.startWorker(1);
-    threeIngresses.runMilliseconds(8000);
+    threeIngresses.runMilliseconds(10_000);
 
     assertNoRefusal(threeIngresses, 15, "ingress0", "ingress1", "ingress2");
   }
@@ -172,22 +172,22 @@ class HandoverTest {
   void invitesGatewayOnceForEachOutage() {
     var gateway = new RawGateway(fixture);
     gateway.sendMessage(RawGateway.createStandby(0));
-    fixture.runMilliseconds(3000);
+    fixture.runMilliseconds(5000);
     assertEquals(1, gateway.moveCount);
 
     fixture.workerNetworks[0].setPaused(true);
     fixture.runMilliseconds(150);
     fixture.workerNetworks[0].setPaused(false);
-    fixture.runMilliseconds(3000);
+    fixture.runMilliseconds(5000);
     assertEquals(2, gateway.moveCount);
   }
 
   @Test
   void invitesNoGatewayWithoutOutage() {
-    fixture.runMilliseconds(31_000);
+    fixture.runMilliseconds(34_000);
     var gateway = new RawGateway(fixture);
     gateway.sendMessage(RawGateway.createStandby(0));
-    fixture.runMilliseconds(3000);
+    fixture.runMilliseconds(5000);
 
     assertEquals(0, gateway.moveCount);
     assertFalse(gateway.connection.isClosed());

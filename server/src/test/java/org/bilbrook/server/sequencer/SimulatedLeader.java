@@ -3,11 +3,10 @@ package org.bilbrook.server.sequencer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.server.release.BatchDistributor;
+import org.bilbrook.server.release.ImmediateDistributor;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -82,45 +81,5 @@ public final class SimulatedLeader {
       }
     }
     return feed;
-  }
-
-  private static final class ImmediateDistributor implements BatchDistributor {
-    private long committedBatchNumber;
-
-    @Override
-    public void onLeadershipGained(long term, long lastCommittedBatchNumber) {
-      committedBatchNumber = lastCommittedBatchNumber;
-    }
-
-    @Override
-    public void onLeadershipLost() {}
-
-    @Override
-    public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {}
-
-    @Override
-    public void onCommitted(long batchNumber) {
-      committedBatchNumber = batchNumber;
-    }
-
-    @Override
-    public long getReleasedBatchNumber() {
-      return committedBatchNumber;
-    }
-
-    @Override
-    public long getMinBatchIntervalNs() {
-      return 0;
-    }
-
-    @Override
-    public int doWork() {
-      return 0;
-    }
-
-    @Override
-    public String roleName() {
-      return "distributor";
-    }
   }
 }

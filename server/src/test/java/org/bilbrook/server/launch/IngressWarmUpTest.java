@@ -1,0 +1,24 @@
+package org.bilbrook.server.launch;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.bilbrook.server.admin.CertificateStore;
+import org.bilbrook.server.config.ClusterConfig;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IngressWarmUpTest {
+  /** 24 gateways submit in each of 4,000 cycles, and the second half follows a drain. */
+  @Test
+  void acknowledgesOrdersBeforeAndAfterTheHandover(@TempDir Path directory) throws IOException {
+    try (var ports = new PortAllocator()) {
+      ClusterConfig config = LocalTopology.createDefault().initializeCluster(directory, ports);
+
+      long count = IngressWarmUp.runWarmUp(new CertificateStore(config).loadMaterial("ingress-1"));
+
+      assertTrue(count > 24 * 3000, "only " + count + " orders were acknowledged");
+    }
+  }
+}
