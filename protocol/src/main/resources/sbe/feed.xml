@@ -83,6 +83,13 @@
     <data name="reason" id="3" type="text"/>
   </sbe:message>
 
+  <sbe:message name="SealRequest" id="12" description="Asks for SealedKey instead of Key; at most once on a key connection">
+    <field name="secret" id="1" type="Bytes16"/>
+  </sbe:message>
+  <sbe:message name="SealedKey" id="13" description="On either connection; followed by the AES-GCM ciphertext of a Key message">
+    <field name="keyIndex" id="1" type="int64"/>
+    <field name="salt" id="2" type="int32"/>
+  </sbe:message>
   <sbe:message name="TreeKey" id="20" description="From the leader or a relay to a child relay, after commit">
     <field name="term" id="1" type="int64"/>
     <field name="ciphertextId" id="2" type="int64"/>
@@ -103,8 +110,9 @@
     <field name="dataDelayNs" id="2" type="int64"/>
     <field name="pathCompensationNs" id="3" type="int64"/>
     <field name="sendWindowNs" id="4" type="int64"/>
-    <field name="batchCostNs" id="5" type="int64"/>
+    <field name="keyCostNs" id="5" type="int64"/>
     <field name="isDataRequested" id="6" type="uint8"/>
+    <field name="roundCostNs" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Entries of a relay's delivery record, each stored after its 32-bit length. -->

@@ -68,6 +68,12 @@ public interface Connection {
   /** Writes queued messages now instead of at the next {@link Network#flush()} or poll. */
   void flush();
 
+  /**
+   * Sends the TCP acknowledgement of everything received so far, and defers that of the next small
+   * message, which makes reading it several microseconds cheaper. Only a hint.
+   */
+  default void delayNextAcknowledgement() {}
+
   /** Returns the number of bytes that the socket has not accepted yet. */
   int getQueuedBytes();
 

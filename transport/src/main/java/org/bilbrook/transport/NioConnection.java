@@ -159,6 +159,20 @@ final class NioConnection extends FramedConnection {
   }
 
   @Override
+  public void delayNextAcknowledgement() {
+    if (!isConnected()
+        || !channel.supportedOptions().contains(ExtendedSocketOptions.TCP_QUICKACK)) {
+      return;
+    }
+    try {
+      channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
+      channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+    } catch (IOException e) {
+      closeOnError(e);
+    }
+  }
+
+  @Override
   public int getQueuedBytes() {
     return outbound.getSize() + unsentRecords.getSize();
   }

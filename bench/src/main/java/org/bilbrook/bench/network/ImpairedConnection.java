@@ -104,6 +104,14 @@ final class ImpairedConnection implements Connection {
   }
 
   @Override
+  public void delayNextAcknowledgement() {
+    Connection realConnection = outbound.getRealConnection();
+    if (realConnection != null) {
+      realConnection.delayNextAcknowledgement();
+    }
+  }
+
+  @Override
   public int getQueuedBytes() {
     return outbound.getQueuedBytes();
   }

@@ -14,8 +14,9 @@ public final class BatchCipher {
   public static final int KEY_LENGTH = 16;
   public static final int TAG_LENGTH = 16;
 
-  private static final GCMParameterSpec PARAMETERS =
-      new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, new byte[12]);
+  static final int NONCE_LENGTH = 12;
+
+  private static final byte[] ZERO_NONCE = new byte[NONCE_LENGTH];
   private static final int WARM_UP_CALL_COUNT = 20_000;
   private static final int WARM_UP_LENGTH = 1024;
   private static boolean isWarm;
@@ -54,11 +55,17 @@ public final class BatchCipher {
   /** Writes {@code length + TAG_LENGTH} bytes to {@code output}. {@code key} must be new. */
   public void encryptBatch(
       byte[] key, byte[] plaintext, int length, byte[] output, int outputOffset) {
+    encryptMessage(key, ZERO_NONCE, plaintext, length, output, outputOffset);
+  }
+
+  /** Like {@link #encryptBatch}, for a key that is used once with each {@code nonce}. */
+  void encryptMessage(
+      byte[] key, byte[] nonce, byte[] plaintext, int length, byte[] output, int outputOffset) {
     try {
-      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), PARAMETERS);
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), createParameters(nonce));
       cipher.doFinal(plaintext, 0, length, output, outputOffset);
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot encrypt a batch of length " + length, e);
+      throw new IllegalStateException("cannot encrypt a message of length " + length, e);
     }
   }
 
@@ -68,17 +75,26 @@ public final class BatchCipher {
    * @return false if {@code ciphertext} was altered or belongs to another key
    */
   public boolean decryptBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
+    return decryptMessage(key, ZERO_NONCE, ciphertext, length, output);
+  }
+
+  /** Reverses {@link #encryptMessage}, with the result of {@link #decryptBatch}. */
+  boolean decryptMessage(byte[] key, byte[] nonce, byte[] ciphertext, int length, byte[] output) {
     if (length < TAG_LENGTH) {
       return false;
     }
     try {
-      cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key, "AES"), PARAMETERS);
+      cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key, "AES"), createParameters(nonce));
       cipher.doFinal(ciphertext, 0, length, output, 0);
       return true;
     } catch (AEADBadTagException e) {
       return false;
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot decrypt a batch of length " + length, e);
+      throw new IllegalStateException("cannot decrypt a message of length " + length, e);
     }
+  }
+
+  private static GCMParameterSpec createParameters(byte[] nonce) {
+    return new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, nonce);
   }
 }

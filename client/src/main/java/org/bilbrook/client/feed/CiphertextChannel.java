@@ -2,9 +2,11 @@ package org.bilbrook.client.feed;
 
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
+import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -16,9 +18,13 @@ import org.bilbrook.transport.Security;
  */
 public final class CiphertextChannel implements ConnectionHandler {
   /** Receives ciphertexts; the buffer is valid only during the call. */
-  @FunctionalInterface
   public interface Receiver {
     void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length);
+
+    /** Receives a whole {@code SealedKey} message, which only follows a {@code SealRequest}. */
+    default void onSealedKey(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      throw new FormatException("SealedKey on a connection without a SealRequest");
+    }
   }
 
   private final FeedCodec codec = new FeedCodec();
@@ -52,7 +58,11 @@ public final class CiphertextChannel implements ConnectionHandler {
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    codec.readMessage(decoder, buffer, offset, length);
+    if (codec.readHeader(buffer, offset, length) == SealedKeyDecoder.TEMPLATE_ID) {
+      receiver.onSealedKey(buffer, offset, length, receiveTimeNs);
+      return;
+    }
+    codec.wrapDecoder(decoder);
     receiver.onCiphertext(
         decoder.ciphertextId(), codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
   }
@@ -60,6 +70,11 @@ public final class CiphertextChannel implements ConnectionHandler {
   @Override
   public void onClosed(Connection closed, String reason) {
     keyConnection.close("data connection closed: " + reason);
+  }
+
+  /** Keeps TCP's acknowledgement out of the time between the next key and its delivery. */
+  public void prepareForKey() {
+    connection.delayNextAcknowledgement();
   }
 
   public void close() {

@@ -2,15 +2,24 @@ package org.bilbrook.client.participant;
 
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.client.feed.BatchCipher;
-import org.bilbrook.client.feed.Ciphertext;
+import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.client.feed.KeySeal;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cipher, plaintext buffer and latest model of one thread. Embedded clients on the same thread
- * share an instance, which keeps these in the processor's cache; each still decrypts its own copy.
+ * The cipher, batch buffers and latest model of one thread. Embedded clients on the same thread
+ * share an instance, which keeps these in the processor's cache. Each client still receives,
+ * decrypts and authenticates every batch itself.
  */
 public final class BatchDecryptor {
+  final KeySeal keySeal = new KeySeal();
+  final FeedCodec keyCodec = new FeedCodec();
+  final KeyDecoder keyDecoder = new KeyDecoder();
+  final SharedBufferPool ciphertexts = new SharedBufferPool();
+  final SharedBufferPool heldPlaintexts = new SharedBufferPool();
+
   private final BatchCipher cipher = new BatchCipher();
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final BatchView batch = new BatchView();
@@ -22,7 +31,7 @@ public final class BatchDecryptor {
   }
 
   /** Returns the batch, valid until the next call, or null if authentication fails. */
-  @Nullable BatchView decryptBatch(byte[] key, Ciphertext ciphertext) {
+  @Nullable BatchView decryptBatch(byte[] key, SharedBuffer ciphertext) {
     int length = ciphertext.getLength();
     plaintext.checkLimit(length);
     return cipher.decryptBatch(key, ciphertext.getBytes(), length, plaintext.byteArray())

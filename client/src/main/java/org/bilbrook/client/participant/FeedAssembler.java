@@ -2,9 +2,7 @@ package org.bilbrook.client.participant;
 
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.client.feed.Ciphertext;
 import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.client.feed.ReplayClient;
 import org.bilbrook.protocol.BatchView;
@@ -30,9 +28,8 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REPLAY_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final LiveBuffer liveBuffer = new LiveBuffer();
+  private final LiveBuffer liveBuffer;
   private final Delivery delivery = new Delivery();
-  private final ExpandableArrayBuffer heldPlaintext = new ExpandableArrayBuffer(0);
   private final BatchView heldBatch = new BatchView();
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
@@ -47,7 +44,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
   private boolean hasDelivered;
   private int meanBatchLength;
   private long maxLagNs;
-  private long heldCiphertextId;
+  private @Nullable SharedBuffer heldPlaintext;
   private long awaitedCiphertextId;
   private long awaitStartTimeNs;
   private long modelVersion;
@@ -61,6 +58,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
     this.startSequence = startSequence;
     this.nextSequence = startSequence;
     this.decryptor = decryptor;
+    liveBuffer = new LiveBuffer(decryptor.ciphertexts);
     this.clock = clock;
     this.sink = sink;
     this.replayRetryTimeNs = clock.nanoTime();
@@ -106,13 +104,13 @@ final class FeedAssembler implements ReplayClient.Receiver {
       if (key == null || key.batchNumber != nextBatchNumber) {
         break;
       }
-      Ciphertext ciphertext = liveBuffer.findCiphertext(key);
+      SharedBuffer ciphertext = liveBuffer.findCiphertext(key);
       if (ciphertext == null) {
         awaitCiphertext(key);
         break;
       }
       BatchView batch =
-          key.ciphertextId == heldCiphertextId
+          isPlaintextHeld(key.ciphertextId)
               ? heldBatch
               : decryptor.decryptBatch(key.bytes, ciphertext);
       if (batch == null) {
@@ -218,6 +216,10 @@ final class FeedAssembler implements ReplayClient.Receiver {
         || !isReplayNeeded();
   }
 
+  BatchDecryptor getDecryptor() {
+    return decryptor;
+  }
+
   long getNextBatchNumber() {
     return nextBatchNumber;
   }
@@ -295,11 +297,20 @@ final class FeedAssembler implements ReplayClient.Receiver {
 
   /** Keeps the plaintext, so that nothing but the listener's call remains at the release time. */
   private void holdBatch(long ciphertextId, BatchView batch) {
-    if (ciphertextId != heldCiphertextId) {
-      heldCiphertextId = ciphertextId;
-      heldPlaintext.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
-      heldBatch.wrap(heldPlaintext, 0, batch.getLength());
+    if (isPlaintextHeld(ciphertextId)) {
+      return;
     }
+    SharedBufferPool pool = decryptor.heldPlaintexts;
+    if (heldPlaintext != null) {
+      pool.releaseBuffer(heldPlaintext);
+    }
+    heldPlaintext =
+        pool.acquireBuffer(ciphertextId, batch.getBuffer(), batch.getOffset(), batch.getLength());
+    heldBatch.wrap(heldPlaintext.getBuffer(), 0, batch.getLength());
+  }
+
+  private boolean isPlaintextHeld(long ciphertextId) {
+    return heldPlaintext != null && heldPlaintext.getId() == ciphertextId;
   }
 
   private void setModel(long version, @Nullable PublishedModel newModel) {

@@ -1,7 +1,7 @@
 package org.bilbrook.client.participant;
 
+import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
-import org.bilbrook.client.feed.Ciphertext;
 import org.bilbrook.client.feed.PooledQueue;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +15,15 @@ final class LiveBuffer {
   private static final int MAX_CIPHERTEXT_BYTES = 16 << 20;
 
   private final PooledQueue<ReceivedKey> keys = new PooledQueue<>(ReceivedKey::new);
-  private final PooledQueue<Ciphertext> ciphertexts = new PooledQueue<>(Ciphertext::new);
+  private final ArrayDeque<SharedBuffer> ciphertexts = new ArrayDeque<>();
+  private final SharedBufferPool pool;
   private int ciphertextBytes;
   private long lastBatchNumber;
   private long lastCiphertextId;
+
+  LiveBuffer(SharedBufferPool pool) {
+    this.pool = pool;
+  }
 
   /** Returns whether that many batches fit with ample room for those that arrive meanwhile. */
   static boolean hasRoomFor(long batchCount, int batchLength) {
@@ -42,11 +47,11 @@ final class LiveBuffer {
       return;
     }
     lastCiphertextId = ciphertextId;
-    while (ciphertexts.getSize() == MAX_ENTRY_COUNT
+    while (ciphertexts.size() == MAX_ENTRY_COUNT
         || ciphertextBytes + length > MAX_CIPHERTEXT_BYTES) {
       removeCiphertext();
     }
-    buffer.getBytes(offset, ciphertexts.addLast().reset(ciphertextId, length), 0, length);
+    ciphertexts.addLast(pool.acquireBuffer(ciphertextId, buffer, offset, length));
     ciphertextBytes += length;
   }
 
@@ -56,7 +61,7 @@ final class LiveBuffer {
    */
   @Nullable ReceivedKey findKey(long fromBatchNumber) {
     for (ReceivedKey key = keys.peekFirst(); key != null; key = keys.peekFirst()) {
-      Ciphertext ciphertext = findCiphertext(key);
+      SharedBuffer ciphertext = findCiphertext(key);
       boolean wasSkipped = ciphertext == null && !ciphertexts.isEmpty();
       if (key.batchNumber >= fromBatchNumber && !wasSkipped) {
         return key;
@@ -67,8 +72,8 @@ final class LiveBuffer {
   }
 
   /** Returns the ciphertext of the first key, after discarding those that never got a key. */
-  @Nullable Ciphertext findCiphertext(ReceivedKey firstKey) {
-    Ciphertext first = ciphertexts.peekFirst();
+  @Nullable SharedBuffer findCiphertext(ReceivedKey firstKey) {
+    SharedBuffer first = ciphertexts.peekFirst();
     while (first != null && first.getId() < firstKey.ciphertextId) {
       removeCiphertext();
       first = ciphertexts.peekFirst();
@@ -85,13 +90,16 @@ final class LiveBuffer {
 
   void clear() {
     keys.clear();
-    ciphertexts.clear();
-    ciphertextBytes = 0;
+    while (!ciphertexts.isEmpty()) {
+      removeCiphertext();
+    }
     lastBatchNumber = 0;
     lastCiphertextId = 0;
   }
 
   private void removeCiphertext() {
-    ciphertextBytes -= ciphertexts.removeFirst().getLength();
+    SharedBuffer ciphertext = ciphertexts.removeFirst();
+    ciphertextBytes -= ciphertext.getLength();
+    pool.releaseBuffer(ciphertext);
   }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParticipantClient implements Agent, AutoCloseable {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_LOGON_TIMEOUT_FACTOR = 8;
+  private static final int FIRST_LOGON_TIMEOUT_FACTOR = 5;
 
   /** A client away from its preferred relay tries to return after one to two of these. */
   private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
@@ -52,6 +53,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private long nextDeadlineNs;
   private long disconnectTimeNs;
   private int failureCount;
+  private boolean hasLoggedOn;
   private String lastCloseReason = "no reply";
 
   /**
@@ -203,6 +205,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     Endpoint relay = credentials.relays().get(index);
     // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
     int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
+    // Before its first logon a client has no feed to lose. Leaving a relay that is merely busy with
+    // logons would unbalance the relays until the client returns.
+    if (!hasLoggedOn) {
+      timeoutFactor = Math.max(timeoutFactor, FIRST_LOGON_TIMEOUT_FACTOR);
+    }
     return new RelaySession(
         network,
         credentials,
@@ -314,6 +321,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       lastCloseReason = getRelayName() + ": " + reason;
       if (isLoggedOn()) {
         disconnectTimeNs = nowNs;
+        hasLoggedOn = true;
       }
       failureCount = state == FeedState.CONNECTING ? failureCount + 1 : 0;
       session = null;

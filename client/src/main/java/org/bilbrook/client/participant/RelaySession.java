@@ -16,6 +16,8 @@ import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeDecoder;
+import org.bilbrook.protocol.sbe.feed.SealRequestEncoder;
+import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A standby session runs beside the active one. It measures its path first, then requests the
  * live stream, and takes over at its first key, so that moving to it makes no batch late.
  */
-final class RelaySession implements ConnectionHandler {
+final class RelaySession implements ConnectionHandler, CiphertextChannel.Receiver {
   /** Learns how the session ends. */
   interface Observer {
     /** The relay refused the session; {@link #onSessionClosed} follows. */
@@ -56,13 +58,14 @@ final class RelaySession implements ConnectionHandler {
   private static final long DEGRADED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final FeedCodec codec = new FeedCodec();
-  private final KeyDecoder keyDecoder = new KeyDecoder();
   private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
   private final Network network;
   private final Credentials credentials;
   private final Security security;
   private final FeedAssembler assembler;
+  private final BatchDecryptor decryptor;
+  private final SealedKeyMerger keyMerger;
   private final MarketTimeBracket marketTime = new MarketTimeBracket();
   private final ProbeSampler probeSampler;
   private final Observer observer;
@@ -98,6 +101,8 @@ final class RelaySession implements ConnectionHandler {
     this.credentials = credentials;
     this.security = security;
     this.assembler = assembler;
+    decryptor = assembler.getDecryptor();
+    keyMerger = new SealedKeyMerger(decryptor.keySeal, this::onKeyMessage);
     this.isStandby = isStandby;
     this.observer = observer;
     this.logonTimeoutNs = logonTimeoutNs;
@@ -165,12 +170,10 @@ final class RelaySession implements ConnectionHandler {
       return;
     }
     int templateId = codec.readHeader(buffer, offset, length);
-    if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
-      codec.wrapDecoder(keyDecoder);
-      recordRelayState(keyDecoder.relayTime(), keyDecoder.flags(), receiveTimeNs);
-      if (takeOverIfReady()) {
-        assembler.onKey(keyDecoder);
-      }
+    if (templateId == SealedKeyDecoder.TEMPLATE_ID && isLoggedOn()) {
+      keyMerger.addMessage(buffer, offset, length, receiveTimeNs);
+    } else if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
+      onKeyMessage(codec.getMessage(), receiveTimeNs);
     } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && isLoggedOn()) {
       codec.wrapDecoder(heartbeatDecoder);
       recordRelayState(heartbeatDecoder.relayTime(), heartbeatDecoder.flags(), receiveTimeNs);
@@ -193,6 +196,22 @@ final class RelaySession implements ConnectionHandler {
   }
 
   @Override
+  public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+    if (data != null && !connection.isClosed()) {
+      assembler.onCiphertext(ciphertextId, buffer, offset, length);
+      data.prepareForKey();
+    }
+  }
+
+  @Override
+  public void onSealedKey(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    lastMessageTimeNs = receiveTimeNs;
+    isTimeoutSuspected = false;
+    keyMerger.addMessage(buffer, offset, length, receiveTimeNs);
+    observer.onActivity(receiveTimeNs);
+  }
+
+  @Override
   public void onClosed(Connection closed, String reason) {
     close(reason);
     observer.onSessionClosed(this, reason);
@@ -208,7 +227,11 @@ final class RelaySession implements ConnectionHandler {
     if (!isStandby) {
       assembler.setRelay(marketTime, spreadTargetNs);
     }
-    data = new CiphertextChannel(network, connection, reply, this::onCiphertext);
+    byte[] secret = keyMerger.getSecret();
+    codec.sendMessage(
+        connection,
+        codec.startMessage(new SealRequestEncoder()).putSecret(secret, 0, secret.length));
+    data = new CiphertextChannel(network, connection, reply, this);
     replay =
         new ReplayClient(
             network,
@@ -222,9 +245,15 @@ final class RelaySession implements ConnectionHandler {
     sendProgress(lastMessageTimeNs);
   }
 
-  private void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-    if (!connection.isClosed()) {
-      assembler.onCiphertext(ciphertextId, buffer, offset, length);
+  private void onKeyMessage(DirectBuffer message, long receiveTimeNs) {
+    if (connection.isClosed()) {
+      return;
+    }
+    KeyDecoder key =
+        decryptor.keyCodec.readMessage(decryptor.keyDecoder, message, 0, message.capacity());
+    recordRelayState(key.relayTime(), key.flags(), receiveTimeNs);
+    if (takeOverIfReady()) {
+      assembler.onKey(key);
     }
   }
 

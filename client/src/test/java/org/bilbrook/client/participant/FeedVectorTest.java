@@ -13,12 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
-import org.bilbrook.client.feed.Ciphertext;
 import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.client.feed.KeySeal;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
+import org.bilbrook.protocol.sbe.feed.SealRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
 import org.junit.jupiter.api.Test;
 
 /** The test vectors in docs/protocol-feed.md decode to the values that the page states. */
@@ -37,9 +39,9 @@ class FeedVectorTest {
     var key = new ReceivedKey();
     key.copyFrom(readMessage("Key", new KeyDecoder()));
     long id = readMessage("Ciphertext", new CiphertextDecoder()).ciphertextId();
-    var ciphertext = new Ciphertext();
+    var ciphertext = new SharedBuffer();
     int length = codec.getBodyLength();
-    codec.getMessage().getBytes(codec.getBodyOffset(), ciphertext.reset(id, length), 0, length);
+    ciphertext.copyFrom(id, codec.getMessage(), codec.getBodyOffset(), length);
     var decryptor = new BatchDecryptor();
 
     BatchView batch = decryptor.decryptBatch(key.bytes, ciphertext);
@@ -63,6 +65,20 @@ class FeedVectorTest {
             batch.getBuffer().getStringWithoutLengthAscii(batch.getFirstPayloadOffset(), 4)));
     ciphertext.getBytes()[0] ^= 1;
     assertNull(decryptor.decryptBatch(key.bytes, ciphertext));
+  }
+
+  @Test
+  void sealsAndUnsealsKey() throws IOException {
+    var secret = new byte[SealRequestDecoder.secretLength()];
+    readMessage("SealRequest", new SealRequestDecoder()).getSecret(secret, 0, secret.length);
+    readMessage("Key", new KeyDecoder());
+    var key = new UnsafeBuffer(codec.getMessage());
+    readMessage("SealedKey", new SealedKeyDecoder());
+    var sealed = new UnsafeBuffer(codec.getMessage());
+    var seal = new KeySeal();
+
+    assertEquals(sealed, seal.sealKey(secret, 3, key, key.capacity()));
+    assertEquals(key, seal.unsealKey(secret, sealed, 0, sealed.capacity()));
   }
 
   private <T extends MessageDecoderFlyweight> T readMessage(String name, T decoder)

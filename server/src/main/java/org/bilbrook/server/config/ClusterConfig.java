@@ -136,11 +136,16 @@ public final class ClusterConfig {
     Endpoint preferred = endpoints.get(clientId % workerCount);
     Collections.rotate(endpoints, -clientId);
     List<Endpoint> backups = endpoints.subList(1, workerCount);
-    // The clients of one worker get different backups, so that its load is spread when it fails.
-    Collections.rotate(backups, -(clientId / workerCount));
-    backups.sort(
+    Comparator<Endpoint> byPreference =
         Comparator.comparing((Endpoint backup) -> backup.node().equals(preferred.node()))
-            .thenComparing(backup -> backup.zone().equals(preferred.zone())));
+            .thenComparing(backup -> backup.zone().equals(preferred.zone()));
+    backups.sort(byPreference);
+    long bestCount =
+        backups.stream()
+            .filter(backup -> byPreference.compare(backup, backups.getFirst()) == 0)
+            .count();
+    // The clients of one worker get different backups, so that its load is spread when it fails.
+    Collections.rotate(backups.subList(0, (int) bestCount), -(clientId / workerCount));
     return List.copyOf(endpoints);
   }
 }

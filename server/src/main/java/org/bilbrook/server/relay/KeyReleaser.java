@@ -103,7 +103,7 @@ final class KeyReleaser {
   private int sendNext() {
     PendingKey key = keys.peekFirst();
     if (key == null && sentBatchNumber <= releasedBatchNumber) {
-      return sendCiphertext();
+      return fanout.sendNext();
     }
     long nowNs = marketClock.getTimeNs();
     if (sentBatchNumber > releasedBatchNumber
@@ -112,11 +112,11 @@ final class KeyReleaser {
       advanceWatermark(sentBatchNumber);
     }
     if (key == null) {
-      return sendCiphertext();
+      return fanout.sendNext();
     }
     if (!isPlanned) {
       if (!isReady(key, nowNs)) {
-        return sendCiphertext();
+        return fanout.sendNext();
       }
       measurements.recordReadiness(key, nowNs);
       plan.preparePlan(key, sessions);
@@ -127,14 +127,17 @@ final class KeyReleaser {
 
   /**
    * A key waits for its ciphertext to be sent, or the order of the ciphertexts would decide who is
-   * first. Without a synchronized clock it waits for the leader's watermark.
+   * first, and overdue keys would starve the ciphertexts that they unlock. It waits only briefly
+   * for a ciphertext that has not arrived. Without a synchronized clock it waits for the leader's
+   * watermark.
    */
   private boolean isReady(PendingKey key, long nowNs) {
     if (!marketClock.isSynchronized()) {
       return key.batchNumber <= leaderBatchNumber;
     }
     return fanout.getLastSentId() >= key.ciphertextId
-        || nowNs > key.releaseTimeNs + settings.spreadTargetNs();
+        || (fanout.getLastQueuedId() < key.ciphertextId
+            && nowNs > key.releaseTimeNs + settings.spreadTargetNs());
   }
 
   private int sendDueKeys(PendingKey key, long startNs) {
@@ -143,8 +146,8 @@ final class KeyReleaser {
     while (plan.hasNext()) {
       long waitNs = key.releaseTimeNs + plan.getNextOffsetNs() - nowNs;
       if (waitNs > 0 && !isImmediate) {
-        boolean hasTimeForData = !plan.hasStarted() && waitNs > 2 * fanout.getSendCostNs();
-        return (hasTimeForData ? sendCiphertext() : 0) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
+        boolean hasTimeForData = !plan.hasStarted() && fanout.hasTimeToSend(waitNs);
+        return (hasTimeForData ? fanout.sendNext() : 0) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (!plan.hasStarted()) {
         recorder.startBatch(key);
@@ -173,20 +176,10 @@ final class KeyReleaser {
     if (isLate && last != null && last.batchNumber != key.batchNumber) {
       return nowNs;
     }
-    session.flush();
+    session.flushKeys();
     long endNs = marketClock.getTimeNs();
     sendCost.addSample(endNs - nowNs);
     return endNs;
-  }
-
-  private int sendCiphertext() {
-    long previousId = fanout.getLastSentId();
-    int workCount = fanout.sendNext();
-    if (fanout.getLastSentId() != previousId) {
-      measurements.recordCiphertextsSent(
-          previousId, fanout.getLastSentId(), marketClock.getTimeNs());
-    }
-    return workCount;
   }
 
   private void advanceWatermark(long batchNumber) {

@@ -4,12 +4,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.client.feed.KeySeal;
 import org.bilbrook.core.clock.PathDelayEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
+import org.bilbrook.protocol.sbe.feed.SealRequestDecoder;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.release.ReleaseSettings;
 import org.bilbrook.server.release.Subscription;
@@ -17,6 +19,7 @@ import org.bilbrook.server.release.TreeNode;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,7 @@ final class ParticipantSession implements ConnectionHandler {
     final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     final ProgressDecoder progress = new ProgressDecoder();
     final Probe probe = new Probe();
+    final KeySeal seal = new KeySeal();
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantSession.class);
@@ -53,6 +57,9 @@ final class ParticipantSession implements ConnectionHandler {
   private final PathDelayEstimator pathDelay = new PathDelayEstimator();
 
   private Firm firm;
+  private byte @Nullable [] sealSecret;
+  private long nextKeyIndex;
+  private Connection lastKeyConnection;
   private int echoCount;
   private long compensationNs;
   private int plannedCompensationNs;
@@ -75,6 +82,7 @@ final class ParticipantSession implements ConnectionHandler {
       DeliveryRecorder recorder,
       Consumer<ParticipantSession> onClosed) {
     this.connection = connection;
+    lastKeyConnection = connection;
     this.firm = firm;
     this.subscription = subscription;
     this.codecs = codecs;
@@ -150,13 +158,22 @@ final class ParticipantSession implements ConnectionHandler {
         .hold(settings.trustedHold() && marketClock.isSynchronized())
         .relayDegraded(isRelayDegraded);
     encodeRelayTime(encoder.relayTime(), nowNs);
-    codec.sendMessage(connection, encoder);
+    if (sealSecret == null) {
+      codec.sendMessage(connection, encoder);
+    } else {
+      int length = FeedCodec.HEADER_LENGTH + encoder.encodedLength();
+      DirectBuffer sealed =
+          codecs.seal.sealKey(sealSecret, nextKeyIndex, codec.getSendBuffer(), length);
+      lastKeyConnection = subscription.selectKeyConnection(key.ciphertextId);
+      // The client waits for every index, so a message that a full queue rejects takes none.
+      nextKeyIndex += lastKeyConnection.send(sealed, 0, sealed.capacity()) ? 1 : 0;
+    }
     hasSentKey = true;
     return isLate;
   }
 
-  void flush() {
-    connection.flush();
+  void flushKeys() {
+    lastKeyConnection.flush();
   }
 
   /** Applies the timeouts, and sends a heartbeat if no key was sent during the last interval. */
@@ -188,7 +205,13 @@ final class ParticipantSession implements ConnectionHandler {
     FeedCodec codec = codecs.codec;
 
     limitReportRate(receiveTimeNs);
-    ProgressDecoder progress = codec.readMessage(codecs.progress, buffer, offset, length);
+    if (codec.readHeader(buffer, offset, length) == SealRequestDecoder.TEMPLATE_ID
+        && sealSecret == null) {
+      sealSecret = new byte[SealRequestDecoder.secretLength()];
+      codec.wrapDecoder(new SealRequestDecoder()).getSecret(sealSecret, 0, sealSecret.length);
+      return;
+    }
+    ProgressDecoder progress = codec.wrapDecoder(codecs.progress);
     subscription.setRequested(progress.isLiveRequested() != 0);
     reportedLagNs = progress.maxLagNs();
     lastReportTimeNs = receiveTimeNs;

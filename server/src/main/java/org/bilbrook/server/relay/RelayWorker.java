@@ -29,9 +29,6 @@ public final class RelayWorker implements Agent {
   /** Every session's timers run within this many timer intervals. */
   private static final int TIMER_SLICE_COUNT = 25;
 
-  /** Send times are drawn independently, so they cluster; the slack keeps the queue short. */
-  private static final double WINDOW_PER_COST = 1.1;
-
   private final TreeNode node;
   private final Supplier<FirmRegistry> registry;
   private final ReleasedWatermark watermark;
@@ -181,23 +178,18 @@ public final class RelayWorker implements Agent {
             timing);
   }
 
-  /**
-   * The batch cost counts a ciphertext as little more than a key. The rest of its cost is per byte,
-   * which a longer interval does not save: counting it made intervals and batches grow each other.
-   */
   private TreeTiming measureTiming(int liveCount, long maxCompensationNs) {
     if (liveCount == 0) {
       return TreeTiming.EMPTY;
     }
     long keyCostNs = liveCount * releaser.getSendCostNs();
-    long dataCostNs = liveCount * fanout.getSendCostNs();
-    // The last participants still have to read the ciphertext once it has been sent.
     return new TreeTiming(
         measurements.computeKeyDelayNs(),
-        measurements.computeDataDelayNs() + dataCostNs / 2,
+        measurements.computeDataDelayNs(),
         maxCompensationNs,
-        node.settings().trustedHold() ? 0 : (long) (WINDOW_PER_COST * keyCostNs),
-        keyCostNs + Math.min(dataCostNs, keyCostNs * 5 / 4));
+        node.settings().trustedHold() ? 0 : keyCostNs,
+        keyCostNs,
+        liveCount * fanout.getSendCostNs());
   }
 
   private void refreshFirms() {
@@ -216,6 +208,7 @@ public final class RelayWorker implements Agent {
   private final class Upstream implements ParentLinks.Receiver {
     @Override
     public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+      measurements.recordCiphertextArrival(ciphertextId, node.marketClock().getTimeNs());
       fanout.enqueueCiphertext(ciphertextId, buffer, offset, length);
     }
 

@@ -11,15 +11,15 @@ import org.bilbrook.server.release.ReleaseSettings;
  * keep every following release late.
  */
 final class WorkerMeasurements {
-  private static final int SENT_TIME_COUNT = 256;
+  private static final int ARRIVAL_COUNT = 256;
   private static final int WINDOW_COUNT = 8;
   private static final long DEGRADED_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ReleaseSettings settings;
   private final DelayTail keyDelay;
   private final DelayTail dataDelay;
-  private final long[] sentIds = new long[SENT_TIME_COUNT];
-  private final long[] sentTimesNs = new long[SENT_TIME_COUNT];
+  private final long[] arrivalIds = new long[ARRIVAL_COUNT];
+  private final long[] arrivalTimesNs = new long[ARRIVAL_COUNT];
   private final long[] windowStartsNs = new long[WINDOW_COUNT];
   private final long[] windowEndsNs = new long[WINDOW_COUNT];
   private int windowIndex;
@@ -34,11 +34,12 @@ final class WorkerMeasurements {
     dataDelay = new DelayTail(settings.spreadTargetNs() / 10);
   }
 
-  /** Records that the ciphertexts in {@code (previousId, lastId]} have gone to every subscriber. */
-  void recordCiphertextsSent(long previousId, long lastId, long nowNs) {
-    for (long id = Math.max(previousId, lastId - SENT_TIME_COUNT) + 1; id <= lastId; id++) {
-      sentIds[(int) (id % SENT_TIME_COUNT)] = id;
-      sentTimesNs[(int) (id % SENT_TIME_COUNT)] = nowNs;
+  /** Records a ciphertext's arrival. A duplicate from a second parent is ignored. */
+  void recordCiphertextArrival(long ciphertextId, long nowNs) {
+    int index = (int) (ciphertextId % ARRIVAL_COUNT);
+    if (arrivalIds[index] != ciphertextId) {
+      arrivalIds[index] = ciphertextId;
+      arrivalTimesNs[index] = nowNs;
     }
   }
 
@@ -47,9 +48,9 @@ final class WorkerMeasurements {
     if (!settings.trustedHold()) {
       addDelay(keyDelay, key.commitTimeNs, key.arrivalTimeNs);
     }
-    int index = (int) (key.ciphertextId % SENT_TIME_COUNT);
-    if (sentIds[index] == key.ciphertextId) {
-      addDelay(dataDelay, key.proposeTimeNs, sentTimesNs[index]);
+    int index = (int) (key.ciphertextId % ARRIVAL_COUNT);
+    if (arrivalIds[index] == key.ciphertextId) {
+      addDelay(dataDelay, key.proposeTimeNs, arrivalTimesNs[index]);
     }
     missedReleaseCount += nowNs > key.releaseTimeNs ? 1 : 0;
   }
@@ -64,7 +65,9 @@ final class WorkerMeasurements {
     windowEndsNs[windowIndex] = nowNs;
     // Lateness that the leader's slow commit caused is the same on every relay.
     long lagNs = nowNs - Math.max(key.releaseTimeNs, key.commitTimeNs);
-    degradedUntilNs = lagNs > settings.spreadTargetNs() ? nowNs + DEGRADED_PERIOD_NS : 0;
+    // So is that of a window beyond the target, and moving participants would only lengthen it.
+    long maxLagNs = Math.max(settings.spreadTargetNs(), 2 * key.sendWindowNs);
+    degradedUntilNs = lagNs > maxLagNs ? nowNs + DEGRADED_PERIOD_NS : 0;
   }
 
   void countDelivery(boolean isLate) {

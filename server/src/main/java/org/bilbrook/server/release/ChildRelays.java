@@ -69,17 +69,23 @@ public final class ChildRelays {
    * median one is left out: its participants are marked late instead of everyone waiting for it.
    */
   public TreeTiming combineTimings() {
-    if (children.isEmpty()) {
+    List<TreeTiming> timings =
+        children.stream().map(child -> child.timing).filter(t -> t.keyCostNs() > 0).toList();
+    if (timings.isEmpty()) {
       return TreeTiming.EMPTY;
     }
-    List<TreeTiming> timings =
-        children.stream().map(child -> child.timing).filter(t -> t.batchCostNs() > 0).toList();
+    // One slow child must not widen the window until the others' participants are late.
+    long maxWindowNs =
+        Math.max(
+            node.settings().spreadTargetNs() * 3 / 4,
+            sortValues(timings, TreeTiming::sendWindowNs)[(timings.size() - 1) / 2]);
     return new TreeTiming(
         selectMaxWithoutOutliers(timings, TreeTiming::keyDelayNs),
         selectMaxWithoutOutliers(timings, TreeTiming::dataDelayNs),
         selectMaxWithoutOutliers(timings, TreeTiming::pathCompensationNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::batchCostNs));
+        Math.min(maxWindowNs, selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs)),
+        selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
+        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs));
   }
 
   public int getChildCount() {
@@ -88,16 +94,17 @@ public final class ChildRelays {
 
   private long selectMaxWithoutOutliers(
       List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
-    long[] sortedNs = timings.stream().mapToLong(field).sorted().toArray();
+    long[] sortedNs = sortValues(timings, field);
     int index = sortedNs.length - 1;
-    if (index < 0) {
-      return 0;
-    }
     long limitNs = sortedNs[index / 2] + node.settings().spreadTargetNs();
     while (sortedNs[index] > limitNs) {
       index--;
     }
     return sortedNs[index];
+  }
+
+  private static long[] sortValues(List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
+    return timings.stream().mapToLong(field).sorted().toArray();
   }
 
   private final class Child implements ConnectionHandler {

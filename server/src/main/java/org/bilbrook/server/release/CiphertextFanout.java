@@ -113,14 +113,30 @@ public final class CiphertextFanout {
     return 1;
   }
 
+  public long getLastQueuedId() {
+    return lastQueuedId;
+  }
+
   /** Returns the identifier up to which every subscriber has had its turn. */
   public long getLastSentId() {
     return lastSentId;
   }
 
-  /** Returns the mean duration of one {@link #sendNext}. */
+  /** Returns the mean duration of one {@link #sendNext}, apart from its cost per byte. */
   public long getSendCostNs() {
     return sendCost.getMeanNs();
+  }
+
+  /**
+   * Returns whether {@link #sendNext} should run although a key is due in {@code waitNs}. A round
+   * starts only if it can end by then, so that readers are not busy with it when the keys arrive.
+   */
+  public boolean hasTimeToSend(long waitNs) {
+    boolean isRoundOpen = roundStartPosition != roundEndPosition;
+    long length = (isRoundOpen ? roundEndPosition : ring.getEndPosition()) - roundStartPosition;
+    int sendCount = isRoundOpen || length == 0 ? 1 : relays.size() + participants.size();
+    return waitNs
+        > (sendCount + 1) * sendCost.getMeanNs() * SendCost.getLengthFactor((double) length);
   }
 
   /** Closes data connections that have presented no ticket in time. */
@@ -143,8 +159,10 @@ public final class CiphertextFanout {
   private void sendRoundTo(Subscription subscription) {
     long startNs = node.getMonotonicTimeNs();
     int messageCount = subscription.sendTurn(ring, roundStartPosition, roundEndPosition, startNs);
-    if (messageCount == 1) {
-      sendCost.addSample(node.getMonotonicTimeNs() - startNs);
+    if (messageCount == 1 && !subscription.isListedBehind) {
+      double lengthFactor =
+          SendCost.getLengthFactor((double) (roundEndPosition - roundStartPosition));
+      sendCost.addSample((long) ((node.getMonotonicTimeNs() - startNs) / lengthFactor));
     }
     if (!subscription.isListedBehind && subscription.isBehind(roundEndPosition)) {
       subscription.isListedBehind = true;

@@ -78,6 +78,7 @@ final class ReleaseCoordinator {
   void onProposed(long batchNumber, long proposeTimeNs, byte[] batch, int length) {
     Proposal proposal = proposals.addLast();
     proposal.batchNumber = batchNumber;
+    proposal.batchLength = length;
     proposal.ciphertextId = ++lastCiphertextId;
     proposal.proposeTimeNs = proposeTimeNs;
     proposal.shuffleSeed = node.random().nextLong();
@@ -96,7 +97,9 @@ final class ReleaseCoordinator {
     boolean hasKey = proposal != null && proposal.batchNumber == batchNumber;
     // A batch that overflowed the queue to this thread has no key, and is replayed as late.
     long proposeTimeNs = proposal != null && hasKey ? proposal.proposeTimeNs : commitTimeNs;
-    long releaseTimeNs = schedule.selectReleaseTimeNs(proposeTimeNs, commitTimeNs);
+    long releaseTimeNs =
+        schedule.selectReleaseTimeNs(
+            proposeTimeNs, commitTimeNs, proposal != null && hasKey ? proposal.batchLength : 0);
     if (hasKey) {
       sendKey(proposals.removeFirst(), commitTimeNs, releaseTimeNs);
     }
@@ -199,5 +202,6 @@ final class ReleaseCoordinator {
     long ciphertextId;
     long proposeTimeNs;
     long shuffleSeed;
+    int batchLength;
   }
 }

@@ -6,14 +6,20 @@ final class ReleaseSchedule {
   private static final long MIN_SEND_WINDOW_NS = 10_000;
 
   /**
-   * The relays are kept at half their capacity, so that a ciphertext round rarely meets a window.
+   * Keeps the relays at half their capacity, so that they and their readers recover from a stall.
    */
-  private static final long INTERVAL_PER_COST = 2;
+  private static final double INTERVAL_PER_COST = 2;
+
+  /** Covers the variation of a round's duration, and the last participants' reads. */
+  private static final double ROUND_MARGIN = 1.3;
+
+  private static final double LENGTH_WEIGHT = 1.0 / 64;
 
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
   private long earliestReleaseTimeNs;
   private long lastReleaseTimeNs;
+  private double meanBatchLength;
 
   ReleaseSchedule(ReleaseSettings settings) {
     this.settings = settings;
@@ -33,14 +39,18 @@ final class ReleaseSchedule {
    * reached every edge, and the previous batch's keys have left. The cap relative to the proposal
    * is what lets a new leader outwait every key of its predecessors, however long those paused.
    */
-  long selectReleaseTimeNs(long proposeTimeNs, long commitTimeNs) {
+  long selectReleaseTimeNs(long proposeTimeNs, long commitTimeNs, int batchLength) {
     long maxTreeDelayNs = settings.getMaxTreeDelayNs();
-    long dataSentTimeNs = proposeTimeNs + Math.min(timing.dataDelayNs(), maxTreeDelayNs);
-    // Keys go before ciphertext, so the previous window interrupts a round that it overlaps.
-    long windowStartNs = lastReleaseTimeNs - timing.pathCompensationNs();
-    if (dataSentTimeNs > windowStartNs) {
-      long windowEndNs = lastReleaseTimeNs + getSendWindowNs();
-      dataSentTimeNs += Math.max(0, windowEndNs - Math.max(windowStartNs, proposeTimeNs));
+    meanBatchLength += LENGTH_WEIGHT * (batchLength - meanBatchLength);
+    long roundCostNs = Math.min(computeRoundCostNs(batchLength), maxTreeDelayNs);
+    long dataSentTimeNs =
+        proposeTimeNs
+            + Math.min(timing.dataDelayNs(), maxTreeDelayNs)
+            + (long) (ROUND_MARGIN * roundCostNs);
+    // A round that cannot end before the previous window starts after it.
+    if (dataSentTimeNs > lastReleaseTimeNs - timing.pathCompensationNs()) {
+      dataSentTimeNs =
+          Math.max(dataSentTimeNs, lastReleaseTimeNs + getSendWindowNs() + roundCostNs);
     }
     long readyTimeNs =
         Math.max(commitTimeNs + Math.min(timing.keyDelayNs(), maxTreeDelayNs), dataSentTimeNs);
@@ -55,10 +65,18 @@ final class ReleaseSchedule {
 
   /** Returns the period after a release time over which every worker spreads its keys. */
   long getSendWindowNs() {
-    return Math.clamp(timing.sendWindowNs(), MIN_SEND_WINDOW_NS, settings.spreadTargetNs() * 3 / 4);
+    return Math.clamp(
+        timing.sendWindowNs(),
+        MIN_SEND_WINDOW_NS,
+        Math.max(MIN_SEND_WINDOW_NS, settings.getMaxTreeDelayNs()));
   }
 
   long getMinBatchIntervalNs() {
-    return Math.min(INTERVAL_PER_COST * timing.batchCostNs(), settings.maxBatchIntervalNs());
+    long costNs = timing.keyCostNs() + computeRoundCostNs(meanBatchLength);
+    return Math.min((long) (INTERVAL_PER_COST * costNs), settings.maxBatchIntervalNs());
+  }
+
+  private long computeRoundCostNs(double batchLength) {
+    return (long) (timing.roundCostNs() * SendCost.getLengthFactor(batchLength));
   }
 }

@@ -18,6 +18,9 @@ public final class Subscription {
   /** Bounds both the time of one turn and what the connection queues beyond its socket. */
   private static final int TURN_LENGTH = 128 << 10;
 
+  /** About 200 microseconds of a 10 Gbit/s link. */
+  private static final int MAX_LENGTH_BEFORE_KEY = 256 << 10;
+
   final UUID ticket;
   final Connection keyConnection;
 
@@ -27,6 +30,8 @@ public final class Subscription {
   private @Nullable Connection dataConnection;
   private boolean isRequested = true;
   private long firstCiphertextId = SUSPENDED;
+  private long lastCiphertextId;
+  private int lastMessageLength = MAX_LENGTH_BEFORE_KEY;
   private long position;
 
   Subscription(UUID ticket, Connection keyConnection) {
@@ -49,6 +54,19 @@ public final class Subscription {
     return isRequested
         && dataConnection != null
         && (firstCiphertextId != SUSPENDED || dataConnection.getQueuedBytes() == 0);
+  }
+
+  /**
+   * Returns the data connection if the given ciphertext is on it, followed by little else, and
+   * otherwise the key connection. A key thus never queues behind much data of later batches.
+   */
+  public Connection selectKeyConnection(long ciphertextId) {
+    Connection data = dataConnection;
+    long laterCount = lastCiphertextId - ciphertextId;
+    boolean isNearEnd = laterCount >= 0 && laterCount <= MAX_LENGTH_BEFORE_KEY / lastMessageLength;
+    return data != null && isNearEnd && data.getQueuedBytes() < MAX_LENGTH_BEFORE_KEY
+        ? data
+        : keyConnection;
   }
 
   void attachConnection(Connection connection) {
@@ -75,7 +93,9 @@ public final class Subscription {
       long entry = ring.findEntry(position);
       int length = ring.getMessageLength(entry);
       connection.send(ring.getBuffer(), ring.getMessageOffset(entry), length);
-      firstCiphertextId = Math.min(firstCiphertextId, ring.getCiphertextId(entry));
+      lastMessageLength = length;
+      lastCiphertextId = ring.getCiphertextId(entry);
+      firstCiphertextId = Math.min(firstCiphertextId, lastCiphertextId);
       position = ring.getEntryEnd(entry);
       turnLength += length;
       messageCount++;

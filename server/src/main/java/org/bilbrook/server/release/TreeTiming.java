@@ -7,20 +7,21 @@ import org.bilbrook.protocol.sbe.feed.TreeReportEncoder;
  * What a subtree of relay workers needs from the leader's schedule.
  *
  * @param keyDelayNs tail of the time from commit until the key is at the edge
- * @param dataDelayNs tail of the time from proposal until every participant was sent the ciphertext
+ * @param dataDelayNs tail of the time from proposal until the ciphertext is at the edge
  * @param pathCompensationNs largest compensation of any participant
- * @param sendWindowNs time to send one key to every participant of a worker
- * @param batchCostNs sending time per batch, apart from the cost per byte; 0 if the subtree has no
- *     participant
+ * @param sendWindowNs period over which a worker spreads one key
+ * @param keyCostNs a worker's time to send one key; 0 if the subtree has no participant
+ * @param roundCostNs a worker's time to send one ciphertext, apart from the cost per byte
  */
 public record TreeTiming(
     long keyDelayNs,
     long dataDelayNs,
     long pathCompensationNs,
     long sendWindowNs,
-    long batchCostNs) {
+    long keyCostNs,
+    long roundCostNs) {
   /** The timing of a subtree without participants. */
-  public static final TreeTiming EMPTY = new TreeTiming(0, 0, 0, 0, 0);
+  public static final TreeTiming EMPTY = new TreeTiming(0, 0, 0, 0, 0, 0);
 
   static TreeTiming decode(TreeReportDecoder report) {
     return new TreeTiming(
@@ -28,7 +29,8 @@ public record TreeTiming(
         report.dataDelayNs(),
         report.pathCompensationNs(),
         report.sendWindowNs(),
-        report.batchCostNs());
+        report.keyCostNs(),
+        report.roundCostNs());
   }
 
   /** Writes the fields into {@code report}. */
@@ -38,7 +40,8 @@ public record TreeTiming(
         .dataDelayNs(dataDelayNs)
         .pathCompensationNs(pathCompensationNs)
         .sendWindowNs(sendWindowNs)
-        .batchCostNs(batchCostNs);
+        .keyCostNs(keyCostNs)
+        .roundCostNs(roundCostNs);
   }
 
   /** Returns a timing that satisfies both this one and {@code other}. */
@@ -48,6 +51,7 @@ public record TreeTiming(
         Math.max(dataDelayNs, other.dataDelayNs),
         Math.max(pathCompensationNs, other.pathCompensationNs),
         Math.max(sendWindowNs, other.sendWindowNs),
-        Math.max(batchCostNs, other.batchCostNs));
+        Math.max(keyCostNs, other.keyCostNs),
+        Math.max(roundCostNs, other.roundCostNs));
   }
 }

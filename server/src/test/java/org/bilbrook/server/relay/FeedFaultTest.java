@@ -176,6 +176,24 @@ class FeedFaultTest {
   }
 
   @Test
+  void sendsQueuedCiphertextsBeforeTheirOverdueKeys() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRelays(1, 1), 3);
+    var participant = new RawParticipant(tree, tree.simulation.createNetwork("raw-participant"));
+    participant.openFeed(tree.cluster.getRelayEndpoints(0).getFirst().port());
+    tree.simulation.setDelay(1_000, 0);
+    tree.runBatches(5);
+
+    tree.setPaused("relay-1", true);
+    tree.runBatches(20);
+    tree.setPaused("relay-1", false);
+
+    tree.assertPromisesHold();
+    tree.simulation.runFor(MILLISECOND_NS);
+    assertEquals(25, participant.keyCiphertextIds.size());
+    assertEquals(0, participant.prematureKeyCount);
+  }
+
+  @Test
   void routesAroundSlowRelayWithoutDelayingTheMarket() throws IOException {
     startTree(1, LocalTopology.createDefault().withRelays(3, 1), 3);
 

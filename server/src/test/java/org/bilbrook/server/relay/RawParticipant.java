@@ -95,6 +95,7 @@ final class RawParticipant {
           KeyDecoder key = codec.wrapDecoder(new KeyDecoder());
           keyTimesNs.putIfAbsent(key.batchNumber(), nowNs);
           keyCiphertextIds.add(key.ciphertextId());
+          prematureKeyCount += ciphertextIds.contains(key.ciphertextId()) ? 0 : 1;
           sendProbe(key.relayTime().sendTimeNs(), nowNs);
         }
         case HeartbeatDecoder.TEMPLATE_ID -> {
@@ -152,6 +153,9 @@ final class RawParticipant {
   final List<Long> ciphertextIds = new ArrayList<>();
   final List<Long> keyCiphertextIds = new ArrayList<>();
   long roundTripInflationNs;
+
+  /** Keys that arrived before their ciphertext. */
+  int prematureKeyCount;
 
   private final FeedCodec codec = new FeedCodec();
   private final SimulatedTree tree;
