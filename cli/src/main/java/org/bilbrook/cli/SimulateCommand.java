@@ -81,10 +81,11 @@ final class SimulateCommand implements Callable<Integer> {
         formatNumber(model.calibrationError(), 3));
     System.out.printf(
         "Healthy gateways: bound ratio p50 %.2f, p99 %.2f; %d orders outside their bound;"
-            + " %d false flags%n",
+            + " %d reported-bound inversions; %d false flags%n",
         model.boundRatioP50(),
         model.boundRatioP99(),
         model.outOfBoundCount(),
+        model.reportedBoundInversionCount(),
         model.falseFlagCount());
     for (EventGateway gateway : model.eventGateways()) {
       System.out.printf(

@@ -8,7 +8,7 @@ package org.bilbrook.bench.check;
  * count is exact for pairs within {@link #WINDOW_LENGTH} positions; beyond that, each late interval
  * counts at least once.
  */
-final class InversionCounter {
+public final class InversionCounter {
   private static final int WINDOW_LENGTH = 1 << 13;
 
   private final long[] starts = new long[WINDOW_LENGTH];
@@ -17,7 +17,7 @@ final class InversionCounter {
   private long size;
   private long pairCount;
 
-  long getPairCount() {
+  public long getPairCount() {
     return pairCount;
   }
 
@@ -27,7 +27,7 @@ final class InversionCounter {
   }
 
   /** Appends an interval, and returns the number of inverted pairs that it completes. */
-  int addInterval(long start, long end) {
+  public int addInterval(long start, long end) {
     int count = maxStart > end ? Math.max(1, countStartsAfter(end)) : 0;
     pairCount += count;
     maxStart = Math.max(maxStart, start);

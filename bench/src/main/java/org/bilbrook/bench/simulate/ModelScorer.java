@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.bilbrook.bench.check.InversionCounter;
 import org.bilbrook.bench.scenario.GatewaySchedule;
 import org.bilbrook.bench.simulate.SimulationReport.EventGateway;
 import org.bilbrook.bench.simulate.SimulationReport.ModelResult;
@@ -30,6 +31,7 @@ final class ModelScorer {
   private final double[] errorSums = new double[BIN_COUNT];
 
   private final Histogram boundRatios = new Histogram(3);
+  private final InversionCounter reportedBoundInversions = new InversionCounter();
   private @Nullable Model lastModel;
   private int modelCount;
   private double maxThreshold;
@@ -50,6 +52,7 @@ final class ModelScorer {
     lastModel = model;
     maxThreshold = Math.max(maxThreshold, model.getThreshold());
     scoreBounds(window);
+    scoreReportedBounds(window);
     int count = window.getCount();
     int maxRankGap = (int) (2 * MAX_PAIR_GAP_NS * count / windowDurationNs) + 4;
     for (int i = 0; i < PAIRS_PER_WINDOW; i++) {
@@ -92,6 +95,7 @@ final class ModelScorer {
         boundRatios.getValueAtPercentile(50) / RATIO_SCALE,
         boundRatios.getValueAtPercentile(99) / RATIO_SCALE,
         outOfBoundCount,
+        reportedBoundInversions.getPairCount(),
         (int) falseFlagCount,
         eventGateways);
   }
@@ -110,6 +114,17 @@ final class ModelScorer {
                 + model.getMovementBoundNs(gatewayId);
         long reportedNs = Math.max(1, window.reportedBoundsNs.getLong(index));
         boundRatios.recordValue(Math.round(RATIO_SCALE * declaredNs / reportedNs));
+      }
+    }
+  }
+
+  private void scoreReportedBounds(OrderWindow window) {
+    for (int rank = 0; rank < window.getCount(); rank++) {
+      int index = service.getIndex(rank);
+      if (health.isHealthy(window.gatewayIds.getInt(index))) {
+        long trueTimeNs = window.trueTimesNs.getLong(index);
+        long boundNs = window.reportedBoundsNs.getLong(index);
+        reportedBoundInversions.addInterval(trueTimeNs - boundNs, trueTimeNs + boundNs);
       }
     }
   }

@@ -46,6 +46,8 @@ public record SimulationReport(
    * How well the service's models describe the clocks, after warm-up.
    *
    * @param outOfBoundCount healthy gateways' orders whose true time is outside the declared bound
+   * @param reportedBoundInversionCount pairs of their orders that are placed against true time,
+   *     although they are further apart than their two reported bounds
    */
   public record ModelResult(
       int modelCount,
@@ -55,6 +57,7 @@ public record SimulationReport(
       double boundRatioP50,
       double boundRatioP99,
       long outOfBoundCount,
+      long reportedBoundInversionCount,
       int falseFlagCount,
       List<EventGateway> eventGateways) {}
 

@@ -10,6 +10,7 @@ import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.Probe;
+import org.jspecify.annotations.Nullable;
 
 /** One gateway and its path in virtual time: it stamps orders and exchanges frames and replies. */
 final class VirtualGateway implements ClockSource {
@@ -27,6 +28,10 @@ final class VirtualGateway implements ClockSource {
   private final SimulatedClock clock;
   private final SimulatedPath path;
   private final MonotonicOscillator oscillator;
+
+  /** A second copy of the clock, because each must be read at non-decreasing times. */
+  private final @Nullable SimulatedClock slewingClock;
+
   private final ProbeSampler sampler;
   private final long startNs;
 
@@ -44,9 +49,13 @@ final class VirtualGateway implements ClockSource {
     clock = workload.createGatewayClock(gatewayId);
     path = workload.createGatewayPath(gatewayId);
     oscillator = workload.createGatewayOscillator(gatewayId);
+    slewingClock =
+        workload.getClockGroup(gatewayId).slewsMonotonicClock()
+            ? workload.createGatewayClock(gatewayId)
+            : null;
     startNs = -workload.getScenario().warmupNs();
     frameTimeNs = startNs;
-    sampler = new ProbeSampler(this, () -> oscillator.toReadingNs(frameTimeNs - startNs));
+    sampler = new ProbeSampler(this, () -> readMonotonicNs(frameTimeNs));
     sendReply(startNs);
   }
 
@@ -93,6 +102,11 @@ final class VirtualGateway implements ClockSource {
     return clock.getStepCount(frameTimeNs);
   }
 
+  private long readMonotonicNs(long timeNs) {
+    return oscillator.toReadingNs(timeNs - startNs)
+        + (slewingClock == null ? 0 : slewingClock.getSlewedErrorNs(timeNs));
+  }
+
   private void stampArrival(OrderWindow window) {
     long timeNs = schedule.getTimeNs();
     long meanErrorNs = clock.getMeanErrorNs(timeNs);
@@ -113,7 +127,7 @@ final class VirtualGateway implements ClockSource {
   private void sendFrame(OrderWindow window, int firstIndex, List<ClockLearner> learners) {
     while (!replies.isEmpty() && replies.peekLong() <= frameTimeNs) {
       long arrivalNs = replies.pollLong();
-      sampler.recordServiceTime(replies.pollLong(), oscillator.toReadingNs(arrivalNs - startNs));
+      sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(arrivalNs));
     }
     Probe probe = sampler.sampleProbe();
     frameArrivalNs =
