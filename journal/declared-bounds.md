@@ -39,6 +39,25 @@ those the early times. Two changes followed. The first frame's bound covers its 
 without waiting for a flag. And the ingress raises a stamp that is further out of sequence than jitter
 explains to the latest time before it, so that earlier orders keep their own times.
 
+## Reported-bound inversions in `cycles.toml`
+
+The cluster counted one pair in 45 million orders that was placed against true time although it was
+further apart than its two reported bounds. We suspected a bad estimate. `simulate` showed one such
+pair too, with both corrections right to 1.6 µs. One clock was 13 µs late with a long early tail, and
+the other its mirror. Each offset cancelled part of its tail, so the stamps kept within a report that
+the corrected times left by 2 and 5 µs. The fix leaves that part of the offset uncorrected.
+
+| Tail estimate; seven seeds, but only the file's own for the first row | Inversions | Largest excess over a report, µs | Gain on the file's seed |
+|---|---|---|---|
+| None | 1 | 8.6 | 2.979 |
+| The existing peak, which decays within 1,000 readings | 3 | 11.2 | 2.980 |
+| A peak for each side that lasts 16,000 readings | 0 | 6.0 | 2.980 |
+| **The same in standard deviations, plus twice the offset's deviation** | **0** | **4.0** | **2.976** |
+
+The price is a lasting bias of a few microseconds on about 2% of those gateways: the RMS error of all
+corrections rose from 1.63 to 1.89 µs, and one seed's lowest win ratio fell from 0.81 to 0.72. The
+other scenarios did not change. An inversion is now rarer, not impossible; only strict mode excludes it.
+
 ## Strict mode
 
 `strict_reported_bounds` allows only corrections under which no causally possible error exceeds the
@@ -60,3 +79,20 @@ That was not enough: the check failed again two seconds after a restart of all n
 host. The first fit, made from stalled frames, counted as known while it was still near 0. A bound now
 also covers both times whenever the gateway's own bracket, with the fit's uncertainty, is wider than
 `max_window`, since such a frame could not contradict a wrong fit.
+
+Three clean runs were weak evidence, so `MarketOffsetTest` now runs three ingresses in virtual time,
+with stalls of up to 100 ms, restarts, changes of leader and priors that arrive up to 400 ms apart. It
+requires that all declared intervals of each 50 ms intersect. Offsets of 4 to 300 ms passed, but the
+small ones, which nobody had tried, did not:
+
+| Common offset, ms | 0.4 | -1.2 | 2 | 0, -4, 7, 29, -29, 300 |
+|---|---|---|---|---|
+| Seeds of 12 with disjoint intervals | 7 | 2 | 3 | 0 |
+| Largest gap, ms | 0.18 | 0.97 | 1.77 | |
+
+A fit from slow paths leaves a small offset at 0 and covers it with its uncertainty. A worker with that
+prior trusts reports, which are in the gateways' time, while a worker without a prior bounds a gateway
+that has no report around market time. The rule above limits the distance between the two to
+`max_window`, so a worker that still waits for a prior now adds that much. A worker that has just
+received its first prior covers both times for 1 s, for the others that have stopped waiting. All nine
+offsets then passed 150 seeds each (`-DmarketOffsetSeedCount=150`).

@@ -36,6 +36,13 @@ monotonic clock and 0.91 with `slew_monotonic_clock`, in single overloaded runs.
 run's probes gave 0.76 and 1.69 µs. Always using a 0.5 s horizon would have given 1.35 µs for the
 second, but flagged 22 healthy gateways during a backlog; a congested horizon is now never selected.
 
+`simulate` ignored that key at first. With it, the gain is 1.01 against 1.03 on `peak.toml`, 0.98
+against 1.00 on `degrade.toml` with equal detection times, and 2.95 against 2.98 on `cycles.toml`. On
+an overloaded 8-core host (150 gateways, 300,000 orders a second), alternating runs gave 0.84, 0.80 and
+0.80 slewed, and 0.79, 0.75 and 0.90 free: the host's noise decides there. On a recording of such a
+slewed run, preferring shorter horizons raised the RMS error from 2.91 to 3.12 µs, and doubling the
+allowed wander left it at 2.90. Nothing was changed.
+
 ## The first version trusted its fit too early
 
 It fitted the widest band between the envelopes, and fixed the asymmetry baseline after 20 blocks of
@@ -64,6 +71,34 @@ high, so 0.45 of it is published; calibration error on the cluster went from 0.1
 - **Selecting the horizon by squared prediction error** was rejected before it was built: a short
   horizon that follows one-sided queueing would win. The loss counts only predictions that put a
   minimum below the path's delay, which queueing cannot cause.
+
+## A false flag at logon
+
+`simulate` had once flagged one good clock among 2,000. Thirteen seeds of `many-gateways.toml` did not
+repeat it, but two of seven seeds of `cycles.toml` did, both within 50 ms of logon and as
+`HIGH_DEVIATION`. The filter starts at the first reading, so when that lies in the tail of a skewed
+jitter, the next residuals measure it and not the clock. The test now starts at the 32nd reading. In
+100 starts of 600 such gateways, 18 flags became none. Detection times in `degrade.toml` are unchanged.
+
+## Paths without a floor
+
+Between virtual machines joined by tunnels, the fastest round trip is 1 to 2 ms and has no sharp edge.
+In a recording of 100 gateways that shared one path, their apparent offsets differed by 50 to 250 µs,
+against true errors of 18 µs RMS. A shift was followed once it exceeded three deviations of the current
+fit, which ignored the baseline's own noise and congestion. It must now exceed the allowance that the
+detector uses.
+
+| Replayed through | RMS error, µs | Worst, µs |
+|---|---|---|
+| No correction | 18.1 | |
+| The earlier rule | 16.9 | 319 |
+| The earlier rule, clamped to the reported bound unless the detector's allowance is exceeded | 14.9 | 100 |
+| **The detector's allowance** | **14.8** | **67** |
+
+On a second, congested recording all three gave 17.7 µs against 17.8 uncorrected. The low gain there is
+a limit of the information. A simulated path of 1 ms each way with a sharp floor has a gain of 1.01,
+even with 500 µs of jitter, but directions that differ by up to 200 µs leave 0.13: probes measure only
+the sum of offset and asymmetry, and the reported bound is then the better evidence.
 
 ## What did not matter
 

@@ -11,6 +11,10 @@ final class DegradationDetector {
   private static final double REFUTATION_COUNT = 3;
 
   private static final int MIN_JITTER_SAMPLE_COUNT = 64;
+
+  /** Earlier residuals measure the error of the first reading, from which the filter starts. */
+  private static final int MIN_DEVIATION_SAMPLE_COUNT = 32;
+
   private static final double REFUTATION_DECAY_NS = 2e9;
   private static final long RECOVERY_NS = 1_000_000_000;
 
@@ -57,7 +61,9 @@ final class DegradationDetector {
       isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
       isOnProbation &= nowNs - lastExcessTimeNs < PROBATION_NS;
     }
-    testDeviation(estimator, nowNs);
+    if (estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT) {
+      testDeviation(estimator, nowNs);
+    }
   }
 
   /** Resumes with a status from another ingress. Recovery times start at the next probe. */

@@ -12,12 +12,6 @@ package org.bilbrook.core.clock;
 public final class GatewayClockEstimator {
   private static final int WARM_PROBE_COUNT = 16;
 
-  /** A market too small for a prior is judged against market time itself after this long. */
-  private static final long PRIOR_TIMEOUT_NS = 3_000_000_000L;
-
-  /** Longer than ingresses can disagree about the market-wide offset while both are sources. */
-  private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
-
   /** A smaller jump between two readings is taken for noise. */
   private static final double MIN_STEP_NS = 10_000;
 
@@ -27,20 +21,18 @@ public final class GatewayClockEstimator {
   private final int gatewayId;
   private final ClockSettings settings;
   private final OffsetEstimator estimator = new OffsetEstimator();
+  private final MarketOffsetTransition transition = new MarketOffsetTransition();
   private final DegradationDetector degradation;
   private final BackdatingDetector backdating;
 
   private ClockStatus status = ClockStatus.COLD;
   private boolean hasProbe;
-  private long sessionStartNs;
   private long nowNs;
   private long meanReadingNs;
   private long previousMeanReadingNs;
   private long correctionNs;
   private long boundNs;
   private double errorNs;
-  private double offsetChangeNs;
-  private long offsetChangeTimeNs;
   private double decayedOrderCount;
 
   public GatewayClockEstimator(int gatewayId, ClockSettings settings) {
@@ -55,6 +47,7 @@ public final class GatewayClockEstimator {
     PathEvidence path = estimator.createEvidence();
     estimator.reset();
     inheritPath(path);
+    transition.startSession();
     hasProbe = false;
   }
 
@@ -73,11 +66,6 @@ public final class GatewayClockEstimator {
 
   /** Sets the prior. Cheap enough to call for each frame. */
   public void setAsymmetryPrior(AsymmetryPrior prior) {
-    long changeNs = Math.abs(prior.getMarketOffsetNs() - estimator.getPrior().getMarketOffsetNs());
-    if (changeNs > 0) {
-      offsetChangeNs += changeNs;
-      offsetChangeTimeNs = nowNs;
-    }
     estimator.setPrior(prior);
   }
 
@@ -94,8 +82,7 @@ public final class GatewayClockEstimator {
       return;
     }
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
-    boolean isMarketOffsetKnown =
-        estimator.getPrior().isFitted() || nowNs - sessionStartNs > PRIOR_TIMEOUT_NS;
+    boolean isMarketOffsetKnown = transition.isOffsetKnown();
     degradation.addProbe(estimator, nowNs, isMarketOffsetKnown);
     estimator.setRefuted(degradation.isRefuted());
     status = classifyClock(probe, isMarketOffsetKnown);
@@ -196,17 +183,12 @@ public final class GatewayClockEstimator {
   }
 
   private void advanceTime(long receiveTimeNs) {
-    if (!hasProbe) {
-      hasProbe = true;
-      sessionStartNs = receiveTimeNs;
-      offsetChangeTimeNs = receiveTimeNs;
-    } else {
+    if (hasProbe) {
       decayedOrderCount /= 1 + Math.max(0, receiveTimeNs - nowNs) / ORDER_RATE_HORIZON_NS;
     }
+    hasProbe = true;
     nowNs = receiveTimeNs;
-    if (nowNs - offsetChangeTimeNs > OFFSET_TRANSITION_NS) {
-      offsetChangeNs = 0;
-    }
+    transition.addProbe(estimator.getPrior(), receiveTimeNs);
   }
 
   /** Without an echo nothing limits how early the clock is, so the frame's orders are refused. */
@@ -253,8 +235,11 @@ public final class GatewayClockEstimator {
     }
     double estimateNs = estimator.getErrorNs();
     double reportedNs = estimator.getReportedBoundNs();
-    if (!settings.strictReportedBounds() || Double.isInfinite(reportedNs)) {
+    if (Double.isInfinite(reportedNs)) {
       return estimateNs;
+    }
+    if (!settings.strictReportedBounds()) {
+      return keepTailsWithinReport(estimateNs, reportedNs);
     }
     // No error that is still possible may exceed the report after the correction.
     double minErrorNs =
@@ -262,6 +247,18 @@ public final class GatewayClockEstimator {
     double maxErrorNs =
         Numbers.clampMagnitude(estimator.getMaxErrorNs() + 2 * getExtentNs(), reportedNs);
     return Numbers.clamp(estimateNs, maxErrorNs - reportedNs, minErrorNs + reportedNs);
+  }
+
+  /**
+   * An offset can cancel part of a skewed jitter's long tail, so that the stamps stay within a
+   * report that the fully corrected times would leave. That part of the offset is not corrected.
+   */
+  private double keepTailsWithinReport(double estimateNs, double reportedNs) {
+    double tailNs =
+        estimateNs < 0 ? estimator.jitter.getLateTailNs() : estimator.jitter.getEarlyTailNs();
+    double marginNs = 2 * Math.sqrt(estimator.readings.getOffsetVariance());
+    double excessNs = Numbers.clamp(tailNs + marginNs - reportedNs, 0, Math.abs(estimateNs));
+    return estimateNs - Math.copySign(excessNs, estimateNs);
   }
 
   /** The frame's orders may precede a change of the error, so {@code errorChangeNs} is covered. */
@@ -283,9 +280,7 @@ public final class GatewayClockEstimator {
     // A first fit from stalled frames can be far off, which only a narrow bracket would show.
     double bracketNs = estimator.getCausalRadiusNs(errorNs);
     boolean isReportComparable =
-        hasReport
-            && estimator.getPrior().isFitted()
-            && bracketNs <= (double) settings.maxWindowNs();
+        hasReport && transition.isPriorEverywhere() && bracketNs <= (double) settings.maxWindowNs();
     if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
       double jitterNs =
           1.5 * getExtentNs()
@@ -294,7 +289,12 @@ public final class GatewayClockEstimator {
       radiusNs =
           Math.max(radiusNs, bracketNs + jitterNs + errorChangeNs + backdating.getExcessNs());
     }
-    return (long) Math.min(MAX_BOUND_NS, Math.ceil(radiusNs + offsetChangeNs) + 1);
+    // Another worker may already trust reports, whose time is then within max_window of this one's.
+    double transitionNs =
+        (double)
+            (transition.getOffsetChangeNs()
+                + (transition.isOffsetKnown() ? 0 : settings.maxWindowNs()));
+    return (long) Math.min(MAX_BOUND_NS, Math.ceil(radiusNs + transitionNs) + 1);
   }
 
   /** Returns how far a stamp can be from the clock's estimated mean. */

@@ -11,6 +11,15 @@ final class JitterModel {
   /** The histogram spans this many standard deviations on each side. */
   private static final double RANGE = 6;
 
+  /** The running median moves by this many standard deviations for each reading. */
+  private static final double MEDIAN_STEP = 1.0 / 256;
+
+  /** The share of an extreme score that is kept for each reading; extremes recur only rarely. */
+  private static final double EXTREME_RETENTION = 1 - 1.0 / 16_384;
+
+  /** With fewer readings, the scale is too uncertain to measure an extreme by. */
+  private static final int MIN_EXTREME_SAMPLE_COUNT = 64;
+
   private static final int BIN_COUNT = 192;
   private static final double BIN_WIDTH = 2 * RANGE / BIN_COUNT;
   private static final int MAX_HISTOGRAM_WEIGHT = 16_384;
@@ -26,6 +35,11 @@ final class JitterModel {
   private long sampleCount;
   private double stableSampleCount;
   private double peakNs;
+
+  // In standard deviations, so that they follow a change of scale at once.
+  private double medianScore;
+  private double maxScore;
+  private double minScore;
 
   JitterModel() {
     for (int bin = 0; bin < BIN_COUNT; bin++) {
@@ -62,6 +76,12 @@ final class JitterModel {
   /** Updates the shape from a prediction error and its ratio to the expected standard deviation. */
   void addResidual(double residualNs, double standardScore) {
     peakNs = Math.max(peakNs, Math.min(Math.abs(residualNs), RANGE * deviationNs));
+    if (sampleCount >= MIN_EXTREME_SAMPLE_COUNT) {
+      double score = Numbers.clampMagnitude(standardScore, RANGE);
+      medianScore += Math.copySign(MEDIAN_STEP, score - medianScore);
+      maxScore = Math.max(EXTREME_RETENTION * maxScore, score);
+      minScore = Math.min(EXTREME_RETENTION * minScore, score);
+    }
     addWeight(toBin(standardScore), 1);
     if (histogramWeight > MAX_HISTOGRAM_WEIGHT) {
       histogramWeight /= 2;
@@ -111,6 +131,16 @@ final class JitterModel {
   /** Returns a magnitude that the noise practically never exceeds. */
   double getExtentNs() {
     return Math.max(4.2 * deviationNs, peakNs);
+  }
+
+  /** Returns how far after the median the latest readings fall. */
+  double getLateTailNs() {
+    return (maxScore - medianScore) * deviationNs;
+  }
+
+  /** Returns how far before the median the earliest readings fall. */
+  double getEarlyTailNs() {
+    return (medianScore - minScore) * deviationNs;
   }
 
   /**

@@ -144,7 +144,7 @@ final class OffsetEstimator {
     double doubtNs =
         Math.max(0, asymmetry.getPathChangeNs(link.getHalfRoundTripNs()) - WANDER_DEVIATION_NS)
             + link.getContradictionNs();
-    double unexplainedNs = Math.max(0, Math.abs(shiftNs) - doubtNs - 3 * noiseNs);
+    double unexplainedNs = Math.max(0, Math.abs(shiftNs) - getPathChangeNs());
     double clockVariance = Numbers.square(WANDER_DEVIATION_NS) + Numbers.square(unexplainedNs);
     double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs + doubtNs * doubtNs);
     double errorNs = getFollowedErrorNs() - (1 - clockShare) * shiftNs;

@@ -83,6 +83,51 @@ class ClockDegradationTest {
     }
   }
 
+  @Test
+  void firstReadingsOfWideSkewedJitterAreNotFlagged() {
+    for (long seed = 0; seed < 20_000; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.jitterShape = random -> Math.min(4, random.nextExponential() - 1);
+      gateway.jitterUs = timeS -> 40;
+      gateway.reportedBoundUs = timeS -> 180;
+      gateway.runUntil(0.08);
+
+      assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses, "seed " + seed);
+    }
+  }
+
+  /** The stamps are at most 60 us late, and would be 80 us late with the whole offset removed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void correctionKeepsSkewedTailWithinReportedBound(int sign) {
+    SimulatedGateway gateway = createGateway(1);
+    gateway.offsetUs = timeS -> -20 * sign;
+    gateway.jitterShape = random -> sign * Math.min(4, random.nextExponential() - 1);
+    gateway.jitterUs = timeS -> 20;
+    gateway.reportedBoundUs = timeS -> 78;
+    runWarmUp(gateway);
+    gateway.runUntil(20);
+
+    assertTrue(gateway.maxResidualUs <= 78, "residual " + gateway.maxResidualUs);
+    assertTrue(gateway.getCorrectionErrorUs() < 17, "error " + gateway.getCorrectionErrorUs());
+  }
+
+  /** A tunnelled path has no sharp floor, and the fits move by several times the clock's error. */
+  @Test
+  void softDelayFloorDoesNotMakeGoodClockWorse() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      double phaseS = 100 * gateway.random.nextDouble();
+      gateway.uplinkUs = timeS -> 500 + drawSoftDelayUs(gateway, timeS + phaseS);
+      gateway.downlinkUs = timeS -> 500 + drawSoftDelayUs(gateway, 0.7 * timeS - phaseS);
+      gateway.frameIntervalUs = 5_000;
+      gateway.runUntil(40);
+
+      assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses, "seed " + seed);
+      assertTrue(gateway.maxResidualUs < 90, "seed " + seed + ": " + gateway.maxResidualUs);
+    }
+  }
+
   /** The orders just before a step can be handed the times of those just after it. */
   @Test
   void boundCoversAnUndeclaredStepFromItsFirstFrame() {
@@ -240,6 +285,10 @@ class ClockDegradationTest {
     gateway.runUntil(15);
 
     assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  private static double drawSoftDelayUs(SimulatedGateway gateway, double timeS) {
+    return (700 + 400 * Math.sin(timeS / 2)) * Math.cbrt(gateway.random.nextExponential());
   }
 
   private static void assertDetected(SimulatedGateway gateway, double startS, double crossingS) {

@@ -47,6 +47,11 @@ final class SimulatedGateway {
   long belowWatermarkCount;
   double maxResidualUs;
   double firstFlagTimeS = Double.NaN;
+
+  /** The intersection of the orders' declared intervals, each relative to its market time. */
+  long maxIntervalStartNs = Long.MIN_VALUE;
+
+  long minIntervalEndNs = Long.MAX_VALUE;
   private double squaredErrorSum;
   private double boundSumUs;
   private long orderCount;
@@ -100,6 +105,8 @@ final class SimulatedGateway {
     flaggedViolationCount = 0;
     belowWatermarkCount = 0;
     maxResidualUs = 0;
+    maxIntervalStartNs = Long.MIN_VALUE;
+    minIntervalEndNs = Long.MAX_VALUE;
     firstFlagTimeS = Double.NaN;
     squaredErrorSum = 0;
     boundSumUs = 0;
@@ -153,7 +160,10 @@ final class SimulatedGateway {
       watermarkNs = Long.MIN_VALUE;
       return;
     }
-    long residualNs = Math.abs(correctedNs - toNs(orderTimeS));
+    long errorNs = correctedNs - toNs(orderTimeS);
+    maxIntervalStartNs = Math.max(maxIntervalStartNs, errorNs - estimator.getBoundNs());
+    minIntervalEndNs = Math.min(minIntervalEndNs, errorNs + estimator.getBoundNs());
+    long residualNs = Math.abs(errorNs);
     maxResidualUs = Math.max(maxResidualUs, residualNs / 1e3);
     if (residualNs > estimator.getBoundNs()) {
       violationCount++;

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
@@ -52,6 +53,10 @@ class HandoverTest {
     long pauseTimeNs = fixture.marketClock.getTimeNs();
     fixture.workerNetworks[0].setPaused(true);
     fixture.runMilliseconds(300);
+    // Two gateways yield no prior, so a new session's bounds include max_window for 3 s.
+    long earlyBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    assertTrue(earlyBoundNs - ClockSettings.DEFAULTS.maxWindowNs() < MILLISECOND_NS);
+    fixture.runMilliseconds(3000);
     fixture.drainAndVerify();
 
     // Both gateways send 2,000 orders a second, so in time order they alternate.

@@ -1,0 +1,174 @@
+package org.bilbrook.core.clock;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Markets whose gateways share an offset from market time, under stalls and restarts. Two orders
+ * can be placed against true time only if their declared intervals, each taken relative to its own
+ * true time, are disjoint. So all intervals of one period must intersect.
+ */
+class MarketOffsetTest {
+  private static final int SEED_COUNT = Integer.getInteger("marketOffsetSeedCount", 12);
+  private static final int INGRESS_COUNT = 3;
+  private static final int GATEWAYS_PER_INGRESS = 6;
+  private static final double STEP_S = 0.05;
+  private static final double FAULT_END_S = 12;
+  private static final double END_S = 20;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 400, -1_200, 2_000, -4_000, 7_000, 29_000, -29_000, 300_000})
+  void declaredIntervalsAlwaysIntersectAndEndNarrow(double offsetUs) {
+    List<String> conflicts = new ArrayList<>();
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      Market market = new Market(new Random(seed * 7_919 + (long) offsetUs), offsetUs);
+      long gapNs = Long.MIN_VALUE;
+      while (market.timeS < END_S && gapNs <= 0) {
+        gapNs = market.runStep();
+      }
+      if (gapNs > 0) {
+        conflicts.add("seed %d: %d ns apart at %.2f s".formatted(seed, gapNs, market.timeS));
+      } else {
+        assertTrue(market.getMinBoundNs() < 200_000, "bounds stayed wide with seed " + seed);
+      }
+    }
+    assertEquals(List.of(), conflicts);
+  }
+
+  /** One ingress worker and its gateways, of which the first reports no bound. */
+  private static final class Ingress {
+    final List<SimulatedGateway> gateways = new ArrayList<>();
+    NodeErrorEstimator nodeError = new NodeErrorEstimator();
+    double priorDueS = Double.POSITIVE_INFINITY;
+
+    Ingress(Random random, double offsetUs) {
+      for (int index = 0; index < GATEWAYS_PER_INGRESS; index++) {
+        SimulatedGateway gateway = new SimulatedGateway(random.nextLong());
+        double ownOffsetUs = offsetUs + random.nextDouble(-30, 30);
+        double boundUs = index == 0 ? -1 : 45;
+        gateway.offsetUs = unused -> ownOffsetUs;
+        gateway.reportedBoundUs = unused -> boundUs;
+        gateway.frameIntervalUs = 5_000;
+        gateways.add(gateway);
+      }
+    }
+
+    /** Delays each gateway's frames, replies or both by up to {@code maxDelayUs}. */
+    void stallPaths(Random random, double maxDelayUs, double endS) {
+      for (SimulatedGateway gateway : gateways) {
+        double uplinkUs = random.nextInt(4) == 0 ? 0 : random.nextDouble(maxDelayUs);
+        double downlinkUs = random.nextInt(4) == 0 ? 0 : random.nextDouble(maxDelayUs);
+        gateway.uplinkUs = atS -> 60 + (atS < endS ? uplinkUs : 0);
+        gateway.downlinkUs = atS -> 60 + (atS < endS ? downlinkUs : 0);
+      }
+    }
+
+    void restartNode() {
+      nodeError = new NodeErrorEstimator();
+      for (SimulatedGateway gateway : gateways) {
+        ClockSummary summary = gateway.estimator.createSummary();
+        gateway.estimator = new GatewayClockEstimator(summary.gatewayId(), ClockSettings.DEFAULTS);
+        gateway.estimator.startSession();
+        gateway.estimator.restoreState(summary);
+      }
+    }
+
+    void setPrior(AsymmetryPrior marketPrior) {
+      AsymmetryPrior prior = nodeError.adaptPrior(marketPrior, 0);
+      gateways.forEach(gateway -> gateway.estimator.setAsymmetryPrior(prior));
+    }
+  }
+
+  private static final class Market {
+    final Random random;
+    final List<Ingress> ingresses;
+    final List<SimulatedGateway> gateways;
+    AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+    double fitDueS = 0.6;
+    double timeS;
+
+    Market(Random random, double offsetUs) {
+      this.random = random;
+      ingresses =
+          IntStream.range(0, INGRESS_COUNT)
+              .mapToObj(unused -> new Ingress(random, offsetUs))
+              .toList();
+      gateways = ingresses.stream().flatMap(ingress -> ingress.gateways.stream()).toList();
+      stallIngresses();
+    }
+
+    /** Returns the gap between the two most distant intervals; positive if they are disjoint. */
+    long runStep() {
+      if (timeS < FAULT_END_S && random.nextInt(20) == 0) {
+        injectFault();
+      }
+      distributePrior();
+      timeS += STEP_S;
+      long maxStartNs = Long.MIN_VALUE / 2;
+      long minEndNs = Long.MAX_VALUE / 2;
+      for (SimulatedGateway gateway : gateways) {
+        gateway.clearStatistics();
+        gateway.runUntil(timeS);
+        maxStartNs = Math.max(maxStartNs, gateway.maxIntervalStartNs);
+        minEndNs = Math.min(minEndNs, gateway.minIntervalEndNs);
+      }
+      return maxStartNs - minEndNs;
+    }
+
+    long getMinBoundNs() {
+      return gateways.stream().mapToLong(each -> each.estimator.getBoundNs()).min().orElseThrow();
+    }
+
+    private void injectFault() {
+      switch (random.nextInt(4)) {
+        case 0 -> stallIngresses();
+        case 1 -> ingresses.get(random.nextInt(INGRESS_COUNT)).restartNode();
+        case 2 -> changeLeader();
+        default -> {
+          changeLeader();
+          ingresses.stream().filter(unused -> random.nextInt(3) > 0).forEach(Ingress::restartNode);
+          stallIngresses();
+        }
+      }
+    }
+
+    private void stallIngresses() {
+      double maxDelayUs = 500 * Math.pow(200, random.nextDouble());
+      for (Ingress ingress : ingresses) {
+        if (random.nextInt(4) > 0) {
+          ingress.stallPaths(random, maxDelayUs, timeS + random.nextDouble(3));
+        }
+      }
+    }
+
+    /** A new leader has no prior, and sends none until its first fit. */
+    private void changeLeader() {
+      prior = AsymmetryPrior.INITIAL;
+      fitDueS = timeS + 0.6;
+      ingresses.forEach(ingress -> ingress.priorDueS = Double.POSITIVE_INFINITY);
+    }
+
+    private void distributePrior() {
+      if (timeS >= fitDueS) {
+        fitDueS = timeS + 0.5;
+        prior =
+            AsymmetryPrior.fitPrior(
+                prior, gateways.stream().map(each -> each.estimator.createSummary()).toList());
+        ingresses.forEach(ingress -> ingress.priorDueS = timeS + random.nextDouble(-0.1, 0.4));
+      }
+      for (Ingress ingress : ingresses) {
+        if (timeS >= ingress.priorDueS) {
+          ingress.priorDueS = Double.POSITIVE_INFINITY;
+          ingress.setPrior(prior);
+        }
+      }
+    }
+  }
+}
