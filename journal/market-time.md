@@ -55,3 +55,10 @@ stayed about 180 µs wrong. A cold ingress had declared itself synchronized afte
 reading of the probes is that it then slewed off its first error, which new gateways took for their own
 clocks moving. A node now waits until its fit's deviation is under 10 µs, or for 600 exchanges. And in
 a market of even paths, a baseline is discarded if it alone refutes a report that the probes agree with.
+
+## The cost of the time threads
+
+An idle blocking thread wakes after 1 ms at first, and each probe or reply restarted that back-off. The
+synchronizer now tells its event loop how long to block: 20 ms when every replica shares its kernel,
+and otherwise the probe interval. The seven time threads of a local cluster on an 8-core host used 0.31
+cores before (one run) and 0.14 to 0.17 after (six runs).

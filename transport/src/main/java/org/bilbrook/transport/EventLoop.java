@@ -112,7 +112,9 @@ public final class EventLoop implements Executor, AutoCloseable {
     long timeoutNs = 0;
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);
-      if (idlePolicy == IdlePolicy.BLOCKING || isOnStandby()) {
+      if (agents.length == 1 && agents[0] instanceof ScheduledAgent scheduledAgent) {
+        timeoutNs = scheduledAgent.getIdleTimeoutNs();
+      } else if (idlePolicy == IdlePolicy.BLOCKING || isOnStandby()) {
         timeoutNs = controller.selectBlockingTimeoutNs(workCount, clock.nanoTime());
       } else {
         timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes one replica, and tracks its monotonic clock against this node's. */
 final class ReplicaProber implements ConnectionHandler {
-  private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(4);
+  static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(4);
   private static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
   private static final long IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_000);
@@ -71,14 +71,18 @@ final class ReplicaProber implements ConnectionHandler {
   int doWork(long nowNs) {
     int workCount = link.doWork();
     Connection connection = link.getConnection();
-    boolean isRelaxed = isKernelShared && isSynchronized;
     if (connection == null
         || nowNs - requestTimeNs
-            < (isRelaxed ? SHARED_KERNEL_PROBE_INTERVAL_NS : PROBE_INTERVAL_NS)) {
+            < (isRelaxed() ? SHARED_KERNEL_PROBE_INTERVAL_NS : PROBE_INTERVAL_NS)) {
       return workCount;
     }
     sendRequest(connection);
     return workCount + 1;
+  }
+
+  /** Returns whether the replica shares this kernel and has market time, so few probes suffice. */
+  boolean isRelaxed() {
+    return isKernelShared && isSynchronized;
   }
 
   @Override

@@ -7,10 +7,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ScheduledAgent;
 import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * So no single clock can move market time, and a change of reference does not step it. This is
  * independent of the log's leadership. See journal/market-time.md.
  */
-public final class TimeSynchronizer implements Agent {
+public final class TimeSynchronizer implements ScheduledAgent {
   /** The {@code ownIndex} of a node that is not a replica. */
   public static final int NOT_A_REPLICA = -1;
 
@@ -48,6 +48,9 @@ public final class TimeSynchronizer implements Agent {
   private static final long AGREEMENT_NS = MILLISECONDS.toNanos(1);
 
   private static final long UPDATE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+  /** How long the thread blocks while it only copies the mapping of a replica on its kernel. */
+  private static final long RELAXED_TIMEOUT_NS = MILLISECONDS.toNanos(20);
 
   /** Time for the nodes that outlived all replicas to reconnect and report their market time. */
   private static final long MIN_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(300);
@@ -150,6 +153,15 @@ public final class TimeSynchronizer implements Agent {
       clock.setMapping(new TimeMapping(nowNs, floorNs, clock.getMapping().slew()));
     }
     return workCount;
+  }
+
+  @Override
+  public long getIdleTimeoutNs() {
+    boolean isRelaxed = clock.isSynchronized();
+    for (int index = 0; index < probers.size(); index++) {
+      isRelaxed &= probers.get(index).isRelaxed();
+    }
+    return isRelaxed ? RELAXED_TIMEOUT_NS : ReplicaProber.PROBE_INTERVAL_NS;
   }
 
   @Override
