@@ -10,7 +10,8 @@ exit_with_error() {
 # Fills the arrays below with one element for each line of the file $1.
 read_layout() {
   roles=() hosts=() thread_counts=() participant_thread_counts=() node_names=()
-  declare -gA role_counts=([replica]=0 [ingress]=0 [gateway]=0 [root]=0 [inner]=0 [edge]=0 [coordinator]=0)
+  declare -gA role_counts=([replica]=0 [ingress]=0 [gateway]=0 [root]=0 [inner]=0 [edge]=0
+    [participant]=0 [coordinator]=0)
   local role host thread_count participant_thread_count node_name relay_count=0
   [ -r "$1" ] || exit_with_error "cannot read the layout file $1"
   while read -r role host thread_count participant_thread_count || [ -n "$role" ]; do

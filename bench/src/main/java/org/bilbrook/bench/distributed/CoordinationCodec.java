@@ -44,16 +44,18 @@ final class CoordinationCodec {
    *
    * @param sendHostNs the load process's monotonic clock, echoed in the reply
    * @param trueTimeNs the coordinator's clock; 0 in a request
+   * @param steeringNs {@code trueTimeNs} minus the coordinator's monotonic clock
    * @param progressCount grows with every outcome and delivery
    */
   record Probe(
       long sendHostNs,
       long trueTimeNs,
+      long steeringNs,
       long lastSequence,
       long progressCount,
       boolean isResolved,
       boolean isDrained) {
-    static final Probe INITIAL = new Probe(0, 0, 0, 0, false, false);
+    static final Probe INITIAL = new Probe(0, 0, 0, 0, 0, false, false);
   }
 
   /**
@@ -86,13 +88,14 @@ final class CoordinationCodec {
   }
 
   static void sendProbe(Connection connection, Probe probe) {
-    var body = new UnsafeBuffer(new byte[4 * Long.BYTES + 2]);
+    var body = new UnsafeBuffer(new byte[5 * Long.BYTES + 2]);
     body.putLong(0, probe.sendHostNs());
     body.putLong(8, probe.trueTimeNs());
-    body.putLong(16, probe.lastSequence());
-    body.putLong(24, probe.progressCount());
-    body.putByte(32, (byte) (probe.isResolved() ? 1 : 0));
-    body.putByte(33, (byte) (probe.isDrained() ? 1 : 0));
+    body.putLong(16, probe.steeringNs());
+    body.putLong(24, probe.lastSequence());
+    body.putLong(32, probe.progressCount());
+    body.putByte(40, (byte) (probe.isResolved() ? 1 : 0));
+    body.putByte(41, (byte) (probe.isDrained() ? 1 : 0));
     sendBytes(connection, PROBE, body, body.capacity());
     connection.flush();
   }
@@ -104,8 +107,9 @@ final class CoordinationCodec {
         body.getLong(8),
         body.getLong(16),
         body.getLong(24),
-        body.getByte(32) != 0,
-        body.getByte(33) != 0);
+        body.getLong(32),
+        body.getByte(40) != 0,
+        body.getByte(41) != 0);
   }
 
   static void sendJson(Connection connection, byte type, Object value) {

@@ -93,6 +93,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
         new Probe(
             0,
             0,
+            0,
             status.getLastSequence(),
             status.getProgressCount(),
             status.isEveryOrderResolved(),
@@ -184,6 +185,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
             new Probe(
                 nowNs,
                 0,
+                0,
                 own.lastSequence(),
                 own.progressCount(),
                 own.isResolved(),
@@ -200,7 +202,8 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
         case CoordinationCodec.PROBE -> {
           Probe reply = CoordinationCodec.readProbe(buffer, offset, length);
           runProgress = reply;
-          steering.addExchange(reply.sendHostNs(), reply.trueTimeNs(), receiveTimeNs);
+          steering.addExchange(
+              reply.sendHostNs(), reply.trueTimeNs(), reply.steeringNs(), receiveTimeNs);
           if (steering.isLocked()) {
             clockLocked.complete(null);
           }

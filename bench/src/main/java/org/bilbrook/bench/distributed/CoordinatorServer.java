@@ -166,11 +166,14 @@ final class CoordinatorServer implements AutoCloseable {
         isResolved &= peer.progress.isResolved();
         isDrained &= peer.progress.isDrained();
       }
+      long hostNs = System.nanoTime();
+      long trueTimeNs = clock.toTrueTimeNs(hostNs);
       CoordinationCodec.sendProbe(
           connection,
           new Probe(
               probe.sendHostNs(),
-              clock.nanoTime(),
+              trueTimeNs,
+              trueTimeNs - hostNs,
               lastSequence,
               progressCount,
               isResolved,

@@ -69,7 +69,7 @@ final class MarketTimeFollower implements AutoCloseable {
       long sendNs = System.nanoTime();
       long marketTimeNs =
           adminClient.callNode(replica, TimeService.READ_COMMAND, Map.of(), PROBE_TIMEOUT).asLong();
-      steering.addExchange(sendNs, marketTimeNs, System.nanoTime());
+      steering.addExchange(sendNs, marketTimeNs, 0, System.nanoTime());
     } catch (IOException e) {
       return false;
     }
