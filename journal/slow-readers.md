@@ -36,5 +36,23 @@ Each cell lists the variants `default`, `two_levels` and `stalling_single_parent
 
 One participant that was disconnected for 3 s in `peak.toml`, at about 1.9 million orders a second, was
 live again 1.6 s after it returned, while the overloaded machine carried 1.1 to 1.7 million. That is
-about 3 times the live rate, read from a replica's disk. Many participants that replay seconds of the
-peak's feed through one worker at once still share one thread, and catch up slowly or not at all.
+about 3 times the live rate, read from a replica's disk.
+
+## A short gap that never closed
+
+After a partition of the leader at the peak rate, 11 of 16 participants stayed 0.5 to 1.8 s behind for the
+remaining 28 s of a run. They needed only a few batches, but a relay's fetch from the unreachable replica
+takes 500 ms to time out. The client buffered at most 16 MiB and stopped the live stream beyond half of
+that, which is 90 ms at this rate. From then on it had to replay the whole feed, and one replay thread
+moves about five times the live rate for all its readers together.
+
+| Option | Verdict |
+|---|---|
+| Serve the reader nearest the live end first | On paper the others' lag grows by a factor for each reader served. Rejected |
+| Replay as ciphertext over plain TCP | Would raise the capacity, but needs a second replay protocol. Not built |
+| **Keep the live stream: buffer up to 256 MiB or an eighth of the heap** | The gap is then finite, so any replay rate closes it |
+
+One run with 32 participants on 4 workers and the same fault: all were live at every one-second sample,
+and the latency's maximum outside the fault window was 24 ms. In that run one participant was disconnected
+for 3 s and live 0.93 s after its return, 4.2 times the live rate. Many participants of one worker that
+are all more than 1.5 s behind at the peak rate still share its replay thread, and may not catch up.

@@ -58,7 +58,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
     this.startSequence = startSequence;
     this.nextSequence = startSequence;
     this.decryptor = decryptor;
-    liveBuffer = new LiveBuffer(decryptor.ciphertexts);
+    liveBuffer = new LiveBuffer(decryptor.ciphertexts, Runtime.getRuntime().maxMemory());
     this.clock = clock;
     this.sink = sink;
     this.replayRetryTimeNs = clock.nanoTime();
@@ -212,7 +212,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
    */
   boolean isLiveRequested() {
     return nextBatchNumber == NOT_STARTED
-        || LiveBuffer.hasRoomFor(releasedBatchNumber - nextBatchNumber, meanBatchLength)
+        || liveBuffer.hasRoomFor(releasedBatchNumber - nextBatchNumber, meanBatchLength)
         || !isReplayNeeded();
   }
 

@@ -11,23 +11,34 @@ import org.jspecify.annotations.Nullable;
  * does so when full, because replay supplies whatever is missing.
  */
 final class LiveBuffer {
-  private static final int MAX_ENTRY_COUNT = 4096;
-  private static final int MAX_CIPHERTEXT_BYTES = 16 << 20;
+  private static final int MAX_ENTRY_COUNT = 16_384;
+  private static final long MIN_CAPACITY_BYTES = 16 << 20;
+
+  /**
+   * Three seconds at the peak rate. A client that drops the live stream must replay faster than it
+   * grows, which a relay cannot do for many at once; see journal/slow-readers.md.
+   */
+  private static final long MAX_CAPACITY_BYTES = 256 << 20;
 
   private final PooledQueue<ReceivedKey> keys = new PooledQueue<>(ReceivedKey::new);
   private final ArrayDeque<SharedBuffer> ciphertexts = new ArrayDeque<>();
   private final SharedBufferPool pool;
+  private final long capacityBytes;
   private int ciphertextBytes;
   private long lastBatchNumber;
   private long lastCiphertextId;
 
-  LiveBuffer(SharedBufferPool pool) {
+  /**
+   * Memory is allocated only while batches wait, and for at most an eighth of {@code heapBytes}.
+   */
+  LiveBuffer(SharedBufferPool pool, long heapBytes) {
+    capacityBytes = Math.max(MIN_CAPACITY_BYTES, Math.min(MAX_CAPACITY_BYTES, heapBytes / 8));
     this.pool = pool;
   }
 
   /** Returns whether that many batches fit with ample room for those that arrive meanwhile. */
-  static boolean hasRoomFor(long batchCount, int batchLength) {
-    return batchCount < MAX_ENTRY_COUNT / 4 && batchCount * batchLength < MAX_CIPHERTEXT_BYTES / 2;
+  boolean hasRoomFor(long batchCount, int batchLength) {
+    return batchCount < MAX_ENTRY_COUNT / 4 && batchCount * batchLength < capacityBytes / 2;
   }
 
   /** Ignores a duplicate, as arrives while the client moves between two relays. */
@@ -47,8 +58,7 @@ final class LiveBuffer {
       return;
     }
     lastCiphertextId = ciphertextId;
-    while (ciphertexts.size() == MAX_ENTRY_COUNT
-        || ciphertextBytes + length > MAX_CIPHERTEXT_BYTES) {
+    while (ciphertexts.size() == MAX_ENTRY_COUNT || ciphertextBytes + length > capacityBytes) {
       removeCiphertext();
     }
     ciphertexts.addLast(pool.acquireBuffer(ciphertextId, buffer, offset, length));
