@@ -80,7 +80,22 @@ final class ClusterNode {
         : killed.destroyForcibly().onExit();
   }
 
-  /** Returns whether the process ended without {@link #killProcess}. */
+  /** Sends SIGTERM, and returns false if the process had to be killed after {@code timeout}. */
+  boolean terminateProcess(Duration timeout) throws InterruptedException {
+    Process terminated = process;
+    process = null;
+    if (terminated == null) {
+      return true;
+    }
+    terminated.destroy();
+    try {
+      return terminated.waitFor(timeout);
+    } finally {
+      terminated.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Returns whether the process ended without a signal from this class. */
   boolean hasExited() {
     Process current = process;
     return current != null && !current.isAlive();

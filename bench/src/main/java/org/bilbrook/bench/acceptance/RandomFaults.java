@@ -25,6 +25,7 @@ import org.bilbrook.transport.Poller;
 final class RandomFaults implements Recorder.FaultSource {
   private enum ReplicaFault {
     KILL,
+    TERMINATE,
     PAUSE,
     WIPE,
     OLD_DISK,
@@ -34,6 +35,7 @@ final class RandomFaults implements Recorder.FaultSource {
   }
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<ClusterNode> replicas;
 
@@ -96,12 +98,15 @@ final class RandomFaults implements Recorder.FaultSource {
     ClusterNode node = edgeNodes.get(random.nextInt(edgeNodes.size()));
     String role = node.getName().split("-", 2)[0];
     String kind =
-        List.of("kill", "pause", "wipe").get(random.nextInt(role.equals("relay") ? 3 : 2));
+        List.of("kill", "terminate", "pause", "wipe")
+            .get(random.nextInt(role.equals("relay") ? 4 : 3));
     long durationMs = drawDurationMs(random);
     synchronized (edgeNodes) {
       context.reportFault(kind + "_" + role + " " + node.getName() + " for " + durationMs + " ms");
       if (kind.equals("pause")) {
         pauseNodes(List.of(node), durationMs);
+      } else if (kind.equals("terminate")) {
+        terminateAndRestartNodes(context, List.of(node), durationMs);
       } else {
         killNodes(List.of(node), durationMs);
         if (kind.equals("wipe")) {
@@ -127,6 +132,7 @@ final class RandomFaults implements Recorder.FaultSource {
     switch (fault) {
       case PAUSE -> pauseNodes(minority, durationMs);
       case KILL -> restartNodes(minority, durationMs, List.of());
+      case TERMINATE -> terminateAndRestartNodes(context, minority, durationMs);
       case WIPE -> restartNodes(minority, durationMs, minority);
       case KILL_ALL -> restartNodes(replicas, durationMs, List.of());
       case KILL_ALL_AND_WIPE -> restartNodes(replicas, durationMs, minority);
@@ -189,6 +195,19 @@ final class RandomFaults implements Recorder.FaultSource {
       throws IOException, InterruptedException {
     killNodes(nodes, durationMs);
     wiped.forEach(ClusterNode::wipeDisk);
+    startNodes(nodes);
+  }
+
+  private static void terminateAndRestartNodes(
+      RecordingContext context, List<ClusterNode> nodes, long durationMs)
+      throws IOException, InterruptedException {
+    for (ClusterNode node : nodes) {
+      if (!node.terminateProcess(TERMINATION_TIMEOUT)) {
+        context.reportError(
+            node.getName() + " still ran " + TERMINATION_TIMEOUT.toSeconds() + " s after SIGTERM");
+      }
+    }
+    Thread.sleep(durationMs);
     startNodes(nodes);
   }
 
