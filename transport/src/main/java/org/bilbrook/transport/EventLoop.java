@@ -20,6 +20,12 @@ import org.agrona.concurrent.NanoClock;
 public final class EventLoop implements Executor, AutoCloseable {
   private static final int TASK_QUEUE_CAPACITY = 4096;
 
+  /**
+   * Set for the nodes of a local cluster on a few cores, which their idle wake-ups would otherwise
+   * use up. Off elsewhere, because it makes timers later; see journal/small-hosts.md.
+   */
+  private static final boolean IS_HOST_SHARED = Boolean.getBoolean("bilbrook.sharedHost");
+
   private final Network network;
   private final Agent[] agents;
   private final ErrorHandler errorHandler;
@@ -108,7 +114,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   private void runDutyCycles() throws Exception {
     NanoClock clock = network.getClock();
     var controller =
-        new IdleController(Runtime.getRuntime().availableProcessors(), clock.nanoTime());
+        new IdleController(
+            Runtime.getRuntime().availableProcessors(), IS_HOST_SHARED, clock.nanoTime());
     long timeoutNs = 0;
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);

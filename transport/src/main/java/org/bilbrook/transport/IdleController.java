@@ -15,6 +15,11 @@ final class IdleController {
   static final long LONG_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1);
   static final long SHORT_TIMEOUT_NS = TimeUnit.MICROSECONDS.toNanos(50);
   static final long MAX_BLOCKING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long SHARED_HOST_BLOCKING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** Divided by the core count, the timeout of a {@code LOW_LATENCY} loop on a shared host. */
+  private static final long SHARED_HOST_TIMEOUT_PER_CORE_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int IDLE_TIME_PER_TIMEOUT = 8;
 
   /** Polling continues for this long after the last work. */
@@ -32,6 +37,8 @@ final class IdleController {
   private static final int MIN_POLLING_CORE_COUNT = 6;
 
   private final boolean hasSpareCores;
+  private final boolean isHostShared;
+  private final long longTimeoutNs;
   private long lastWorkTimeNs;
   private long lastCycleTimeNs;
   private boolean wasPolling;
@@ -40,7 +47,13 @@ final class IdleController {
   private long backoffNs;
   private long backoffEndNs;
 
-  IdleController(int coreCount, long nowNs) {
+  /** {@code isHostShared} trades timer accuracy for fewer wake-ups; see journal/small-hosts.md. */
+  IdleController(int coreCount, boolean isHostShared, long nowNs) {
+    this.isHostShared = isHostShared;
+    longTimeoutNs =
+        isHostShared
+            ? Math.max(LONG_TIMEOUT_NS, SHARED_HOST_TIMEOUT_PER_CORE_NS / coreCount)
+            : LONG_TIMEOUT_NS;
     hasSpareCores = coreCount >= MIN_POLLING_CORE_COUNT;
     lastWorkTimeNs = nowNs;
     periodStartNs = nowNs;
@@ -57,6 +70,9 @@ final class IdleController {
       lastWorkTimeNs = nowNs;
       return 0;
     }
+    if (isHostShared) {
+      return SHARED_HOST_BLOCKING_TIMEOUT_NS;
+    }
     long minTimeoutNs = hasSpareCores ? LONG_TIMEOUT_NS : MAX_BLOCKING_TIMEOUT_NS / 2;
     long timeoutNs = (nowNs - lastWorkTimeNs) / IDLE_TIME_PER_TIMEOUT;
     return Math.max(minTimeoutNs, Math.min(MAX_BLOCKING_TIMEOUT_NS, timeoutNs));
@@ -71,7 +87,7 @@ final class IdleController {
     }
     long timeoutNs = 0;
     if (workCount == 0 && (!hasSpareCores || nowNs - lastWorkTimeNs > POLLING_PERIOD_NS)) {
-      timeoutNs = LONG_TIMEOUT_NS;
+      timeoutNs = longTimeoutNs;
     } else if (workCount == 0 && nowNs - backoffEndNs < 0) {
       timeoutNs = SHORT_TIMEOUT_NS;
     }

@@ -18,6 +18,14 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private static final long DEFAULT_MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long DEFAULT_MAX_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * A peer that keeps rejecting this link after the handshake is retried at most once in this many
+   * handshake durations, which grow with the load on both hosts; see journal/small-hosts.md.
+   */
+  private static final int HANDSHAKE_BACKOFF_FACTOR = 16;
+
+  private static final long MAX_HANDSHAKE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final Network network;
   private final ConnectionHandler handler;
   private final ConnectionHandler eventForwarder = new EventForwarder();
@@ -34,6 +42,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private boolean isClosed;
   private long lastEventTimeNs;
   private long connectedTimeNs;
+  private long handshakeDurationNs;
   private long retryDelayNs;
   private int failureCount;
   private String lastCloseReason = "not connected yet";
@@ -63,7 +72,10 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     this.connectTimeoutNs = connectTimeoutNs;
   }
 
-  /** Sets the range of the backoff; the default is 2 ms to 100 ms. */
+  /**
+   * Sets the range of the backoff; the default is 2 ms to 100 ms. Slow handshakes with a peer that
+   * closes each connection at once extend it to up to 2 s.
+   */
   public void setRetryDelayNs(long minRetryDelayNs, long maxRetryDelayNs) {
     this.minRetryDelayNs = minRetryDelayNs;
     this.maxRetryDelayNs = maxRetryDelayNs;
@@ -161,6 +173,12 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     reconnect("link closed");
   }
 
+  private long computeRejectionBackoffLimitNs() {
+    return Math.max(
+        maxRetryDelayNs,
+        Math.min(MAX_HANDSHAKE_BACKOFF_NS, HANDSHAKE_BACKOFF_FACTOR * handshakeDurationNs));
+  }
+
   private void recordEvent(long timeNs) {
     lastEventTimeNs = timeNs;
     isIdleTimeoutSuspected = false;
@@ -172,6 +190,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       isEstablished = true;
       failureCount = 0;
       connectedTimeNs = network.getClock().nanoTime();
+      handshakeDurationNs = connectedTimeNs - lastEventTimeNs;
       recordEvent(connectedTimeNs);
       handler.onConnected(established);
     }
@@ -191,9 +210,9 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       isEstablished = false;
       lastCloseReason = reason;
       // A peer that accepts and then closes at once must not reset the backoff.
-      boolean wasStable = wasEstablished && lastEventTimeNs - connectedTimeNs > maxRetryDelayNs;
-      retryDelayNs =
-          wasStable ? 0 : Math.min(maxRetryDelayNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
+      long limitNs = wasEstablished ? computeRejectionBackoffLimitNs() : maxRetryDelayNs;
+      boolean wasStable = wasEstablished && lastEventTimeNs - connectedTimeNs > limitNs;
+      retryDelayNs = wasStable ? 0 : Math.min(limitNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
       if (wasEstablished) {
         handler.onClosed(closed, reason);
       } else {

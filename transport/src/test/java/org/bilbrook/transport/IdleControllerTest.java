@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class IdleControllerTest {
   private static final long TIME_SLICE_NS = 3_000_000;
 
-  private final IdleController controller = new IdleController(32, 0);
+  private final IdleController controller = new IdleController(32, false, 0);
   private long nowNs;
 
   @Test
@@ -32,10 +32,20 @@ class IdleControllerTest {
 
   @Test
   void neverPollsEmptyOnTwoCores() {
-    var twoCores = new IdleController(2, 0);
+    var twoCores = new IdleController(2, false, 0);
 
     assertEquals(0, twoCores.selectTimeoutNs(1, 1));
     assertEquals(LONG_TIMEOUT_NS, twoCores.selectTimeoutNs(0, 2));
+  }
+
+  @Test
+  void wakesLessOftenOnSharedHost() {
+    var sharedHost = new IdleController(2, true, 0);
+
+    assertEquals(0, sharedHost.selectTimeoutNs(1, 0));
+    assertEquals(5_000_000, sharedHost.selectTimeoutNs(0, 1));
+    assertEquals(0, sharedHost.selectBlockingTimeoutNs(1, 2));
+    assertEquals(25_000_000, sharedHost.selectBlockingTimeoutNs(0, 3));
   }
 
   @Test

@@ -42,6 +42,25 @@ class ReconnectingLinkTest {
   }
 
   @Test
+  void backsOffFurtherWhilePeerRejectsAfterSlowHandshake() {
+    simulation.setDelay(200 * MS, 0);
+    simulation
+        .createNetwork("server")
+        .listen(
+            ADDRESS,
+            Security.PLAIN,
+            connection -> {
+              connection.close("unavailable");
+              return server;
+            });
+    simulation.runUntil(() -> client.closeReasons.size() == 12, 30_000 * MS);
+
+    simulation.runFor(2000 * MS);
+    assertEquals(12, client.connections.size());
+    simulation.runUntil(() -> client.connections.size() == 13, 1000 * MS);
+  }
+
+  @Test
   void reconnectsAfterServerRestart() {
     SimulatedNetwork first = startServer();
     simulation.runFor(200 * MS);

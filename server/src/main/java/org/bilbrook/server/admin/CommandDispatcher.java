@@ -25,10 +25,16 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
   private final AdminCodec codec = new AdminCodec();
   private final Map<String, AdminCommand> commands = new ConcurrentSkipListMap<>();
   private final Queue<Runnable> pendingReplies = new ConcurrentLinkedQueue<>();
+  private volatile Runnable wakeup = () -> {};
 
   /** Creates a dispatcher; {@code executor} bounds the number of commands in progress. */
   public CommandDispatcher(Executor executor) {
     this.executor = executor;
+  }
+
+  /** Sets the action that wakes the thread of {@link #doWork} when a reply is ready. */
+  public void setWakeup(Runnable wakeup) {
+    this.wakeup = wakeup;
   }
 
   /** Adds a command. Thread-safe. */
@@ -84,7 +90,7 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
           command.executeCommand(
               AdminJson.MAPPER.readValue(arguments, new TypeReference<Map<String, String>>() {}));
       byte[] body = AdminJson.MAPPER.writeValueAsBytes(result);
-      pendingReplies.add(() -> codec.sendReply(connection, requestId, false, body));
+      enqueueReply(connection, requestId, false, body);
     } catch (Exception e) {
       Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
       LOG.warn("admin command {} failed: {}", name, cause.toString());
@@ -94,7 +100,11 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
   }
 
   private void enqueueError(Connection connection, long requestId, String message) {
-    byte[] body = message.getBytes(StandardCharsets.UTF_8);
-    pendingReplies.add(() -> codec.sendReply(connection, requestId, true, body));
+    enqueueReply(connection, requestId, true, message.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void enqueueReply(Connection connection, long requestId, boolean isError, byte[] body) {
+    pendingReplies.add(() -> codec.sendReply(connection, requestId, isError, body));
+    wakeup.run();
   }
 }

@@ -29,6 +29,7 @@ public final class JavaCommand {
     List<String> names = new ArrayList<>(List.of("common.options", "node.options"));
     if (isHostShared()) {
       names.add("shared-host.options");
+      names.add("shared-host-node.options");
     }
     for (String name : names) {
       command.add("@" + copyResource(name, directory));

@@ -34,6 +34,7 @@ public final class ControlService {
     NodeConfig node = runtime.getNode();
     RegistryHolder registry = runtime.getFirmRegistry();
     Network network = runtime.createNetwork();
+    runtime.getDispatcher().setWakeup(network::wakeup);
     RegistryPublisher publisher = null;
     Agent registryAgent;
     if (store == null) {

@@ -1,7 +1,6 @@
 package org.bilbrook.server.release;
 
 import java.util.List;
-import org.bilbrook.client.feed.BatchCipher;
 import org.bilbrook.server.archive.BatchArchive;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
@@ -13,7 +12,6 @@ public final class ReleaseService {
 
   /** Takes ownership of {@code archive}, and returns the distributor for the sequencer's thread. */
   public static BatchDistributor start(NodeContext context, BatchArchive archive) {
-    BatchCipher.warmUp();
     context.closeOnShutdown(archive);
     TreeNode replayNode = TreeNode.create(context);
     ReplayServer replayServer = ReplayServer.createForReplica(replayNode, archive);

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import org.bilbrook.client.feed.BatchCipher;
 import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.archive.BatchArchive;
 import org.bilbrook.server.config.NodeConfig;
@@ -33,6 +34,7 @@ public final class ReplicaService {
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
     if (NodeContext.isWarmUpEnabled()) {
+      modelExecutor.execute(BatchCipher::warmUp);
       modelExecutor.execute(LeaderWarmUp::runWarmUp);
     }
     var sequencer =

@@ -80,9 +80,9 @@ final class ReplicaProber implements ConnectionHandler {
     return workCount + 1;
   }
 
-  /** Returns whether the replica shares this kernel and has market time, so few probes suffice. */
+  /** Returns whether the replica is unreachable or shares this kernel, so few probes suffice. */
   boolean isRelaxed() {
-    return isKernelShared && isSynchronized;
+    return isKernelShared || !link.isConnected();
   }
 
   @Override

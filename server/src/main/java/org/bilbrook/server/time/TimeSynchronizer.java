@@ -49,7 +49,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private static final long UPDATE_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
-  /** How long the thread blocks while it only copies the mapping of a replica on its kernel. */
+  /** How long the thread blocks while it tracks no clock of another kernel. */
   private static final long RELAXED_TIMEOUT_NS = MILLISECONDS.toNanos(20);
 
   /** Time for the nodes that outlived all replicas to reconnect and report their market time. */
@@ -157,7 +157,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   @Override
   public long getIdleTimeoutNs() {
-    boolean isRelaxed = clock.isSynchronized();
+    boolean isRelaxed = true;
     for (int index = 0; index < probers.size(); index++) {
       isRelaxed &= probers.get(index).isRelaxed();
     }

@@ -11,17 +11,22 @@ import org.agrona.concurrent.Agent;
  */
 final class DiskThread implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_MS = 2000;
+  private static final long MAX_IDLE_PARK_NS = 20_000_000;
+  private static final int IDLE_TIME_PER_PARK = 8;
 
   private final Thread thread;
-  private final long maxParkNs;
+  private final long minParkNs;
   private final ErrorHandler errorHandler;
   private Runnable startAction = () -> {};
   private Agent[] agents = {};
   private volatile boolean isRunning = true;
 
-  /** Creates a thread that looks for work every {@code maxParkNs} unless it is woken earlier. */
-  DiskThread(String name, long maxParkNs, ErrorHandler errorHandler) {
-    this.maxParkNs = maxParkNs;
+  /**
+   * Creates a thread that looks for work every {@code minParkNs} unless it is woken earlier, and
+   * less often after a long time without work.
+   */
+  DiskThread(String name, long minParkNs, ErrorHandler errorHandler) {
+    this.minParkNs = minParkNs;
     this.errorHandler = errorHandler;
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runAgents);
   }
@@ -52,13 +57,17 @@ final class DiskThread implements AutoCloseable {
   private void runAgents() {
     try {
       startAction.run();
+      long lastWorkTimeNs = System.nanoTime();
       while (isRunning) {
         int workCount = 0;
         for (Agent agent : agents) {
           workCount += agent.doWork();
         }
-        if (workCount == 0) {
-          LockSupport.parkNanos(maxParkNs);
+        if (workCount > 0) {
+          lastWorkTimeNs = System.nanoTime();
+        } else {
+          long idleParkNs = (System.nanoTime() - lastWorkTimeNs) / IDLE_TIME_PER_PARK;
+          LockSupport.parkNanos(Math.max(minParkNs, Math.min(MAX_IDLE_PARK_NS, idleParkNs)));
         }
       }
       for (Agent agent : agents) {
