@@ -69,12 +69,10 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
             List.of(link, session));
   }
 
-  /** Waits until the true clock follows the coordinator's, unless {@code nodeFailure} fails. */
-  void awaitClockLock(CompletableFuture<?> nodeFailure) throws IOException, InterruptedException {
+  /** Waits until the true clock follows the coordinator's, unless {@code check} throws. */
+  void awaitClockLock(Futures.Check check) throws IOException, InterruptedException {
     Futures.awaitResult(
-        CompletableFuture.anyOf(clockLocked, nodeFailure),
-        Futures.START_TIMEOUT,
-        "the coordinator at " + link.getAddress());
+        clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress(), check);
   }
 
   /** Reports this process's clients, and waits until those of all processes have logged on. */

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.bench.distributed.CoordinationCodec.Logons;
@@ -33,7 +32,6 @@ import org.bilbrook.server.admin.FirmManager;
 import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.launch.LocalCluster;
-import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +104,7 @@ public final class LoadProcess {
         var link = new CoordinatorLink(address, security, clock)) {
       output.println("Waiting for the coordinator");
       try {
-        link.awaitClockLock(watchNodes(hosted));
+        link.awaitClockLock(hosted::checkNodesRunning);
         var control = new NodeControl(cluster, hosted.getAdminClient(), hosted.getNodes());
         runLoad(link, clock, control, directory.getPath());
       } catch (IOException | RuntimeException e) {
@@ -114,24 +112,6 @@ public final class LoadProcess {
         throw e;
       }
     }
-  }
-
-  /** Returns a future that fails when a node exits by itself, since the others wait for it. */
-  private static CompletableFuture<?> watchNodes(LocalCluster hosted) {
-    var failure = new CompletableFuture<Void>();
-    for (LocalNode node : hosted.getNodes()) {
-      var _ =
-          node.getExitFuture()
-              .thenRun(
-                  () -> {
-                    try {
-                      hosted.checkNodesRunning();
-                    } catch (IOException e) {
-                      failure.completeExceptionally(e);
-                    }
-                  });
-    }
-    return failure;
   }
 
   private void runLoad(CoordinatorLink link, TrueClock clock, NodeControl control, Path directory)

@@ -36,7 +36,7 @@ class CoordinatorLinkTest {
                   address,
                   Security.forClient(material, CertificateStore.ADMIN_NAME),
                   new TrueClock())) {
-        link.awaitClockLock(new CompletableFuture<>());
+        link.awaitClockLock(() -> {});
 
         var report =
             CompletableFuture.runAsync(() -> link.reportFailure(new IOException("disk is full")));

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
 import org.bilbrook.server.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +57,6 @@ public final class LocalNode {
     return process == null || process.isAlive() || isStopRequested
         ? OptionalInt.empty()
         : OptionalInt.of(process.exitValue());
-  }
-
-  /** Returns a future that completes when the latest run ends. */
-  public synchronized CompletableFuture<?> getExitFuture() {
-    return getProcess().onExit();
   }
 
   /** Starts the process, and does not wait for it to be ready. */
