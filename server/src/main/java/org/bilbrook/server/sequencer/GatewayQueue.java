@@ -1,6 +1,5 @@
 package org.bilbrook.server.sequencer;
 
-
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
