@@ -123,7 +123,7 @@
           <version>3.16.0</version>
           <configuration>
             <compilerArgs>
-              <!-- Linking each concatenation at run time delays a start; see journal/small-hosts.md. -->
+              <!-- Linking each concatenation at run time delays a start; see journal/small-host-restart.md. -->
               <arg>-XDstringConcat=inline</arg>
             </compilerArgs>
           </configuration>

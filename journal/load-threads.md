@@ -78,4 +78,4 @@ After the load, the benchmark waits until 20 s pass without an outcome or a deli
 is unresolved. `every-fault.toml` failed that way twice, with no violation: once on five cores while a peak run had the
 machine, and once on two cores shared with other jobs. In the second run the three replicas needed 24.6 s from their
 restart to the first outcome; one took 14 s to load an almost empty log, most of it JVM start. An earlier run on six cores
-passed with a restart of 7.3 s. The start of a replica on a starved host is not fixed.
+passed with a restart of 7.3 s. [A full restart on two cores](small-host-restart.md) has the fix.

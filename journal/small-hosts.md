@@ -47,3 +47,4 @@ Two changes in the transport came with it. An idle `BLOCKING` loop lengthens its
 a handshake step of a connection that has already been closed is skipped.
 
 One run in three of the chosen options still refused orders, so two cores remain marginal.
+[A full restart on two cores](small-host-restart.md) has the later changes.

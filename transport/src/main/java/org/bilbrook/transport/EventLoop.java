@@ -22,7 +22,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /**
    * Set for the nodes of a local cluster on a few cores, which their idle wake-ups would otherwise
-   * use up. Off elsewhere, because it makes timers later; see journal/small-hosts.md.
+   * use up. Off elsewhere, because it makes timers later; see journal/small-host-restart.md.
    */
   private static final boolean IS_HOST_SHARED = Boolean.getBoolean("bilbrook.sharedHost");
 

@@ -47,7 +47,10 @@ final class IdleController {
   private long backoffNs;
   private long backoffEndNs;
 
-  /** {@code isHostShared} trades timer accuracy for fewer wake-ups; see journal/small-hosts.md. */
+  /**
+   * {@code isHostShared} trades timer accuracy for fewer wake-ups; see
+   * journal/small-host-restart.md.
+   */
   IdleController(int coreCount, boolean isHostShared, long nowNs) {
     this.isHostShared = isHostShared;
     longTimeoutNs =

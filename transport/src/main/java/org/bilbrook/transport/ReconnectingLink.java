@@ -20,7 +20,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
 
   /**
    * A peer that keeps rejecting this link after the handshake is retried at most once in this many
-   * handshake durations, which grow with the load on both hosts; see journal/small-hosts.md.
+   * handshake durations, which grow with the load on both hosts; see journal/small-host-restart.md.
    */
   private static final int HANDSHAKE_BACKOFF_FACTOR = 16;
 
