@@ -34,6 +34,10 @@ final class FeedWindow {
 
   static final int MAX_PAYLOADS_LENGTH = Limits.MAX_BATCH_LENGTH;
   static final int MAX_ORDER_COUNT = Limits.MAX_BATCH_RECORD_COUNT;
+
+  /** A shard's part of a larger window would not stay in its processor's cache. */
+  private static final int TARGET_ORDER_COUNT = 8192;
+
   private static final int MAX_BATCH_COUNT = 256;
 
   private final List<Batch> batches = new ArrayList<>();
@@ -63,6 +67,7 @@ final class FeedWindow {
 
   boolean hasCapacityFor(BatchView batch) {
     return batches.size() < MAX_BATCH_COUNT
+        && orderCount < TARGET_ORDER_COUNT
         && orderCount + batch.getOrderCount() <= MAX_ORDER_COUNT
         && payloadsLength + batch.getLength() <= payloads.capacity();
   }

@@ -17,6 +17,7 @@ final class JoinShard {
   static final int SHARD_COUNT = 4;
 
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
+  private static final int GROUPS_PER_PREFETCH = 32;
 
   private final List<GatewayEventQueue> queues = new CopyOnWriteArrayList<>();
   private final ExecutorService executor;
@@ -38,6 +39,9 @@ final class JoinShard {
   private final int[] groupCursors;
   private final int[] groupEnds;
   private List<FeedWindow.Batch> batches = List.of();
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  private long prefetchSum;
 
   JoinShard(
       int shardIndex, RunFacts facts, ViolationLog violations, boolean hasHealthyParticipants) {
@@ -172,6 +176,9 @@ final class JoinShard {
     var order = new SequencedOrder();
     boolean isComplete = true;
     for (int group = 0; group < groupEnds.length; group++) {
+      if (group % GROUPS_PER_PREFETCH == 0) {
+        prefetchGroups(group, Math.min(group + GROUPS_PER_PREFETCH, isHealthy.length));
+      }
       int cursor = groupCursors[group];
       while (cursor < groupEnds[group] && joinOrder(groupedIndexes[cursor], order, isFinal)) {
         cursor++;
@@ -180,6 +187,20 @@ final class JoinShard {
       isComplete &= cursor == groupEnds[group];
     }
     return isComplete;
+  }
+
+  /** Loads ledger records and payloads in short loops, in which the cache misses overlap. */
+  private void prefetchGroups(int firstGatewayId, int endGatewayId) {
+    long sum = prefetchSum;
+    for (int gatewayId = firstGatewayId; gatewayId < endGatewayId; gatewayId++) {
+      if (groupCursors[gatewayId] < groupEnds[gatewayId]) {
+        sum += gateways.getLedger(gatewayId).prefetchOrders(groupEnds[gatewayId] - groupCursors[gatewayId]);
+      }
+    }
+    for (int i = groupCursors[firstGatewayId]; i < groupCursors[endGatewayId]; i++) {
+      sum += payloads.byteArray()[orders.getPayloadOffset(groupedIndexes[i])];
+    }
+    prefetchSum = sum;
   }
 
   private boolean joinOrder(int index, SequencedOrder order, boolean isFinal) {

@@ -163,6 +163,15 @@ final class OrderLedger {
     }
   }
 
+  /** Loads the orders that the next {@code count} feed records should hold, and returns any sum. */
+  long prefetchOrders(int count) {
+    long sum = 0;
+    for (long i = Math.max(getStart(), feedCursor); i < Math.min(getEnd(), feedCursor + count); i++) {
+      sum += getTrueTimeNs(i);
+    }
+    return sum;
+  }
+
   /**
    * Returns the gateway sequence of the order that a feed record holds, or {@link #NOT_FOUND}.
    *

@@ -56,6 +56,10 @@ final class OrderStream {
     return (char) records[index * RECORD_FIELD_COUNT];
   }
 
+  int getPayloadOffset(int index) {
+    return (int) (records[index * RECORD_FIELD_COUNT] >> 32);
+  }
+
   /** Reads the feed's fields of the order at {@code index}, and returns its batch's index. */
   int readRecord(int index, SequencedOrder order) {
     int offset = index * RECORD_FIELD_COUNT;

@@ -124,8 +124,11 @@ public final class PreparedModel {
    * {@code earlierGatewayId} whose key is lower by {@code keyGapNs}, which is not negative.
    */
   public boolean isLaterKeyLikelierFirst(int earlierGatewayId, int laterGatewayId, long keyGapNs) {
-    return keyGapNs < getMarginLimitNs(earlierGatewayId, laterGatewayId)
-        && keyGapNs < getMarginNs(earlierGatewayId, laterGatewayId);
+    long limitNs = getMarginLimitNs(earlierGatewayId, laterGatewayId);
+    // The limit decides unless the gap is within its last unit, or the margin exceeds its range.
+    return keyGapNs < limitNs
+        && (keyGapNs <= (int) limitNs - (1 << COARSE_MARGIN_SHIFT)
+            || keyGapNs < getMarginNs(earlierGatewayId, laterGatewayId));
   }
 
   /** Returns the key gap below which the later key is the likelier first; may be negative. */

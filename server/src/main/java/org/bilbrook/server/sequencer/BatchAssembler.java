@@ -1,5 +1,6 @@
 package org.bilbrook.server.sequencer;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.invoke.MethodHandles;
@@ -21,6 +22,8 @@ import org.bilbrook.protocol.OrderRecord;
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
+  private static final int RUNS_PER_PREFETCH = 32;
+  private static final int MAX_PREFETCH_LENGTH = 2048;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
@@ -36,6 +39,15 @@ final class BatchAssembler {
   private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] groupCursors = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
+
+  // The runs whose records are read next.
+  private final int[] selectedRunIndexes = new int[RUNS_PER_PREFETCH];
+  private final int[] selectedCounts = new int[RUNS_PER_PREFETCH];
+  private final int[] lineOffsets =
+      new int[RUNS_PER_PREFETCH * (MAX_PREFETCH_LENGTH / CACHE_LINE_LENGTH + 1)];
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  private int prefetchSum;
 
   /** Makes a record of {@code gatewayId} the one at {@code batchIndex}; true for its first. */
   boolean addRecord(int batchIndex, int gatewayId) {
@@ -56,16 +68,46 @@ final class BatchAssembler {
     for (int batchIndex = recordCount - 1; batchIndex >= 0; batchIndex--) {
       batchIndexes[--groupCursors[gatewayIds[batchIndex]]] = (short) batchIndex;
     }
-    for (int runIndex = 0, takenCount = 0; takenCount < recordCount; runIndex++) {
-      Run run = runs.getRun(Objects.checkIndex(runIndex, runs.getCount()));
-      int count = run.isFinished ? 0 : Math.min(run.queuedCount, recordCounts[run.gatewayId]);
-      if (count > 0) {
-        takeFromRun(runs, run, groupCursors[run.gatewayId], count);
-        groupCursors[run.gatewayId] += count;
+    for (int runIndex = 0, takenCount = 0; takenCount < recordCount; ) {
+      int selectedCount = 0;
+      while (selectedCount < RUNS_PER_PREFETCH && takenCount < recordCount) {
+        Run run = runs.getRun(Objects.checkIndex(runIndex, runs.getCount()));
+        int count = run.isFinished ? 0 : Math.min(run.queuedCount, recordCounts[run.gatewayId]);
         recordCounts[run.gatewayId] -= count;
         takenCount += count;
+        selectedRunIndexes[selectedCount] = runIndex++;
+        selectedCounts[selectedCount] = count;
+        selectedCount += Integer.signum(count);
+      }
+      prefetchRecords(runs, selectedCount);
+      for (int i = 0; i < selectedCount; i++) {
+        Run run = runs.getRun(selectedRunIndexes[i]);
+        takeFromRun(runs, run, groupCursors[run.gatewayId], selectedCounts[i]);
+        groupCursors[run.gatewayId] += selectedCounts[i];
       }
     }
+  }
+
+  /**
+   * Loads the cache lines of the selected records. Parsing finds each record from the previous one,
+   * so by itself it would wait for one line at a time.
+   */
+  private void prefetchRecords(RunBuffer runs, int selectedCount) {
+    byte[] records = runs.getRecords().byteArray();
+    int lineCount = 0;
+    for (int i = 0; i < selectedCount; i++) {
+      Run run = runs.getRun(selectedRunIndexes[i]);
+      int offset = runs.getRecordOffset(run);
+      int length = Math.min(MAX_PREFETCH_LENGTH, selectedCounts[i] * run.meanRecordLength);
+      for (int end = offset + length + CACHE_LINE_LENGTH; offset < end; offset += CACHE_LINE_LENGTH) {
+        lineOffsets[lineCount++] = Math.min(offset, records.length - 1);
+      }
+    }
+    int sum = prefetchSum;
+    for (int i = 0; i < lineCount; i++) {
+      sum += records[lineOffsets[i]];
+    }
+    prefetchSum = sum;
   }
 
   short[] getBatchIndexes() {

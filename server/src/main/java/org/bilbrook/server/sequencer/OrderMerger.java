@@ -347,6 +347,7 @@ final class OrderMerger {
     runs.addRecords(buffer, offset, limit - offset);
     run.maxPayloadLength = longestLength;
     maxPayloadLength = Math.max(maxPayloadLength, longestLength);
+    run.meanRecordLength = header.recordsLength() / header.count();
     run.baseStampNs = header.baseStampNs();
     run.boundNs = header.boundNs();
     if (header.kind() == RunKind.RESULTS) {

@@ -24,6 +24,9 @@ final class OutcomeStore {
    */
   private static final int MAX_LENGTH_PER_GATEWAY = 8 * 1024 * 1024;
 
+  /** A section leaves the shared queue once it has this many confirmed blocks for each other. */
+  private static final int CONFIRMED_BLOCKS_PER_FILED_BLOCK = 31;
+
   private static final BlockConsumer DISCARD = (_, _) -> {};
 
   private final OutcomeQueue recent = new OutcomeQueue();
@@ -33,7 +36,7 @@ final class OutcomeStore {
   private final OutcomeBlock block = new OutcomeBlock();
   private final BlockConsumer archiver = this::archiveBlock;
   private final BlockConsumer confirmationCounter =
-      (candidate, _) -> this.confirmedExcess += isConfirmed(candidate) ? 1 : -1;
+      (candidate, _) -> this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
   private int confirmedExcess;
 
   OutcomeStore() {

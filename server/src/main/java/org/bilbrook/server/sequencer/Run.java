@@ -23,6 +23,7 @@ final class Run {
   long maxTimeNs;
   int boundNs;
   int maxPayloadLength;
+  int meanRecordLength;
   long fragmentNumber;
   @Nullable FragmentProgress progress;
 

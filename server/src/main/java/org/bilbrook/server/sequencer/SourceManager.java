@@ -37,7 +37,7 @@ final class SourceManager {
    * A source is read this far beyond the horizon whatever the backlog. Otherwise sources that are
    * ahead would fill the backlog, and the one that is behind would add one slot to each batch.
    */
-  private static final long MIN_LOOKAHEAD_NS = 8_000_000;
+  private static final long MIN_LOOKAHEAD_NS = 3_000_000;
 
   private final SessionTable sessions;
   private final OrderMerger merger;
