@@ -1,5 +1,7 @@
 package org.bilbrook.server.log.storage;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -31,7 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements Disk {
   private static final int BLOCK_LENGTH = 4096;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
+  private static final int MAX_SYNCED_LINK_COUNT = 8;
   private static final ByteBuffer ZEROS = BufferUtil.allocateDirectAligned(256 << 10, BLOCK_LENGTH);
+
+  /**
+   * The last targets of {@link #renameIfAbsent}. Their names are durable, so the writer starts a
+   * prepared segment without waiting for a sync of the directory.
+   */
+  private final Queue<String> syncedLinkNames = new ConcurrentLinkedQueue<>();
 
   private final Path directory;
   private final FileStore fileStore;
@@ -73,7 +82,9 @@ public final class FileDisk implements Disk {
   @Override
   public File openForWriting(String name) {
     // The name is synced even if it exists, because its creator may not have synced it yet.
+    if (!syncedLinkNames.remove(name)) {
     modify("create", name, path -> FileChannel.open(path, CREATE, WRITE).close());
+    }
     return call("open", name, path -> new ChannelFile(name, openChannel(path, WRITE, DSYNC)));
   }
 
@@ -114,6 +125,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void renameFile(String source, String target) {
+    syncedLinkNames.removeAll(List.of(source, target));
     modify(
         "rename",
         source,
@@ -131,11 +143,16 @@ public final class FileDisk implements Disk {
       throw createFailure("link", source, e);
     }
     deleteFile(source);
+    syncedLinkNames.add(target);
+    if (syncedLinkNames.size() > MAX_SYNCED_LINK_COUNT) {
+      syncedLinkNames.poll();
+    }
     return true;
   }
 
   @Override
   public void deleteFile(String name) {
+    syncedLinkNames.remove(name);
     modify("delete", name, Files::deleteIfExists);
   }
 
