@@ -194,7 +194,10 @@ final class JoinShard {
     long sum = prefetchSum;
     for (int gatewayId = firstGatewayId; gatewayId < endGatewayId; gatewayId++) {
       if (groupCursors[gatewayId] < groupEnds[gatewayId]) {
-        sum += gateways.getLedger(gatewayId).prefetchOrders(groupEnds[gatewayId] - groupCursors[gatewayId]);
+        sum +=
+            gateways
+                .getLedger(gatewayId)
+                .prefetchOrders(groupEnds[gatewayId] - groupCursors[gatewayId]);
       }
     }
     for (int i = groupCursors[firstGatewayId]; i < groupCursors[endGatewayId]; i++) {

@@ -166,7 +166,9 @@ final class OrderLedger {
   /** Loads the orders that the next {@code count} feed records should hold, and returns any sum. */
   long prefetchOrders(int count) {
     long sum = 0;
-    for (long i = Math.max(getStart(), feedCursor); i < Math.min(getEnd(), feedCursor + count); i++) {
+    for (long i = Math.max(getStart(), feedCursor);
+        i < Math.min(getEnd(), feedCursor + count);
+        i++) {
       sum += getTrueTimeNs(i);
     }
     return sum;

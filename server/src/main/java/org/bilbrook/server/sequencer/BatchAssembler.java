@@ -1,7 +1,7 @@
 package org.bilbrook.server.sequencer;
 
-import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -99,7 +99,9 @@ final class BatchAssembler {
       Run run = runs.getRun(selectedRunIndexes[i]);
       int offset = runs.getRecordOffset(run);
       int length = Math.min(MAX_PREFETCH_LENGTH, selectedCounts[i] * run.meanRecordLength);
-      for (int end = offset + length + CACHE_LINE_LENGTH; offset < end; offset += CACHE_LINE_LENGTH) {
+      for (int end = offset + length + CACHE_LINE_LENGTH;
+          offset < end;
+          offset += CACHE_LINE_LENGTH) {
         lineOffsets[lineCount++] = Math.min(offset, records.length - 1);
       }
     }

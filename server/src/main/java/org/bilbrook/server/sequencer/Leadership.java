@@ -1,7 +1,5 @@
 package org.bilbrook.server.sequencer;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -10,18 +8,12 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.admin.ConfigurationStore.Document;
 import org.bilbrook.server.log.ReplicatedLog;
 import org.bilbrook.server.release.BatchDistributor;
-import org.bilbrook.server.sequencer.StageTimer.Stage;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One term of leadership: proposes entries and follows each through commit and release. Everything
- * here is speculative and is discarded when the term ends.
+ * One term of leadership: decides when to propose an entry, and connects the parts that merge,
+ * encode, track and answer it. Everything here is speculative and is discarded when the term ends.
  */
 final class Leadership {
-  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-  private static final int MAX_UNRELEASED_ENTRY_COUNT = 4096;
   private static final long TICK_INTERVAL_NS = 2_000_000;
 
   /** A longer gap between ticks is the leader's own stall, for which no source is evicted. */
@@ -33,42 +25,21 @@ final class Leadership {
   /** A model is published again this often, so that retention never deletes the one in force. */
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
 
-  /** A proposed entry, with the batch that must be released before its actions run. */
-  private static final class Proposal {
-    final long gateBatchNumber;
-    final boolean hasBatch;
-    final List<Runnable> releaseActions;
-    long stageStartNs;
-
-    Proposal(long gateBatchNumber, boolean hasBatch, List<Runnable> releaseActions) {
-      this.gateBatchNumber = gateBatchNumber;
-      this.hasBatch = hasBatch;
-      this.releaseActions = releaseActions;
-    }
-  }
-
   private final long term;
   private final Sequencer.Services services;
   private final ReplicatedLog log;
   private final BatchDistributor distributor;
   private final ModelUpdater models;
   private final MutableDirectBuffer entry;
-  private final ControlWriter control;
+  private final EntryWriter writer;
   private final SessionTable sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final SourceManager sources;
-  private final StageTimer stages;
-  private final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
-  private final ArrayDeque<Proposal> unreleased = new ArrayDeque<>();
-  private List<Runnable> releaseActions = new ArrayList<>();
+  private final ProposalTracker proposals;
+  private final DocumentChanger documents;
   private PublishableModel model;
-  private long nextBatchNumber;
-  private long nextSequence;
-  private boolean isHalted;
   private int entryLength;
-  private int batchLength;
-  private long commitIndex;
   private long dispatchedBatchNumber = -1;
   private long lastClosedThroughNs;
   private long lastProposalNs = Long.MIN_VALUE / 2;
@@ -76,8 +47,6 @@ final class Leadership {
   private long lastModelNs;
   private boolean isMergeDue = true;
   private boolean wasBatchFull;
-  private @Nullable Document unwrittenDocument;
-  private @Nullable CompletableFuture<Boolean> documentFuture;
 
   Leadership(
       long term,
@@ -91,10 +60,12 @@ final class Leadership {
     this.services = services;
     this.models = models;
     log = services.log();
-    stages = counters.stages;
+    proposals =
+        new ProposalTracker(
+            counters.stages, services.monotonicClock(), services.settings().maxEntriesInFlight());
+    documents = new DocumentChanger(proposals);
     distributor = services.distributor();
     entry = entryBuffer;
-    control = new ControlWriter(entryBuffer);
     model = models.getModel();
     sessions = new SessionTable(state.copySessions());
     merger =
@@ -105,10 +76,9 @@ final class Leadership {
             services.random());
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
-        new SourceManager(sessions, merger, dispatcher, models, this::addReleaseAction, counters);
-    nextBatchNumber = state.getNextBatchNumber();
-    nextSequence = state.getNextSequence();
-    isHalted = state.isHalted();
+        new SourceManager(
+            sessions, merger, dispatcher, models, proposals::addReleaseAction, counters);
+    writer = new EntryWriter(entryBuffer, state, merger, sessions);
     lastTickNs = nowNs;
     lastModelNs = nowNs;
   }
@@ -122,28 +92,17 @@ final class Leadership {
   }
 
   boolean isHalted() {
-    return isHalted;
+    return writer.isHalted();
   }
 
   /** Proposes {@code document}, unless another change is in progress. */
   void changeDocument(Document document, CompletableFuture<Boolean> future) {
-    if (documentFuture != null) {
-      future.complete(false);
-      return;
-    }
-    unwrittenDocument = document;
-    documentFuture = future;
-    addReleaseAction(
-        () -> {
-          documentFuture = null;
-          future.complete(true);
-        });
+    documents.startChange(document, future);
   }
 
   /** Follows the commit of this leadership's oldest uncommitted entry. */
   void onEntryApplied(long index, EntryView committed) {
-    commitIndex = index;
-    unreleased.add(finishStage(uncommitted.remove(), Stage.COMMIT));
+    proposals.onEntryCommitted(index);
     dispatcher.onEntryApplied(committed);
     if (committed.hasBatch()) {
       distributor.onCommitted(committed.getBatchNumber());
@@ -152,6 +111,7 @@ final class Leadership {
 
   /** Proposes the next entry if one is due, and returns the work count. */
   int proposeEntry(long nowNs) {
+    boolean isBatchUndistributed = false;
     if (entryLength == 0 && canPropose() && nowNs - lastProposalNs >= getEntryIntervalNs()) {
       long marketTimeNs = services.marketClock().getTimeNs();
       long closedThroughNs = sources.getClosedThroughNs(marketTimeNs);
@@ -160,15 +120,19 @@ final class Leadership {
           || (closedThroughNs != lastClosedThroughNs && merger.hasOrders())) {
         lastClosedThroughNs = closedThroughNs;
         writeEntry(closedThroughNs);
-        if (batchLength > 0) {
-          stages.recordDuration(Stage.WINDOW, marketTimeNs - closedThroughNs);
-          uncommitted.getLast().stageStartNs = nowNs;
-          finishStage(uncommitted.getLast(), Stage.MERGE);
-          distributor.onProposed(nextBatchNumber - 1, entry, EntryView.HEADER_LENGTH, batchLength);
+        if (writer.getBatchLength() > 0) {
+          proposals.recordMerge(marketTimeNs - closedThroughNs, nowNs);
+          isBatchUndistributed = true;
         }
       }
     }
-    if (entryLength == 0 || !log.append(term, entry, 0, entryLength)) {
+    // The append goes first, because the commit takes longer than the batch's distribution.
+    boolean isAppended = entryLength > 0 && log.append(term, entry, 0, entryLength);
+    if (isBatchUndistributed) {
+      distributor.onProposed(
+          writer.getLastBatchNumber(), entry, EntryView.HEADER_LENGTH, writer.getBatchLength());
+    }
+    if (!isAppended) {
       return 0;
     }
     entryLength = 0;
@@ -179,11 +143,7 @@ final class Leadership {
   /** Sends the replies and outcomes of the entries that are now released. */
   int releaseEntries() {
     long releasedBatchNumber = distributor.getReleasedBatchNumber();
-    int workCount = 0;
-    while (!unreleased.isEmpty() && unreleased.element().gateBatchNumber <= releasedBatchNumber) {
-      finishStage(unreleased.remove(), Stage.RELEASE).releaseActions.forEach(Runnable::run);
-      workCount++;
-    }
+    int workCount = proposals.releaseEntries(releasedBatchNumber);
     if (workCount > 0 || releasedBatchNumber != dispatchedBatchNumber) {
       dispatchedBatchNumber = releasedBatchNumber;
       dispatcher.dispatchOutcomes(releasedBatchNumber);
@@ -218,34 +178,15 @@ final class Leadership {
 
   void close() {
     sessions.getSources().forEach(source -> source.setPaused(false));
-    if (documentFuture != null) {
-      documentFuture.completeExceptionally(
-          new IllegalStateException(
-              "leadership ended before the change was known to be committed"));
-    }
-  }
-
-  private Proposal finishStage(Proposal proposal, Stage stage) {
-    if (proposal.hasBatch) {
-      long nowNs = services.monotonicClock().nanoTime();
-      stages.recordDuration(stage, nowNs - proposal.stageStartNs);
-      proposal.stageStartNs = nowNs;
-    }
-    return proposal;
-  }
-
-  private void addReleaseAction(Runnable action) {
-    releaseActions.add(action);
+    documents.failPendingChange();
   }
 
   private boolean canPropose() {
-    return uncommitted.size() < services.settings().maxEntriesInFlight()
-        && unreleased.size() < MAX_UNRELEASED_ENTRY_COUNT
-        && services.marketClock().isSynchronized();
+    return proposals.hasCapacity() && services.marketClock().isSynchronized();
   }
 
   private long getEntryIntervalNs() {
-    if (isHalted) {
+    if (isHalted()) {
       return HALTED_ENTRY_INTERVAL_NS;
     }
     // Waiting saves the relays messages only while it makes batches larger.
@@ -265,60 +206,24 @@ final class Leadership {
   /** Writes the next entry and sets {@link #entryLength}, unless there is nothing to log. */
   private void writeEntry(long closedThroughNs) {
     List<Source> allSources = sessions.getSources();
-    Document document = unwrittenDocument;
-    unwrittenDocument = null;
-    int outcomesOffset = EntryView.HEADER_LENGTH;
-    int controlOffset = outcomesOffset;
-    batchLength = 0;
+    Document document = documents.takeUnwrittenDocument();
+    writer.startEntry();
     // A document and a full batch together could exceed the limit of an entry.
     if (document == null) {
       allSources.forEach(source -> source.progress.resolveAll());
-      batchLength =
-          merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
-      controlOffset =
-          merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
-      outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
+      writer.writeOrders(closedThroughNs);
       wasBatchFull = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
       isMergeDue = wasBatchFull;
       sources.updateFlowControl();
     }
-    int limit = writeControlRecords(controlOffset, document);
-    if (limit == EntryView.HEADER_LENGTH && releaseActions.isEmpty()) {
-      if (uncommitted.isEmpty()) {
-        allSources.forEach(source -> createProgressReport(source).run());
-      }
-      return;
+    if (writer.writeControlRecords(log.isSpaceExhausted(), document)
+        || proposals.hasReleaseActions()) {
+      entryLength = writer.finishEntry();
+      allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
+      proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
+    } else if (!proposals.hasUncommittedEntries()) {
+      allSources.forEach(source -> createProgressReport(source).run());
     }
-    EntryView.writeHeader(
-        entry,
-        nextBatchNumber,
-        nextSequence,
-        merger.getHorizonNs(),
-        batchLength,
-        controlOffset - outcomesOffset,
-        limit - controlOffset);
-    entryLength = limit;
-    if (batchLength > 0) {
-      nextBatchNumber++;
-      nextSequence += merger.getRecordCount();
-    }
-    allSources.forEach(source -> releaseActions.add(createProgressReport(source)));
-    uncommitted.add(new Proposal(nextBatchNumber - 1, batchLength > 0, releaseActions));
-    releaseActions = new ArrayList<>();
-  }
-
-  private int writeControlRecords(int offset, @Nullable Document document) {
-    control.startAt(offset);
-    sessions.writeChanges(control);
-    if (log.isSpaceExhausted() != isHalted) {
-      isHalted = !isHalted;
-      LOG.warn(isHalted ? "Halting: log space is exhausted" : "Resuming: log space is available");
-      control.writeHalt(isHalted);
-    }
-    if (document != null) {
-      control.writeConfiguration(document);
-    }
-    return control.getLimit();
   }
 
   /** Returns an action that tells a source's present connection what is resolved at present. */
@@ -327,7 +232,7 @@ final class Leadership {
     long resolvedNumber = source.progress.getResolvedNumber();
     return () -> {
       if (link != null) {
-        link.setProgress(resolvedNumber, commitIndex);
+        link.setProgress(resolvedNumber, proposals.getCommitIndex());
       }
     };
   }

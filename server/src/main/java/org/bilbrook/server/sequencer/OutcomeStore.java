@@ -36,7 +36,8 @@ final class OutcomeStore {
   private final OutcomeBlock block = new OutcomeBlock();
   private final BlockConsumer archiver = this::archiveBlock;
   private final BlockConsumer confirmationCounter =
-      (candidate, _) -> this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
+      (candidate, _) ->
+          this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
   private int confirmedExcess;
 
   OutcomeStore() {

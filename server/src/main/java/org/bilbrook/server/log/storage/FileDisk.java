@@ -1,7 +1,5 @@
 package org.bilbrook.server.log.storage;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -21,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
@@ -83,7 +83,7 @@ public final class FileDisk implements Disk {
   public File openForWriting(String name) {
     // The name is synced even if it exists, because its creator may not have synced it yet.
     if (!syncedLinkNames.remove(name)) {
-    modify("create", name, path -> FileChannel.open(path, CREATE, WRITE).close());
+      modify("create", name, path -> FileChannel.open(path, CREATE, WRITE).close());
     }
     return call("open", name, path -> new ChannelFile(name, openChannel(path, WRITE, DSYNC)));
   }

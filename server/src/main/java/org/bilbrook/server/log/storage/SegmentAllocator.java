@@ -21,7 +21,12 @@ public final class SegmentAllocator implements Agent {
   private static final String RECYCLED_NAME = "recycled" + LogFiles.TEMPORARY_SUFFIX;
   private static final int SPARE_SEGMENT_COUNT = 2;
   private static final int MAX_FILL_LENGTH = 256 << 10;
-  private static final long FILL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(1500);
+  private static final long MIN_FILL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(1500);
+  private static final long MAX_FILL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Filling takes this share of the time in which the log wrote its last segment. */
+  private static final double FILL_DURATION_SHARE = 0.85;
+
   private static final long SPACE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -36,6 +41,7 @@ public final class SegmentAllocator implements Agent {
   private long nextSegmentNumber;
   private long currentNumber;
   private long currentStartNs;
+  private long fillIntervalNs = MIN_FILL_INTERVAL_NS;
   private boolean isLogFast;
 
   /** The part of the spare file that is filled; -1 if there is no spare file. */
@@ -85,7 +91,13 @@ public final class SegmentAllocator implements Agent {
     }
     long position = getWritePosition();
     if (position / segmentLength > currentNumber) {
-      isLogFast = nowNs - currentStartNs < segmentLength / fillLength * FILL_INTERVAL_NS;
+      long stepDurationNs = (nowNs - currentStartNs) / (segmentLength / fillLength);
+      isLogFast = stepDurationNs < MIN_FILL_INTERVAL_NS;
+      fillIntervalNs =
+          Math.clamp(
+              (long) (FILL_DURATION_SHARE * stepDurationNs),
+              MIN_FILL_INTERVAL_NS,
+              MAX_FILL_INTERVAL_NS);
       currentNumber = position / segmentLength;
       currentStartNs = nowNs;
     }
@@ -121,7 +133,7 @@ public final class SegmentAllocator implements Agent {
     } else if (filledLength < segmentLength && !isUrgent) {
       disk.writeZeros(SPARE_NAME, filledLength, fillLength);
       filledLength += fillLength;
-      nextStepNs = Math.max(nextStepNs, nowNs - FILL_INTERVAL_NS) + FILL_INTERVAL_NS;
+      nextStepNs = Math.max(nextStepNs, nowNs - fillIntervalNs) + fillIntervalNs;
     } else {
       filledLength = publishFile(SPARE_NAME, name) ? -1 : filledLength;
       nextSegmentNumber++;
