@@ -29,8 +29,7 @@ the replica's nonce, and, without a leader, reports from every replica.
 The first version had non-atomic report rounds and kept the counts of ended campaigns. It did not
 finish in a minute even for three replicas with two restarts. Making a round one step, clearing
 dead counts and sorting the replicas after each step (Spin has no symmetry reduction of its own)
-took the smallest case from 183,598 states to 15,759. So the two-round argument is outside the
-model.
+took the smallest case from 183,598 states to 15,759. So the two-round argument has a model of its own, below.
 
 | Replicas | Campaigns | Restarts | Entries | States | Violations |
 |---|---|---|---|---|---|
@@ -54,6 +53,21 @@ Each weakening has a counterexample with a single restart:
 | Admission before the marker commits | A deposed leader admits the replica |
 | Admission by an earlier commit | The floor misses entries that the replica had confirmed |
 | One report fewer, five replicas | The leader that was not asked still counts the old confirmation |
+
+## The rounds of reports
+
+The counterexample to a single round needs five replicas and at least three restarts with a repair
+in between, beyond the bounds above. `report-rounds.pml` therefore checks only the step that the main
+model assumes: two equal rounds miss a term or an entry only if there was an instant at which no peer
+held it. It needs no limit on damaged disks.
+
+| Replicas | Rounds | Restarts | States | Violations |
+|---|---|---|---|---|
+| 3 | 4 | 5 | 907,299 | 0 |
+| 5 | 3 | 3 | 1,982,406 | 0 |
+
+It catches one round only, two rounds whose incarnations are not compared, and a report accepted
+from an earlier round. At most one report is delayed at a time.
 
 ## What testing found in the code around it
 

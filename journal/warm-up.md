@@ -73,3 +73,25 @@ A follower never merges, so a failover put the full load and its backlog on cold
 needed 1,400 to 1,900 ns an order for its first 600,000 orders and 120 to 300 afterwards (generation included, on a
 loaded machine); the peak rate allows 500. Each replica now merges those 600,000 synthetic orders on its model thread
 when it starts, which takes about a second of one core. Its effect on a failover was not measured by itself.
+
+## The rest of the leader
+
+Warming the merge was not enough. With `-Xlog:class+load`, a new leader on 8 cores loaded about 170 classes, most of
+them lambdas, and handled its first clock summary 68 ms after it had won. `LeaderWarmUp` now leads five short terms
+through `Leadership`, with logons and a handover. The same point is reached after 13 ms.
+
+| Outage at peak on 32 cores, ms | Leader killed | Leader cut off |
+|---|---|---|
+| Merge only | 223, 259, 283, 294 | 341 to 376 |
+| Whole leader | 259, 227 | 312 |
+| The same, with a faster merge | 199 | |
+
+## An ingress
+
+The market waits for every ingress that has a gateway, so a cold one delays everybody; see
+journal/gateway-handover.md. `IngressWarmUp` runs two workers, a sequencer and 24 real clients over loopback TLS for
+0.8 s of virtual time. That takes about 3 s of one thread, far less than the whole cluster rejected above. Stubs in place
+of the network would have been quicker, but would leave the transport cold.
+
+Orders refused in the first seconds of a new cluster at peak were 709,286 and 730,500 with neither warm-up, 93,192 with
+the leader's, and 14,349 and 0 with both and a faster merge. Each figure is one run.

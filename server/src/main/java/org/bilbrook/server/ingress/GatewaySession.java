@@ -47,6 +47,9 @@ final class GatewaySession {
   /** Length of the orders offered in the current period of {@link LoadShedder}. */
   long offeredBytes;
 
+  /** Length admitted in that period, plus the excess over the limits of earlier periods. */
+  long chargedBytes;
+
   boolean isReadPaused;
 
   // Frames and clock

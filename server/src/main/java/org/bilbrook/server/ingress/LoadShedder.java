@@ -72,7 +72,9 @@ final class LoadShedder {
 
   /** Counts {@code length} bytes that {@code session} offers, and returns whether they fit. */
   boolean admitBytes(GatewaySession session, int length) {
-    boolean isAdmitted = session.offeredBytes < byteLimit;
+    // A frame can hold a whole period's orders, so its excess is charged to the following periods.
+    boolean isAdmitted = session.chargedBytes < byteLimit;
+    session.chargedBytes += isAdmitted ? length : 0;
     session.offeredBytes += length;
     return isAdmitted;
   }
@@ -81,6 +83,7 @@ final class LoadShedder {
   void startPeriod(List<GatewaySession> sessions, long nowNs) {
     updateResolutionRate(nowNs);
     double admittedShare = computeAdmittedShare(nowNs);
+    long previousLimit = byteLimit;
     byteLimit =
         admittedShare >= 1
             ? Long.MAX_VALUE
@@ -88,7 +91,9 @@ final class LoadShedder {
                 sessions.stream().mapToLong(session -> session.offeredBytes).toArray(),
                 admittedShare);
     for (int index = 0; index < sessions.size(); index++) {
-      sessions.get(index).offeredBytes = 0;
+      GatewaySession session = sessions.get(index);
+      session.offeredBytes = 0;
+      session.chargedBytes = Math.max(0, session.chargedBytes - previousLimit);
     }
   }
 
@@ -119,12 +124,12 @@ final class LoadShedder {
     rateTimeNs = nowNs;
   }
 
-  /** The age alone responds only after its limit, when a surge has queued many times that much. */
+  /** Returns the time that the backlog will take to resolve, or 0 if there is no estimate. */
   private double estimateDelayNs(long ageNs) {
     long excessLength = fragments.getBacklogLength() - MIN_ESTIMATED_BACKLOG_LENGTH;
     return ageNs < MIN_ESTIMATED_AGE_NS || resolvedBytesPerNs == 0
-        ? ageNs
-        : Math.max((double) ageNs, excessLength / resolvedBytesPerNs);
+        ? 0
+        : excessLength / resolvedBytesPerNs;
   }
 
   private double computeAdmittedShare(long nowNs) {
@@ -136,10 +141,14 @@ final class LoadShedder {
     boolean isCatchingUp = nowNs - lastOutageTimeNs < CATCH_UP_NS;
     long permittedAgeNs = isCatchingUp ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
     double delayNs = estimateDelayNs(ageNs);
-    if (delayNs <= permittedAgeNs || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
+    if (Math.max((double) ageNs, delayNs) <= permittedAgeNs
+        || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
       return memoryShare;
     }
-    // The age responds late and overshoots, so this share never reaches 0 and light senders pass.
-    return Math.min(memoryShare, Math.pow(permittedAgeNs / delayNs, 3));
+    // The age responds late and overshoots, so its share falls slowly and light senders pass.
+    double ageShare = Math.pow((double) permittedAgeNs / ageNs, 3);
+    // The estimate responds at once, before a surge has queued many times the permitted age.
+    double delayShare = Math.pow(permittedAgeNs / Math.max(1, delayNs), 6);
+    return Math.min(memoryShare, Math.min(ageShare, delayShare));
   }
 }

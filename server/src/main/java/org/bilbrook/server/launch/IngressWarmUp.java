@@ -48,7 +48,11 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
   private static final int GATEWAY_COUNT = 24;
   private static final long CYCLE_NS = 200_000;
   private static final int START_CYCLE_COUNT = 200;
-  private static final int TRADING_CYCLE_COUNT = 2000;
+  private static final int TRADING_CYCLE_COUNT = 2400;
+
+  /** Ends before the moved gateways ask the draining worker for a standby connection. */
+  private static final int DRAINING_CYCLE_COUNT = 1600;
+
   private static final int MAX_PAYLOAD_LENGTH = 64;
   private static final long CLOCK_BOUND_NS = 50_000;
   private static final InetSocketAddress LOOPBACK_ADDRESS =
@@ -101,7 +105,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     return CLOCK_BOUND_NS;
   }
 
-  /** The first worker drains halfway, which takes the paths of a handover. */
+  /** The first worker drains midway, which takes the paths of a handover. */
   private void runMarket(Network network) throws Exception {
     InetSocketAddress leaderAddress = startSequencer(network);
     List<IngressWorker> workers =
@@ -117,7 +121,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     agents.addAll(gateways);
     runCycles(network, TRADING_CYCLE_COUNT);
     workers.getFirst().requestDrain();
-    runCycles(network, TRADING_CYCLE_COUNT);
+    runCycles(network, DRAINING_CYCLE_COUNT);
   }
 
   private InetSocketAddress startSequencer(Network network) {

@@ -152,6 +152,26 @@ class AdmissionLimitsTest {
     assertEquals(Map.of(), light.refusals);
   }
 
+  /** 60 gateways offer 62 MB/s over the same path, each in one frame for each shedding period. */
+  @Test
+  void boundsDelayWhenManyGatewaysOverloadTheService() {
+    var overloaded =
+        new OrderEntryFixture(
+            1, 1, OrderEntryFixture.createSettings(6000, SETTINGS.maxRetainedBytes()));
+    overloaded.startTrading(60, 100);
+    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    overloaded.gateways.forEach(gateway -> gateway.payloadLength = 1000);
+    overloaded.runMilliseconds(1000);
+    overloaded.gateways.forEach(gateway -> gateway.setOrderRate(1000));
+    overloaded.runMilliseconds(2000);
+    overloaded.drainAndVerify();
+
+    for (SimulatedGateway gateway : overloaded.gateways) {
+      assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+      assertTrue(gateway.maxLatencyNs < 1000 * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
+    }
+  }
+
   @Test
   void boundsMemoryWhileNothingCommits() {
     fixture.startTrading(2, 5000);

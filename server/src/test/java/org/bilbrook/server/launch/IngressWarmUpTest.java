@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IngressWarmUpTest {
-  /** 24 gateways submit in each of 4,000 cycles, and the second half follows a drain. */
+  /** 24 gateways submit in each of 4,000 cycles, of which the last 1,600 follow a drain. */
   @Test
   void acknowledgesOrdersBeforeAndAfterTheHandover(@TempDir Path directory) throws IOException {
     try (var ports = new PortAllocator()) {

@@ -1,0 +1,70 @@
+# Moving gateways between ingresses
+
+## Problem
+
+Killing one of two ingresses at peak load cost 448 to 495 ms, against a target of 400, and refused
+every order that its gateways stamped meanwhile. A planned restart refused 110,000 to 480,000 orders
+at half that load. Gateways never returned, so the next fault hit more of them.
+
+A move needed a TLS handshake and a logon through the log. The leader evicted the dead worker 50 ms
+after its last slot and went on, so the moved gateways' orders were late. On 8 cores the handshakes
+also starved the surviving workers: with 600 gateways at 200,000 orders a second, a kill cost 944 ms,
+and a pause cost 3.1 s, because the leader evicted one worker after another.
+
+## Design
+
+- **A standby connection** to another node takes the handshake out of the failover. It costs one
+  idle socket and one message a second for each gateway.
+- **The leader holds its horizon** from a moved gateway's logon until the new worker reports, in
+  line with the runs, that the gateway has resent everything. After a failure the horizon already
+  stands at the dead worker's last slot, so nothing is refused.
+- **A planned move is the same logon,** sent while the old session still trades. Draining on SIGTERM
+  and returning to a recovered worker both use it.
+- **Resent orders get a bound that covers the whole wait,** since no probe saw the clock that stamped
+  them. They keep their position by time.
+- **While it waits for gateways, the leader reads ahead** by up to a million orders. The logons that
+  end the stall are behind the fragments of that stall, which flow control would not read.
+
+Safety does not rest on the hold. If a leader change loses it, the leader clamps the resent orders to
+its horizon and widens their bounds, as after any failover.
+
+Not built: two overlapping sessions for one gateway, which would avoid the stall of a planned move.
+The log would need two session records and a rule to splice them, to save about 20 ms in each round.
+
+## Measured
+
+32 cores, 2 million orders a second, 600 gateways, one fault in each cell. A cell gives the outage
+and the orders refused in the move.
+
+| Version | Ingresses | Kill | Pause | Partition | SIGTERM |
+|---|---|---|---|---|---|
+| Before | 2 | 448 to 495 ms, all | | | |
+| Standby and hold | 6 | 217 ms, 0 | 324 ms, 0 | | 109 ms, 0 |
+| With a limit of 50 ms of wall time | 2 | 293 ms, 31,148 | | | |
+| The limit skips the worker's own stalls; ingress warm-up | 3 | 215 ms, 0 | | 268 ms, 0 | |
+
+The standby connection and the hold were not measured separately.
+
+## What went wrong
+
+- **A firm could start a handover at will.** Any standby connection can claim to be the preferred
+  one, and the first version invited each three times and waited 200 ms. In a simulation, a gateway
+  stalled the market for 183 ms and then overtook 364 orders with an old stamp. Now a worker invites
+  only after an outage of its own, each gateway once, and waits 50 ms for it. Overlapping handovers
+  share one timeout at the leader. The remaining gain is listed in docs/fairness.md. The leader could
+  check exactly who was displaced, but a leader change would lose that, and the return would refuse orders.
+- **The 50 ms limit first counted the worker's own time.** The refusals in the table were all on one
+  worker, which had just established 100 sessions on cold code. It now counts maintenance periods.
+- **A restarted ingress stalled the market for 250 ms under its first four gateways,** and 88,680
+  orders were refused as overload. Doubling the invitations in each round was meant to prevent that,
+  but the first session already loads most of the classes. See journal/warm-up.md. With the warm-up,
+  and 3 s before the first invitation, the return refused 3 orders. It still shows: p99 was 31 to
+  50 ms in its seconds, against 12 to 20 ms after them.
+
+## What remains
+
+- An ingress that loses only the replicas is evicted before its gateways hear of it, so their orders
+  in between are refused. So are those of a gateway without a standby connection.
+- Below 8 cores the default `silence_timeout` exceeds `eviction_timeout`, so a paused ingress is
+  evicted before its gateways leave, with the same result.
+- A gateway that left a healthy worker, because of its own network, stays away.
