@@ -62,9 +62,50 @@ one thread cannot send them. That run also showed a feedback loop: replies were 
 host that fell behind got a reply to every frame and fell further behind. They are now paced by
 frame count.
 
-Idle mode is used only on a crowded worker where most gateways are idle. Its allowance is the
-interval that periodic frames would need there, plus `slack`, so it is never much slower than they
-would be. At peak, one idle gateway does not impose that allowance on the market.
+That idle mode was used only where most gateways had no orders at all. The next section replaced it.
+
+## Light gateways send on demand
+
+In `fanout.toml` nearly every gateway has an order in each quarter of a second, so none was idle. Two
+workers then asked 600 gateways for a frame every 5 ms or more, four fifths of them empty, and the window
+took 10 to 12 ms at p50.
+
+Now each gateway has its own mode. For a window W, a periodic gateway costs 1/W frames a second. One on
+demand sends W minus two slacks after an order, and costs about 1/(linger + 1/rate). The worker bisects
+for the smallest W that fits its budget. A gateway goes on demand only if that halves its cost, and never
+if it has more than 1/150 of the worker's orders. At the peak rate no gateway qualifies.
+
+| `fanout.toml` for 8 s without faults, one run each | Frames a second | Window p50 / p99, ms | Refused | Gain |
+|---|---|---|---|---|
+| On demand | 68,000 | 9.2 / 16 | 0.004% | 0.83 |
+| And a new phase when the interval grows, and pinned threads | 73,000 | 2.9 / 5.7 | 0 | 0.97 |
+
+The first row was a surprise. When 300 gateways moved from a 3 ms interval to 20 ms they kept their
+phases, so all their frames came in one burst of 3 ms. That saturated the worker in bursts, and left 17 ms
+in which no overdue frame could reveal a stall. A unit test failed for the same reason; it had passed by
+luck before. The two changes of the second row were not measured apart.
+
+## Replies in bursts
+
+A reply used to follow the fourth frame after the last outcomes. Outcomes arrive for all sessions at
+once, so one stall could align all replies into every fourth round. Each session now has a fixed phase.
+The period is five frames, because Linux sends a bare acknowledgement for every second short segment: a
+socket at peak showed 2,572 of them for 5,655 frames and 1,641 replies. Neither change was measured by
+itself.
+
+## What the worker's utilization missed
+
+The worker counted itself busy from the receive time of a cycle's first frame. That left out the read, and
+all work on outcomes. With four workers it believed that it was at its 70% target while 88 to 90% of its
+cycles' time had work. A frame with its share of replies and outcomes costs 12 to 15 µs, not 9. Both are
+now counted, and the target is 65%.
+
+## Congested paths
+
+Between separate machines, 100 gateways at a 1 ms interval saturated the tunnel between two hosts, while
+the worker was nearly idle. The interval now also grows while four or more firms are late together for
+15% of the time. A gateway sends more often only by its distance beyond the worker's mean; before, distant
+gateways all doubled their rate, which shortened nothing.
 
 ## A cold start
 

@@ -32,6 +32,14 @@ The kernel takes half of the samples, and TLS much of the rest. A frame costs ab
   that this would bring an order to tens of nanoseconds: 4.3% of 8 cores is 170 ns. Most gateways send only a few orders
   per frame, so each frame still starts with cold memory.
 
+## Which client goes next
+
+A thread visited its due clients in index order. At 85% utilization a client could wait for a whole pass, and frames left
+1.9 to 2.7 ms late at p99 in five runs. A slot waits for the last of 600 frames, so that p99 was in the median window. The
+thread now serves the earliest deadline, and no longer wakes a periodic gateway for its first order. With seven threads,
+frames then left 0.38 ms late at p99. Earliest deadline alone, in a run with eight threads and 5% stolen time, still gave
+1.9 ms.
+
 ## A cold load generator
 
 In the first second of `fanout.toml` a cold load generator ran so late that the service refused 27,318 orders, and in
@@ -63,8 +71,7 @@ checker and background threads. The first version shrank all tiers in proportion
 - **At most two workers per relay.** With 1,000 participants, two relays of three or four workers collapsed into replay in
   all three runs, with the relays' collectors using 1.5 to 2 cores. Five relays of two workers did not, in two runs. The
   collapsed runs also differed in their thread counts, so this is an indication only.
-- **Pinning was not tried.** Pinning only the load threads keeps nothing off their cores, and pinning the service's
-  threads would be a setting that the benchmark must not make.
+- **The load threads are pinned** in the same way as the service's (`cpu-pinning.md`).
 
 ## Two cores
 

@@ -47,11 +47,11 @@ stalls. Rare waits cost nothing at p99.
 - Lateness is judged at the time of the previous duty cycle, since a poll has drained everything that
   arrived before it. A stall of the ingress itself therefore refuses nobody.
 
-## Idle gateways
+## Gateways on demand
 
-A gateway without an order for 250 ms sends a frame only every 20 ms, and sends its next order at
-once. A slot waits a fixed allowance for it. Its overdue frames still count as lateness, so a shared
-stall is detected from them, and the allowance is extended by `slack` after such a stall.
+A light gateway on a crowded worker sends a frame soon after an order, and otherwise every 20 ms
+(`frame-interval.md`). A slot waits a fixed allowance for it. Its overdue frames still count as lateness,
+so a shared stall is detected from them, and the allowance is extended by `slack` after such a stall.
 
 ## Gateways that were late alone
 

@@ -71,8 +71,6 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     /** Compact, because visiting each idle client would take microseconds of cache misses. */
     private final long[] dueTimesNs = new long[clientArray.length];
 
-    private int nextIndex;
-
     DutyCycle(String name) {
       this.name = name;
     }
@@ -88,23 +86,33 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
       int workCount = context.getTimerQueue().runDueTimers();
       long nowNs = context.getTrueClock().nanoTime();
       int sendCount = 0;
-      int index = nextIndex;
       for (int count = dueTimesNs.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
-        if (dueTimesNs[index] <= nowNs) {
-          SimulatedClient client = clientArray[index];
-          if (client.doWork(nowNs) > 0) {
-            sendCount++;
-            nowNs = context.getTrueClock().nanoTime();
-          }
-          dueTimesNs[index] = client.getDueTimeNs(nowNs);
+        int index = findEarliestIndex();
+        if (dueTimesNs[index] > nowNs) {
+          break;
         }
-        index = index + 1 == dueTimesNs.length ? 0 : index + 1;
+        SimulatedClient client = clientArray[index];
+        if (client.doWork(nowNs) > 0) {
+          sendCount++;
+          nowNs = context.getTrueClock().nanoTime();
+        }
+        dueTimesNs[index] = Math.max(nowNs + 1, client.getDueTimeNs(nowNs));
       }
-      nextIndex = index;
       if (context.takeUnflushedEvents()) {
         recorderFlusher.run();
       }
       return workCount + sendCount;
+    }
+
+    /** Any other order lets a busy thread delay some client by a whole pass over the others. */
+    private int findEarliestIndex() {
+      int earliestIndex = 0;
+      for (int index = 1; index < dueTimesNs.length; index++) {
+        if (dueTimesNs[index] < dueTimesNs[earliestIndex]) {
+          earliestIndex = index;
+        }
+      }
+      return earliestIndex;
     }
 
     @Override

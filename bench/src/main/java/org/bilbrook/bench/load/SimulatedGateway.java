@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Submits one gateway's schedule through the client library and records every outcome. */
 final class SimulatedGateway extends SimulatedClient implements GatewayListener {
   private static final int ORDERS_PER_GROUP = 64;
-  private static final long MAX_DEFERRAL_NS = 2_000_000;
+  private static final long MAX_DEFERRAL_NS = 5_000_000;
 
   private final int gatewayId;
   private final long deferralNs;
@@ -205,7 +205,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   }
 
   /**
-   * A frame's first order is submitted on time, since it can start the library's linger timer. The
+   * A frame's first order is submitted on time if it can start the library's linger timer. The
    * others only have to be there when the frame leaves, and cost far less in groups than one by one
    * between other gateways' system calls; see journal/load-threads.md.
    */
@@ -215,7 +215,8 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
 
   private void submitBeforeFrame() {
     submitArrivals(timeline.getTimeNs());
-    deferredUntilNs = 0;
+    boolean isPeriodic = Objects.requireNonNull(client).isSendingPeriodically();
+    deferredUntilNs = isPeriodic ? timeline.getLastTimeNs() + deferralNs : 0;
   }
 
   private void submitArrivals(long nowNs) {

@@ -132,6 +132,14 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return workCount + connector.doWork(nowNs);
   }
 
+  /**
+   * Returns whether the ingress has asked for periodic frames only. An order then leaves no later
+   * if the {@link OrderSupplier} submits it than if it is submitted at once.
+   */
+  public boolean isSendingPeriodically() {
+    return state == GatewayState.LOGGED_ON && sender.isPeriodicOnly();
+  }
+
   public GatewayState getState() {
     return state;
   }

@@ -44,6 +44,7 @@ final class FrameSender {
   private long periodicDueNs;
   private long dueNs;
   private long lastSendTimeNs;
+  private boolean isPhaseStale;
 
   FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
     this.orders = orders;
@@ -70,6 +71,7 @@ final class FrameSender {
 
   /** Applies the parameters that the ingress announces. */
   void setIntervals(long newIntervalNs, long newLingerNs, long nowNs) {
+    isPhaseStale |= intervalNs > 0 && newIntervalNs > 2 * intervalNs;
     intervalNs = newIntervalNs;
     lingerNs = newLingerNs;
     if (periodicDueNs - nowNs > intervalNs + intervalNs / 4) {
@@ -78,12 +80,17 @@ final class FrameSender {
     }
   }
 
+  /** Returns whether an order waits for the next periodic frame, and cannot make one due. */
+  boolean isPeriodicOnly() {
+    return lingerNs >= intervalNs;
+  }
+
   /** Starts the linger time of an order that has no unsent predecessor. */
   void startLinger() {
     if (lingerNs <= 0) {
       // A time that has passed, so that the caller's next duty cycle need not read a later one.
       limitDueTime(lastSendTimeNs);
-    } else if (lingerNs < intervalNs) {
+    } else if (!isPeriodicOnly()) {
       limitDueTime(clock.nanoTime() + lingerNs);
     }
   }
@@ -132,7 +139,14 @@ final class FrameSender {
   private void scheduleNextFrame(long nowNs, int sentLength, boolean isComplete) {
     lastSendTimeNs = nowNs;
     boolean wasPeriodic = nowNs - periodicDueNs >= 0;
-    if (wasPeriodic) {
+    if (isPhaseStale) {
+      // Phases from a much shorter interval would put all gateways' frames into one burst.
+      periodicDueNs = nowNs + random.nextLong(intervalNs);
+      isPhaseStale = false;
+    } else if (!wasPeriodic && !isPeriodicOnly()) {
+      // A frame that orders caused also serves as the periodic one.
+      periodicDueNs = nowNs + intervalNs;
+    } else if (wasPeriodic) {
       // After a late frame, skip a period that would follow it immediately.
       periodicDueNs += ((nowNs - periodicDueNs + intervalNs / 4) / intervalNs + 1) * intervalNs;
     }

@@ -3,131 +3,228 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+
 /**
- * Chooses how often gateways send frames and get replies. A message costs a system call at each
- * end, so the intervals grow with the number of gateways, and are stretched further while the
- * worker is nearly saturated. See journal/frame-interval.md.
+ * Chooses when gateways send frames and get replies, so that slots close as early as a {@link
+ * FrameBudget} allows.
+ *
+ * <p>A <em>periodic</em> gateway sends a frame in each interval, and a slot waits for its
+ * watermark. A gateway <em>on demand</em> sends within a linger time of each order and rarely
+ * otherwise, and a slot waits that time and a margin. This can refuse an order after a stall, so it
+ * is used only where it saves most of a gateway's frames. See journal/frame-interval.md.
  */
 final class FramePacer {
-  /** Interval of an idle gateway's frames, which keep its clock model current. */
+  /** Interval of the frames that keep the clock model of a gateway without orders current. */
   static final long IDLE_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
-  /** Time after its last order for which a gateway counts as trading. */
-  static final long TRADING_PERIOD_NS = MILLISECONDS.toNanos(250);
-
-  /** Time after its logon for which a gateway sends as if trading, so that its clock is learned. */
+  /** Time after its logon for which a gateway is periodic, so that its clock is learned. */
   static final long LEARNING_PERIOD_NS = MILLISECONDS.toNanos(1000);
 
   static final long PUBLISHER_LINGER_NS = MICROSECONDS.toNanos(100);
 
   private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
-  private static final long TYPICAL_TRANSIT_NS = MICROSECONDS.toNanos(150);
-  private static final int FRAMES_PER_REPLY = 4;
 
-  /** Above this, frames queue behind each other for longer than a shorter interval saves. */
-  private static final double TARGET_UTILIZATION = 0.7;
+  /** Odd, because Linux acknowledges every second short segment unless a reply does. */
+  private static final int FRAMES_PER_REPLY = 5;
 
-  /** Work for each order does not shrink with the frame rate, so the stretch is limited. */
-  private static final double MAX_STRETCH = 2.5;
+  /** A shared stall is noticed after one slack, and the second covers the time until then. */
+  private static final int MARGIN_IN_SLACKS = 2;
 
-  private static final double STRETCH_GAIN = 0.3;
+  private static final int MIN_LINGERS_PER_INTERVAL = 4;
 
-  /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
-  private static final long MAX_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+  /** A frame on demand costs this many periodic ones, because it is more often answered. */
+  private static final double ON_DEMAND_COST = 1.4;
 
-  private static final double BACKLOG_STRETCH = 5;
+  /** The most that a gateway on demand may cost, as a share of its periodic frames. */
+  private static final double MAX_ON_DEMAND_SHARE = 0.5;
+
+  /** A gateway with this share of the orders is periodic, since its clock matters the most. */
+  private static final double BUSY_GATEWAY_SHARE = 1.0 / 150;
+
+  /** Outcomes do not wait for a frame if the replies take at most this share of the budget. */
+  private static final double MAX_IMMEDIATE_REPLY_SHARE = 0.05;
+
+  private static final double RATE_SMOOTHING = 0.3;
+
+  // A gateway on demand is periodic again once it has this many more arrivals than expected.
+  private static final int BURST_ARRIVAL_COUNT = 4;
+  private static final int BURST_FACTOR = 3;
+
+  private static final int BISECTION_STEP_COUNT = 10;
 
   private final IngressSettings settings;
+  private final long marginNs;
+  private final long minLingerNs;
   private long frameIntervalNs;
   private long framesPerReply;
-  private boolean isIdleModeEnabled;
-  private double stretch = 1;
-  private boolean isBusy;
-  private long busyStartNs;
-  private long busyNs;
+  private long meanTransitNs;
+  private double busyArrivalsPerSecond;
+  private boolean isSparse;
   private long periodStartNs;
+  private double periodSeconds;
 
   FramePacer(IngressSettings settings, long nowNs) {
     this.settings = settings;
+    marginNs = MARGIN_IN_SLACKS * settings.slackNs();
+    minLingerNs = settings.frameIntervalNs() / MIN_LINGERS_PER_INTERVAL;
     frameIntervalNs = settings.frameIntervalNs();
     periodStartNs = nowNs;
   }
 
-  /** Counts the rest of the duty cycle, from the arrival of its first frame, as busy. */
-  void recordFrame(long receiveTimeNs) {
-    if (!isBusy) {
-      isBusy = true;
-      busyStartNs = receiveTimeNs;
+  /** Chooses the shortest interval that fits {@code budget}, and the mode of each session. */
+  void updateIntervals(List<SessionPace> paces, FrameBudget budget, long nowNs) {
+    double arrivalsPerSecond = updateRates(paces, nowNs);
+    busyArrivalsPerSecond = BUSY_GATEWAY_SHARE * arrivalsPerSecond;
+    double framesPerSecond = budget.getFramesPerSecond();
+    long periodicIntervalNs = (long) (paces.size() * 1e9 / framesPerSecond);
+    long intervalNs = Math.max(settings.frameIntervalNs(), periodicIntervalNs);
+    long lowNs = Math.max(settings.frameIntervalNs(), marginNs + minLingerNs);
+    boolean isCrowded = lowNs < intervalNs;
+    for (int step = 0; isCrowded && step < BISECTION_STEP_COUNT; step++) {
+      long middleNs = (lowNs + intervalNs) / 2;
+      if (estimateFramesPerSecond(paces, middleNs, nowNs) <= framesPerSecond) {
+        intervalNs = middleNs;
+      } else {
+        lowNs = middleNs;
+      }
+    }
+    frameIntervalNs = Math.min(IDLE_FRAME_INTERVAL_NS, intervalNs + budget.getCongestionNs());
+    framesPerReply =
+        Math.min(
+            IDLE_FRAME_INTERVAL_NS / frameIntervalNs,
+            Math.min(FRAMES_PER_REPLY, FRAMES_PER_REPLY * periodicIntervalNs / intervalNs));
+    isSparse = arrivalsPerSecond <= MAX_IMMEDIATE_REPLY_SHARE * framesPerSecond;
+    boolean canLinger = frameIntervalNs >= marginNs + minLingerNs;
+    for (int index = 0; index < paces.size(); index++) {
+      SessionPace pace = paces.get(index);
+      pace.isNextOnDemand = canLinger && isOnDemandAt(pace, frameIntervalNs, nowNs);
     }
   }
 
-  void recordCycleEnd(long nowNs) {
-    busyNs += isBusy ? nowNs - busyStartNs : 0;
-    isBusy = false;
-  }
-
-  /** Recomputes the intervals from the utilization since the last call. */
-  void updateIntervals(int gatewayCount, int tradingCount, long backlogAgeNs, long nowNs) {
-    double utilization = Math.min(1, (double) busyNs / Math.max(1, nowNs - periodStartNs));
-    busyNs = 0;
-    periodStartNs = nowNs;
-    stretch =
-        Math.clamp(
-            stretch * (1 + STRETCH_GAIN * (utilization / TARGET_UTILIZATION - 1)), 1, MAX_STRETCH);
-    double factor = backlogAgeNs > MAX_BACKLOG_AGE_NS ? BACKLOG_STRETCH : stretch;
-    long budgetIntervalNs = (long) (factor * gatewayCount * 1e9 / settings.maxFramesPerSecond());
-    frameIntervalNs =
-        Math.clamp(budgetIntervalNs, settings.frameIntervalNs(), IDLE_FRAME_INTERVAL_NS);
-    framesPerReply =
-        Math.min(FRAMES_PER_REPLY * budgetIntervalNs, IDLE_FRAME_INTERVAL_NS) / frameIntervalNs;
-    isIdleModeEnabled =
-        budgetIntervalNs > settings.frameIntervalNs()
-            && tradingCount < gatewayCount / (isIdleModeEnabled ? 2 : 3);
-  }
-
-  /** Returns the time between the frames of a trading gateway. */
+  /** Returns the time between the frames of a periodic gateway. */
   long getFrameIntervalNs() {
     return frameIntervalNs;
   }
 
   /**
-   * Returns the frame interval of {@code session}. A slot waits for the largest sum of interval and
+   * Returns the frame interval of a gateway. A slot waits for the largest sum of interval and
    * transit time, so a distant or noisy gateway sends up to twice as often to make up for it.
    */
-  long selectFrameIntervalNs(GatewaySession session, long nowNs) {
-    if (isIdle(session, nowNs) || session.isPublisher()) {
-      return IDLE_FRAME_INTERVAL_NS;
+  long selectFrameIntervalNs(SessionPace pace) {
+    return pace.isOnDemand
+        ? IDLE_FRAME_INTERVAL_NS
+        : Math.clamp(
+            frameIntervalNs + meanTransitNs - pace.transitNs, frameIntervalNs / 2, frameIntervalNs);
+  }
+
+  /** Returns the longest time for which an order of a gateway may wait for a frame. */
+  long selectLingerNs(SessionPace pace) {
+    return pace.isOnDemand
+        ? Math.max(minLingerNs, frameIntervalNs - marginNs + meanTransitNs - pace.transitNs)
+        : selectFrameIntervalNs(pace);
+  }
+
+  /** Returns how long a slot waits for a gateway on demand, or 0 if it waits for the watermark. */
+  long computeAllowanceNs(SessionPace pace) {
+    if (!pace.isOnDemand) {
+      return 0;
     }
-    return Math.clamp(
-        frameIntervalNs + TYPICAL_TRANSIT_NS - session.transitNs,
-        frameIntervalNs / 2,
-        frameIntervalNs);
+    // Until it is told, a gateway still sends periodically. That frame needs no more than a slack.
+    long announcedNs =
+        pace.announcedLingerNs + (pace.isAnnouncedOnDemand() ? marginNs : settings.slackNs());
+    return Math.max(selectLingerNs(pace) + marginNs, announcedNs) + pace.transitNs;
   }
 
-  /**
-   * Returns whether {@code session} sends each order at once and few frames otherwise. A slot then
-   * waits a fixed allowance, which is longer than the wait for a watermark and can refuse an order
-   * after a stall, so this is used only while it saves most of the worker's frames.
-   */
-  boolean isIdle(GatewaySession session, long nowNs) {
-    return isIdleModeEnabled && !session.isTrading(nowNs);
+  /** Returns whether a gateway must be told its pace at once, instead of in the next reply. */
+  boolean isAnnouncementUrgent(SessionPace pace) {
+    return (pace.isOnDemand && !pace.isAnnouncedOnDemand()) || isIntervalMuchShorter(pace);
   }
 
-  /** Returns whether there are so few gateways that outcomes need not wait for a frame. */
+  /** Returns the longest time from a frame to the next that is not late. */
+  long computeMaxFrameGapNs(SessionPace pace) {
+    long selectedNs = selectFrameIntervalNs(pace);
+    long intervalNs =
+        isIntervalMuchShorter(pace) ? selectedNs : Math.max(selectedNs, pace.announcedIntervalNs);
+    // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
+    return pace.isOnDemand ? intervalNs : intervalNs + intervalNs / 4;
+  }
+
+  /** Returns whether there are so few gateways or orders that outcomes need not await a frame. */
   boolean isForwardingImmediately() {
-    return framesPerReply == 0;
+    return framesPerReply == 0 || isSparse;
+  }
+
+  /** Counts the distinct stamps of a frame, and applies a pending change of mode. */
+  void recordArrivals(SessionPace pace, int arrivalCount) {
+    pace.arrivalCount += arrivalCount;
+    pace.isNextOnDemand &=
+        pace.arrivalCount
+            <= BURST_ARRIVAL_COUNT + BURST_FACTOR * pace.arrivalsPerSecond * periodSeconds;
+    pace.isOnDemand = pace.isNextOnDemand;
   }
 
   /**
-   * Counts a frame and returns whether it is answered. Frames are counted instead of time, or a
-   * saturated gateway host, which sends fewer frames, would get a reply to each and fall further
-   * behind.
+   * Counts a frame and returns whether it is answered. Periodic frames are counted instead of time,
+   * or a saturated gateway host, which sends fewer frames, would get a reply to each and fall
+   * further behind. The count is never reset, because outcomes arrive for all sessions at once and
+   * would align their replies into bursts.
    */
-  boolean countFrame(GatewaySession session, long nowNs) {
-    session.framesSinceReply++;
-    session.framesSinceOutcomes++;
-    return isIdle(session, nowNs)
-        || (session.unsentOutcomesLength > 0 && session.framesSinceOutcomes >= framesPerReply)
-        || session.framesSinceReply >= Math.max(framesPerReply, MIN_FRAMES_PER_TIMESTAMP);
+  boolean countFrame(SessionPace pace, boolean hasOutcomes, long timeSinceReplyNs) {
+    if (pace.isOnDemand) {
+      return timeSinceReplyNs >= IDLE_FRAME_INTERVAL_NS / 2;
+    }
+    long frameCount = Math.max(framesPerReply, hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP);
+    return ++pace.frameCount % frameCount == 0;
+  }
+
+  private boolean isIntervalMuchShorter(SessionPace pace) {
+    return selectFrameIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
+  }
+
+  /** Updates each session's arrival rate and the mean transit time; returns the total rate. */
+  private double updateRates(List<SessionPace> paces, long nowNs) {
+    periodSeconds = Math.max(1, nowNs - periodStartNs) / 1e9;
+    periodStartNs = nowNs;
+    double totalRate = 0;
+    long totalTransitNs = 0;
+    for (int index = 0; index < paces.size(); index++) {
+      SessionPace pace = paces.get(index);
+      pace.arrivalsPerSecond +=
+          RATE_SMOOTHING * (pace.arrivalCount / periodSeconds - pace.arrivalsPerSecond);
+      // A gateway without orders for some seconds is never among the busiest.
+      pace.arrivalsPerSecond = pace.arrivalsPerSecond < 0.1 ? 0 : pace.arrivalsPerSecond;
+      pace.arrivalCount = 0;
+      totalRate += pace.arrivalsPerSecond;
+      totalTransitNs += pace.transitNs;
+    }
+    meanTransitNs = totalTransitNs / Math.max(1, paces.size());
+    return totalRate;
+  }
+
+  private double estimateFramesPerSecond(List<SessionPace> paces, long intervalNs, long nowNs) {
+    double totalRate = 0;
+    for (int index = 0; index < paces.size(); index++) {
+      SessionPace pace = paces.get(index);
+      totalRate +=
+          isOnDemandAt(pace, intervalNs, nowNs)
+              ? estimateOnDemandCost(pace, intervalNs)
+              : 1e9 / intervalNs;
+    }
+    return totalRate;
+  }
+
+  private boolean isOnDemandAt(SessionPace pace, long intervalNs, long nowNs) {
+    return nowNs - pace.learningEndNs >= 0
+        && pace.arrivalsPerSecond <= busyArrivalsPerSecond
+        && estimateOnDemandCost(pace, intervalNs) * intervalNs <= MAX_ON_DEMAND_SHARE * 1e9;
+  }
+
+  /** Returns the cost of a gateway on demand, in periodic frames a second. */
+  private double estimateOnDemandCost(SessionPace pace, long intervalNs) {
+    double lingerSeconds = (intervalNs - marginNs) / 1e9;
+    double orderFrameRate = pace.arrivalsPerSecond / (1 + pace.arrivalsPerSecond * lingerSeconds);
+    // Each frame with orders postpones the next idle frame, so the two rates overlap.
+    return ON_DEMAND_COST * Math.hypot(orderFrameRate, 1e9 / IDLE_FRAME_INTERVAL_NS);
   }
 }

@@ -17,7 +17,7 @@ import org.bilbrook.server.time.MarketClock;
  * watermark and replies. Replies follow frames, which spreads them evenly over time.
  */
 final class FrameProcessor {
-  private static final long SUMMARY_INTERVAL_NS = MILLISECONDS.toNanos(250);
+  static final long SUMMARY_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
   /** Covers the change of the learned correction between two frames. */
   static final long WATERMARK_MARGIN_NS = MICROSECONDS.toNanos(25);
@@ -26,6 +26,7 @@ final class FrameProcessor {
   private final long maxWindowNs;
   private final MarketClock marketClock;
   private final OrderAdmission admission;
+  private final FrameBudget budget;
   private final FramePacer pacer;
   private final ReplyWriter replies;
   private final LeaderLink leader;
@@ -36,6 +37,7 @@ final class FrameProcessor {
   FrameProcessor(
       IngressConfig config,
       OrderAdmission admission,
+      FrameBudget budget,
       FramePacer pacer,
       ReplyWriter replies,
       LeaderLink leader,
@@ -44,6 +46,7 @@ final class FrameProcessor {
     this.maxWindowNs = config.clockSettings().maxWindowNs();
     this.marketClock = config.marketClock();
     this.admission = admission;
+    this.budget = budget;
     this.pacer = pacer;
     this.replies = replies;
     this.leader = leader;
@@ -61,7 +64,7 @@ final class FrameProcessor {
         Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
     session.lastFrameTimeNs = receiveTimeNs;
     monitor.recordFrame();
-    pacer.recordFrame(receiveTimeNs);
+    budget.recordMessage(receiveTimeNs);
     boolean hasStatusChanged = false;
     if (!session.isPublisher()) {
       processGatewayFrame(session, frame, receiveTimeNs);
@@ -70,17 +73,16 @@ final class FrameProcessor {
       admission.admitResults(session, frame, receiveTimeNs);
     }
 
-    if (pacer.countFrame(session, receiveTimeNs)
-        || hasStatusChanged
-        || isAnnouncementUrgent(session, pacer.selectFrameIntervalNs(session, receiveTimeNs))) {
+    if (hasStatusChanged || isReplyDue(session, receiveTimeNs)) {
       replies.sendReply(session, receiveTimeNs);
       monitor.recordReply();
     }
   }
 
-  /** A gateway that starts to trade is told at once; other changes ride on the next reply. */
-  private static boolean isAnnouncementUrgent(GatewaySession session, long intervalNs) {
-    return intervalNs < session.announcedFrameIntervalNs * 3 / 4;
+  private boolean isReplyDue(GatewaySession session, long nowNs) {
+    boolean hasOutcomes = session.unsentOutcomesLength > 0;
+    return pacer.countFrame(session.pace, hasOutcomes, nowNs - session.lastReplyTimeNs)
+        || (!session.isPublisher() && pacer.isAnnouncementUrgent(session.pace));
   }
 
   private static void checkSequences(GatewaySession session, Frame frame) {
@@ -110,40 +112,31 @@ final class FrameProcessor {
     }
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
-      long tradingUntilNs = receiveTimeNs + FramePacer.TRADING_PERIOD_NS;
-      if (tradingUntilNs - session.tradingUntilTimeNs > 0) {
-        session.tradingUntilTimeNs = tradingUntilNs;
-      }
     }
+    pacer.recordArrivals(session.pace, frame.stampCount);
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
     } else if (frame.isWatermark) {
-      advanceWatermark(session, receiveTimeNs, marketTimeNs);
+      advanceWatermark(session, marketTimeNs);
     }
     if (session.isInHandover && frame.isWatermark) {
       admission.tryEndHandover(session, session.estimator.getWatermarkNs(), receiveTimeNs);
     }
   }
 
-  private void advanceWatermark(GatewaySession session, long receiveTimeNs, long marketTimeNs) {
+  private void advanceWatermark(GatewaySession session, long marketTimeNs) {
     GatewayClockEstimator estimator = session.estimator;
     long delayNs = Math.clamp(estimator.getOneWayDelayNs(), 0, maxWindowNs);
     long uncertaintyNs =
         Math.clamp(estimator.getJitterExtentNs() / 2, 0, maxWindowNs) + WATERMARK_MARGIN_NS;
     long watermarkNs = Math.clamp(estimator.getWatermarkNs(), 0, marketTimeNs - delayNs);
-    session.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
-    long toleranceNs = session.transitNs + settings.slackNs();
-    long selectedNs = pacer.selectFrameIntervalNs(session, receiveTimeNs);
-    long intervalNs =
-        isAnnouncementUrgent(session, selectedNs)
-            ? selectedNs
-            : Math.max(selectedNs, session.announcedFrameIntervalNs);
-    boolean isIdle = pacer.isIdle(session, receiveTimeNs);
-    // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
+    SessionPace pace = session.pace;
+    pace.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
     session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
-        intervalNs + toleranceNs + (isIdle ? 0 : intervalNs / 4),
-        isIdle ? pacer.getFrameIntervalNs() + toleranceNs : 0);
+        pacer.computeMaxFrameGapNs(pace) + pace.transitNs + settings.slackNs(),
+        pacer.computeAllowanceNs(pace),
+        marketTimeNs);
     session.hasWatermark = true;
   }
 

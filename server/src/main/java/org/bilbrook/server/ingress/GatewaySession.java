@@ -18,6 +18,7 @@ final class GatewaySession {
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
   final GatewayWindow window;
+  final SessionPace pace;
   Firm firm;
   boolean isEstablished;
 
@@ -54,15 +55,11 @@ final class GatewaySession {
 
   // Frames and clock
   long lastFrameTimeNs;
-  long tradingUntilTimeNs;
   long lastProbeMonotonicNs;
   long lastProbeReadingNs;
 
   /** False while the frames still carry orders that were stamped before this session. */
   boolean hasWatermark;
-
-  /** The learned uplink delay plus the clock's uncertainty: the age of a watermark on arrival. */
-  long transitNs;
 
   ClockStatus clockStatus = ClockStatus.COLD;
   long summaryDueTimeNs;
@@ -71,9 +68,6 @@ final class GatewaySession {
   final ExpandableArrayBuffer unsentOutcomes = new ExpandableArrayBuffer();
   int unsentOutcomesLength;
   long lastReplyTimeNs;
-  long framesSinceReply;
-  long framesSinceOutcomes;
-  long announcedFrameIntervalNs;
 
   /** The first order whose outcome has not been forwarded. */
   long nextOutcomeSequence;
@@ -104,14 +98,11 @@ final class GatewaySession {
     this.limits = limits;
     this.estimator = estimator;
     this.window = window;
+    pace = new SessionPace(gatewayId);
   }
 
   boolean isPublisher() {
     return logon.isPublisher();
-  }
-
-  boolean isTrading(long nowNs) {
-    return nowNs - tradingUntilTimeNs < 0;
   }
 
   @Override

@@ -12,10 +12,10 @@ final class GatewayWindow {
   long dueNs;
 
   /**
-   * Zero for a trading gateway, which is awaited by its watermark. An idle gateway sends an order
-   * at once and few frames otherwise, so a slot waits this long for it.
+   * Zero for a periodic gateway, which is awaited by its watermark. A gateway on demand sends few
+   * frames without orders, so a slot waits this long for it.
    */
-  long idleAllowanceNs;
+  long allowanceNs;
 
   /** False after the wait for this gateway has run out, until its next watermark. */
   boolean isAwaited;
@@ -28,12 +28,22 @@ final class GatewayWindow {
     this.firmCredit = firmCredit;
   }
 
-  /** Records a watermark frame; {@code allowanceNs} is the age at which its watermark is late. */
-  void advanceWatermark(long newWatermarkNs, long allowanceNs, long newIdleAllowanceNs) {
+  /** Records a watermark frame; {@code maxAgeNs} is the age at which its watermark is late. */
+  void advanceWatermark(long newWatermarkNs, long maxAgeNs, long newAllowanceNs, long nowNs) {
     watermarkNs = Math.max(watermarkNs, newWatermarkNs);
-    dueNs = watermarkNs + allowanceNs;
-    idleAllowanceNs = newIdleAllowanceNs;
+    dueNs = watermarkNs + maxAgeNs;
+    allowanceNs = newAllowanceNs;
     isAwaited = true;
-    stallChargeNs = 0;
+    // A watermark that is late on arrival continues the stall.
+    if (dueNs >= nowNs) {
+      stallChargeNs = 0;
+    }
+  }
+
+  /** Makes the allowance of a gateway on demand at least {@code minAllowanceNs}. */
+  void extendAllowance(long minAllowanceNs) {
+    if (allowanceNs > 0) {
+      allowanceNs = Math.max(allowanceNs, minAllowanceNs);
+    }
   }
 }

@@ -137,7 +137,8 @@ final class IngressMonitor {
     List<IngressStatus.DegradedGateway> degradedGateways = new ArrayList<>();
     for (GatewaySession session : sessions) {
       gatewayCount += session.isEstablished ? 1 : 0;
-      if (session.window.isAwaited && (slowest == null || session.transitNs > slowest.transitNs)) {
+      if (session.window.isAwaited
+          && (slowest == null || session.pace.transitNs > slowest.pace.transitNs)) {
         slowest = session;
       }
       if (session.clockStatus.isFlagged()) {
@@ -173,7 +174,7 @@ final class IngressMonitor {
         slowest == null
             ? null
             : new IngressStatus.SlowestGateway(
-                slowest.gatewayId, slowest.firm.name(), slowest.transitNs),
+                slowest.gatewayId, slowest.firm.name(), slowest.pace.transitNs),
         degradedGateways);
   }
 

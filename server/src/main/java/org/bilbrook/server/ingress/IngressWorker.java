@@ -53,7 +53,9 @@ public final class IngressWorker implements Agent {
   private final IngressMonitor monitor;
   private final SlotCloser closer;
   private final LoadShedder shedder;
+  private final FrameBudget budget;
   private final FramePacer pacer;
+  private final List<SessionPace> paces = new ArrayList<>();
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final OrderAdmission admission;
@@ -87,11 +89,12 @@ public final class IngressWorker implements Agent {
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
+    budget = new FrameBudget(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
-    processor = new FrameProcessor(config, admission, pacer, replies, leader, monitor);
+    processor = new FrameProcessor(config, admission, budget, pacer, replies, leader, monitor);
     sessions = new SessionTable(config, closer, admission, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
     acceptor =
@@ -125,7 +128,7 @@ public final class IngressWorker implements Agent {
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
-    pacer.recordCycleEnd(nowNs);
+    budget.recordCycleEnd(nowNs);
     int workCount = 0;
     if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
@@ -198,16 +201,12 @@ public final class IngressWorker implements Agent {
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
       leader.sendConfirmations(openSessions);
     }
-    int tradingCount = 0;
     for (int index = 0; index < openSessions.size(); index++) {
-      GatewaySession session = openSessions.get(index);
-      tradingCount += session.isTrading(nowNs) ? 1 : 0;
-      maintainSession(session, nowNs);
+      maintainSession(openSessions.get(index), nowNs);
     }
     if (nowNs - statusDueNs >= 0) {
       statusDueNs = nowNs + STATUS_INTERVAL_NS;
-      pacer.updateIntervals(
-          openSessions.size(), tradingCount, fragments.getBacklogAgeNs(nowNs), nowNs);
+      updatePace(openSessions, nowNs);
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,
@@ -241,6 +240,13 @@ public final class IngressWorker implements Agent {
         leader.getConnection() != null
             && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
     standbys.inviteGateways(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
+  }
+
+  private void updatePace(List<GatewaySession> openSessions, long nowNs) {
+    budget.endPeriod(fragments.getBacklogAgeNs(nowNs), closer.takeSharedLatenessNs(), nowNs);
+    paces.clear();
+    openSessions.forEach(session -> paces.add(session.pace));
+    pacer.updateIntervals(paces, budget, nowNs);
   }
 
   private void maintainSession(GatewaySession session, long nowNs) {
@@ -290,6 +296,7 @@ public final class IngressWorker implements Agent {
     @Override
     public void onOutcomes(
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs) {
+      budget.recordMessage(nowNs);
       if (fragments.resolveThrough(resolvedFragmentNumber)) {
         shedder.recordProgress(nowNs);
       }

@@ -52,15 +52,11 @@ final class ReplyWriter {
   /** Writes a status and the unsent outcomes. A gateway whose queue is full is disconnected. */
   void sendReply(GatewaySession session, long nowNs) {
     Connection connection = session.connection;
-    session.framesSinceReply = 0;
-    if (session.unsentOutcomesLength > 0) {
-      session.framesSinceOutcomes = 0;
-    }
     boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
     // The status goes first, so that the gateway has the timestamp before it runs its listener.
     MutableDirectBuffer status = connection.claim(STATUS_LENGTH);
     if (status != null) {
-      encodeStatus(status, session, nowNs);
+      encodeStatus(status, session);
       connection.commit(STATUS_LENGTH);
     }
     if (isSeparate) {
@@ -114,14 +110,20 @@ final class ReplyWriter {
             outcomesHeader, 0, GatewayMessages.HEADER_LENGTH, session.unsentOutcomes, 0, length);
   }
 
-  private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session, long nowNs) {
-    long intervalNs = pacer.selectFrameIntervalNs(session, nowNs);
-    long lingerNs = pacer.isIdle(session, nowNs) ? 0 : intervalNs;
-    session.announcedFrameIntervalNs = intervalNs;
+  private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {
+    SessionPace pace = session.pace;
+    if (session.isPublisher()) {
+      pace.announcedIntervalNs = FramePacer.IDLE_FRAME_INTERVAL_NS;
+      pace.announcedLingerNs = FramePacer.PUBLISHER_LINGER_NS;
+    } else {
+      pace.announcedIntervalNs = pacer.selectFrameIntervalNs(pace);
+      pace.announcedLingerNs = pacer.selectLingerNs(pace);
+      session.window.extendAllowance(pacer.computeAllowanceNs(pace));
+    }
     statusEncoder
         .wrapAndApplyHeader(buffer, 0, headerEncoder)
-        .frameIntervalNs((int) intervalNs)
-        .lingerNs((int) (session.isPublisher() ? FramePacer.PUBLISHER_LINGER_NS : lingerNs))
+        .frameIntervalNs((int) pace.announcedIntervalNs)
+        .lingerNs((int) pace.announcedLingerNs)
         .silenceTimeoutMs(silenceTimeoutMs)
         .clockStatus((short) session.clockStatus.getCode())
         .marketTimeNs(marketClock.getTimeNs());

@@ -83,7 +83,7 @@ final class SessionTable {
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
     session.isInvited = isInvited;
-    session.tradingUntilTimeNs = nowNs;
+    session.pace.learningEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
     limits.applyFirmLimit(firm);
     sessions.add(session);
     sessionsById.put(session.sessionId, session);
@@ -117,8 +117,8 @@ final class SessionTable {
         Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
-    session.tradingUntilTimeNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
-    session.summaryDueTimeNs = nowNs + config.random().nextLong(FramePacer.TRADING_PERIOD_NS);
+    session.pace.learningEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
+    session.summaryDueTimeNs = nowNs + config.random().nextLong(FrameProcessor.SUMMARY_INTERVAL_NS);
     session.estimator.startSession();
     var summary = new UnsafeBuffer();
     message.wrapSummary(summary);
@@ -245,7 +245,7 @@ final class SessionTable {
     if (!session.isPublisher()) {
       long slackNs = config.settings().slackNs();
       long watermarkNs = config.marketClock().toMarketTimeNs(nowNs) - slackNs / 2;
-      session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0);
+      session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0, watermarkNs);
     }
   }
 

@@ -20,6 +20,9 @@ final class SlotCloser {
 
   private static final int CREDIT_CAPACITY_IN_WINDOWS = 4;
 
+  /** Fewer firms cannot lengthen the frame interval of the others by being late. */
+  private static final int MIN_CONGESTED_FIRM_COUNT = 4;
+
   /** A firm's remaining entitlement to be waited for. */
   static final class FirmCredit {
     private final TokenBucket creditNs;
@@ -42,6 +45,7 @@ final class SlotCloser {
   private long graceEndNs;
   private long peakFirmCount;
   private long peakEndNs;
+  private long sharedLatenessNs;
 
   SlotCloser(IngressSettings settings, long maxWindowNs, IngressMonitor monitor) {
     this.monitor = monitor;
@@ -52,6 +56,13 @@ final class SlotCloser {
   /** Returns the time below which orders are refused. */
   long getClosedThroughNs() {
     return closedThroughNs;
+  }
+
+  /** Returns the time since the last call during which several firms were late together. */
+  long takeSharedLatenessNs() {
+    long latenessNs = sharedLatenessNs;
+    sharedLatenessNs = 0;
+    return latenessNs;
   }
 
   /** Adds a window, which is awaited from its first watermark on. */
@@ -87,10 +98,10 @@ final class SlotCloser {
       }
       if (drainTimeNs > window.dueNs) {
         lateWindows.add(window);
-      } else if (window.idleAllowanceNs == 0 || isInGrace) {
+      } else if (window.allowanceNs == 0 || isInGrace) {
         horizonNs = Math.min(horizonNs, window.watermarkNs);
       } else {
-        long expiredThroughNs = drainTimeNs - window.idleAllowanceNs;
+        long expiredThroughNs = drainTimeNs - window.allowanceNs;
         horizonNs = Math.min(horizonNs, Math.max(window.watermarkNs, expiredThroughNs));
       }
     }
@@ -115,8 +126,11 @@ final class SlotCloser {
       peakEndNs = drainTimeNs + 2 * maxWindowNs;
     }
     if (lateFirmCount > 1) {
-      // Idle gateways may be in the same stall, and their orders may arrive last.
+      // Gateways on demand may be in the same stall, and their orders may arrive last.
       graceEndNs = drainTimeNs + settings.slackNs();
+    }
+    if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
+      sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
     long horizonNs = Long.MAX_VALUE;
     for (int index = 0; index < lateWindows.size(); index++) {

@@ -2,7 +2,12 @@ package org.bilbrook.server.ingress;
 
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FramePacerTest {
@@ -12,42 +17,108 @@ class FramePacerTest {
       new IngressSettings(
           MILLISECOND_NS / 2, MILLISECOND_NS, 100_000, MILLISECOND_NS, 0, PERIOD_NS, 1 << 20);
 
+  private final FrameBudget budget = new FrameBudget(SETTINGS, 0);
   private final FramePacer pacer = new FramePacer(SETTINGS, 0);
+  private List<SessionPace> paces = List.of();
   private long nowNs;
 
   @Test
   void keepsConfiguredIntervalForFewGateways() {
-    assertEquals(1e6, settleInterval(10, 9000), 0);
+    assertEquals(1e6, settleInterval(10, 9000, _ -> 1000), 0);
   }
 
   @Test
   void limitsFrameRate() {
-    assertEquals(3e6, settleInterval(300, 1000), 0);
+    assertEquals(3e6, settleInterval(300, 1000, _ -> 1000), 0);
   }
 
   @Test
   void stretchesIntervalToTargetUtilizationAndBack() {
-    assertEquals(140 * 10_000 / 0.7, settleInterval(140, 10_000), 1e4);
-    assertEquals(1.4e6, settleInterval(140, 1000), 0);
+    double expectedNs = 140 * 10_000 / FrameBudget.TARGET_UTILIZATION;
+    assertEquals(expectedNs, settleInterval(140, 10_000, _ -> 1000), 1e4);
+    assertEquals(1.4e6, settleInterval(140, 1000, _ -> 1000), 0);
   }
 
   @Test
   void lengthensIntervalOnlyDuringBacklog() {
-    pacer.updateIntervals(100, 100, PERIOD_NS, PERIOD_NS);
+    settleInterval(100, 1000, _ -> 1000);
+    runPeriod(1000, _ -> 1000, PERIOD_NS, 0);
     assertEquals(5 * MILLISECOND_NS, pacer.getFrameIntervalNs());
-    pacer.updateIntervals(100, 100, 0, 2 * PERIOD_NS);
+    runPeriod(1000, _ -> 1000, 0, 0);
     assertEquals(MILLISECOND_NS, pacer.getFrameIntervalNs());
   }
 
-  /** Returns the interval after 5 s in which each frame takes {@code frameCostNs}. */
-  private double settleInterval(int gatewayCount, long frameCostNs) {
-    for (int period = 0; period < 50; period++) {
-      long frameCount = gatewayCount * PERIOD_NS / pacer.getFrameIntervalNs();
-      pacer.recordFrame(nowNs);
-      pacer.recordCycleEnd(nowNs + Math.min(PERIOD_NS, frameCount * frameCostNs));
-      nowNs += PERIOD_NS;
-      pacer.updateIntervals(gatewayCount, gatewayCount, 0, nowNs);
+  @Test
+  void lengthensIntervalWhileManyFirmsAreLate() {
+    settleInterval(10, 1000, _ -> 1000);
+    IntStream.range(0, 20).forEach(_ -> runPeriod(1000, _ -> 1000, 0, PERIOD_NS / 2));
+    assertEquals(7 * MILLISECOND_NS, pacer.getFrameIntervalNs());
+    assertEquals(1e6, settleInterval(10, 1000, _ -> 1000), 5e4);
+  }
+
+  @Test
+  void putsOnlyLightGatewaysOnDemand() {
+    double intervalNs = settleInterval(1000, 1000, rank -> 1000 / (rank + 1));
+
+    assertTrue(intervalNs < 3e6, "periodic frames would need 10 ms, but got " + intervalNs);
+    assertFalse(paces.getFirst().isOnDemand);
+    assertTrue(paces.getLast().isOnDemand);
+    assertEquals(intervalNs - 2e6, (double) pacer.selectLingerNs(paces.getLast()), 0);
+  }
+
+  @Test
+  void coversPeriodicFrameUntilOnDemandIsAnnounced() {
+    settleInterval(1000, 1000, _ -> 0);
+    SessionPace pace = paces.getFirst();
+    pace.announcedIntervalNs = 5 * MILLISECOND_NS;
+    pace.announcedLingerNs = 5 * MILLISECOND_NS;
+    assertTrue(pacer.isAnnouncementUrgent(pace));
+    assertEquals(6 * MILLISECOND_NS, pacer.computeAllowanceNs(pace));
+
+    pace.announcedIntervalNs = pacer.selectFrameIntervalNs(pace);
+    pace.announcedLingerNs = pacer.selectLingerNs(pace);
+
+    assertEquals(pace.announcedLingerNs + 2 * MILLISECOND_NS, pacer.computeAllowanceNs(pace));
+  }
+
+  @Test
+  void makesGatewayPeriodicOnBurst() {
+    settleInterval(1000, 1000, _ -> 0);
+    SessionPace pace = paces.getFirst();
+
+    pacer.recordArrivals(pace, 4);
+    assertTrue(pace.isOnDemand);
+    pacer.recordArrivals(pace, 1);
+    assertFalse(pace.isOnDemand);
+  }
+
+  @Test
+  void spreadsRepliesOverRounds() {
+    settleInterval(300, 1000, _ -> 1000);
+
+    for (int round = 0; round < 10; round++) {
+      long replyCount = paces.stream().filter(pace -> pacer.countFrame(pace, true, 0)).count();
+      assertEquals(300 / 5.0, (double) replyCount, 20, "replies in round " + round);
     }
+  }
+
+  /** Returns the interval after 5 s in which each periodic frame takes {@code frameCostNs}. */
+  private double settleInterval(int gatewayCount, long frameCostNs, IntUnaryOperator arrivals) {
+    paces = IntStream.range(0, gatewayCount).mapToObj(SessionPace::new).toList();
+    IntStream.range(0, 50).forEach(_ -> runPeriod(frameCostNs, arrivals, 0, 0));
     return (double) pacer.getFrameIntervalNs();
+  }
+
+  private void runPeriod(
+      long frameCostNs, IntUnaryOperator arrivals, long backlogAgeNs, long sharedLatenessNs) {
+    long frameCount = paces.size() * PERIOD_NS / pacer.getFrameIntervalNs();
+    budget.recordMessage(nowNs);
+    budget.recordCycleEnd(nowNs + Math.min(PERIOD_NS, frameCount * frameCostNs));
+    for (int rank = 0; rank < paces.size(); rank++) {
+      pacer.recordArrivals(paces.get(rank), arrivals.applyAsInt(rank));
+    }
+    nowNs += PERIOD_NS;
+    budget.endPeriod(backlogAgeNs, sharedLatenessNs, nowNs);
+    pacer.updateIntervals(paces, budget, nowNs);
   }
 }
