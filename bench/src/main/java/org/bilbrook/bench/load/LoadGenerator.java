@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +26,7 @@ import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.affinity.ThreadPinner;
 import org.bilbrook.transport.NioNetwork;
 
 /** The load threads of one process. Thread-safe once constructed. */
@@ -55,6 +58,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final BlockingQueue<String> clientErrors =
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
+  private volatile AutoCloseable pinning = () -> {};
 
   /** Starts the threads, on which all clients start to log on. */
   public LoadGenerator(
@@ -97,6 +101,11 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
+    pinning =
+        ThreadPinner.start(
+            Stream.concat(gatewayThreads.stream(), participantThreads.stream())
+                .<Executor>map(thread -> thread::executeTask)
+                .toList());
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);
@@ -142,6 +151,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Stops all threads, after which no recorder is called. */
   @Override
   public void close() {
+    CloseHelper.close(pinning);
     CloseHelper.closeAll(gatewayThreads);
     CloseHelper.closeAll(participantThreads);
   }

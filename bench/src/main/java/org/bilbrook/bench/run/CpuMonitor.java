@@ -40,15 +40,14 @@ final class CpuMonitor {
     long totalNs = cpuNsByName.values().stream().mapToLong(Long::longValue).sum();
     return String.format(
         Locale.ROOT,
-        "CPU, in cores, busy-polling included: %s; total %.1f of %d",
+        "CPU, in cores, busy-polling included: %s; total %.1f",
         cpuNsByName.entrySet().stream()
             .map(
                 entry ->
                     String.format(
                         Locale.ROOT, "%s %.1f", entry.getKey(), entry.getValue() / elapsedNs))
             .collect(Collectors.joining(", ")),
-        totalNs / elapsedNs,
-        Runtime.getRuntime().availableProcessors());
+        totalNs / elapsedNs);
   }
 
   private void sampleProcess(String name, ProcessHandle process) {

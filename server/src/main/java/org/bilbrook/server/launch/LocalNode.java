@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import org.bilbrook.server.affinity.ThreadPinner;
 import org.bilbrook.server.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -119,10 +120,10 @@ public final class LocalNode {
     fullCommand.addAll(extraArguments);
     isStopRequested = false;
     process =
-        new ProcessBuilder(fullCommand)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-            .start();
+        ThreadPinner.startProcess(
+            new ProcessBuilder(fullCommand)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
     watchdog.watchProcess(process);
   }
 

@@ -49,6 +49,7 @@ public final class NodeProcess {
             () -> networkDecorator.apply(new NioNetwork()),
             (component, cause) -> haltProcess(node, component, cause));
     NodeServices.startServices(runtime);
+    runtime.pinThreads();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
     LOG.info(
         "{} started as {} of cluster {} on {} ports {}-{}",

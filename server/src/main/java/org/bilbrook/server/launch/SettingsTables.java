@@ -3,6 +3,7 @@ package org.bilbrook.server.launch;
 import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.server.affinity.HostSettings;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.log.LogSettings;
@@ -20,6 +21,7 @@ public final class SettingsTables {
           ClockSettings.DEFAULTS,
           IngressSettings.DEFAULTS,
           SequencerSettings.DEFAULTS,
+          HostSettings.DEFAULTS,
           HttpSettings.DEFAULTS);
 
   private SettingsTables() {}

@@ -24,6 +24,8 @@ import org.bilbrook.server.admin.AdminCommand;
 import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.server.admin.CommandDispatcher;
 import org.bilbrook.server.admin.RegistryHolder;
+import org.bilbrook.server.affinity.HostSettings;
+import org.bilbrook.server.affinity.ThreadPinner;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.time.MarketClock;
@@ -55,6 +57,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final CommandDispatcher dispatcher;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final List<Map.Entry<String, EventLoop>> eventLoops = new CopyOnWriteArrayList<>();
+  private final List<EventLoop> pollingLoops = new CopyOnWriteArrayList<>();
   private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
   private volatile @Nullable MarketClock marketClock;
@@ -137,6 +140,9 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     EventLoop loop =
         EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
     eventLoops.add(Map.entry(name, loop));
+    if (idlePolicy == IdlePolicy.LOW_LATENCY) {
+      pollingLoops.add(loop);
+    }
     closeOnShutdown(loop);
     return loop;
   }
@@ -159,6 +165,13 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   public void drainOnShutdown(Runnable start, BooleanSupplier isDrained) {
     drainStart = start;
     drainCondition = isDrained;
+  }
+
+  /** Pins the polling threads if the cluster file asks for it; call it after all services start. */
+  public void pinThreads() {
+    if (getSettings(HostSettings.DEFAULTS).pinThreads()) {
+      closeOnShutdown(ThreadPinner.start(pollingLoops));
+    }
   }
 
   /** Hands this node's work to other nodes, as far as they take it within a timeout. */

@@ -1,0 +1,61 @@
+# Giving polling threads their own CPUs
+
+## Problem
+
+At the peak rate every stage had a p99 of several times its median, and the runs showed 2 to 5% of
+stolen CPU time. We blamed the host's other tenants, and treated the tail as noise.
+
+That was wrong. A C program with 4 to 30 threads that only read the clock lost at most 0.05% of each
+thread's time to gaps above 0.5 ms, on the same virtual machine within minutes of those runs. The stalls
+were our own.
+
+## What stalled the threads
+
+Two seconds of `sched_switch` events at the peak rate, with about four CPUs idle throughout:
+
+| Preempted | By | Times | Total, ms | Longest, ms |
+|---|---|---|---|---|
+| Consensus | The log writer | 3,066 | 187 | 0.8 |
+| Ingress workers | Sequencer threads | 1,271 | 99 | 1.6 |
+| Relay workers | Release threads | 1,034 | 48 | 0.8 |
+| Ingress workers | The collector's director | 723 | 27 | 0.3 |
+| Ingress workers | A collector's worker | 4 | 10 | 4.5 |
+
+The kernel wakes a thread on a running virtual CPU rather than on a halted one. An order passes about
+twenty polling threads, and a stall of any of them delays it. A preempted thread also starts to sleep
+between polls (`transport.md`), and is then itself woken on another thread's CPU.
+
+## Options
+
+Single runs of `peak.toml`, shortened to 10 s. Times are p99 in ms.
+
+| Option | Frames late | Window | Merge | Release | Latency |
+|---|---|---|---|---|---|
+| No affinity, 7 gateway threads and 4 ingress workers | 0.38 | 9.6 | 2.5 | 3.2 | 38 |
+| The same, with a script that pins 25 polling threads and confines the rest | 0.16 | 6.8 | 1.1 | 1.4 | 22 |
+| Shenandoah with huge pages, no affinity | 2.5 | 41 | 4.7 | 6.3 | 80 |
+
+The last row tested a second guess, that TLB misses on ZGC's small pages were the cost. It ran before the
+load threads were fixed (`load-threads.md`), when ZGC gave 38 to 123 ms. A later run gave six ingress
+nodes different options: a frame cost 12.5 to 13.5 µs with ZGC, 12.7 to 15.4 with Shenandoah and huge
+pages, and 12.5 to 14.0 with the parallel collector and huge pages. ZGC stays.
+
+Not built:
+
+- **Real-time priority, or isolated CPUs.** Both need root, or a reboot.
+- **Pinning by the benchmark.** It would hide a tail that an operator with default settings would have.
+- **Pinning the polling threads alone.** The table shows that the others must be kept away.
+
+## Choice
+
+Each process runs a `ThreadPinner`. Four times a second it claims a CPU for each polling thread that is
+busy, and confines its other threads to the CPUs that no process has claimed. Claims are byte-range locks
+on one file, so nodes that share a host need no configuration, and a killed node's claims end with it.
+
+- A follower's idle threads hold no CPU, and a new leader has its CPUs within half a second.
+- A thread that waits for its own CPU gives it up. That covers containers which cannot see each other's
+  locks.
+- A fifth of the CPUs stay shared, for compilers, collectors and disk writers.
+- It is off below 16 CPUs, where it has not been measured.
+- A child process inherits its creator's affinity, and would size itself for seven CPUs. The local cluster
+  therefore starts nodes through the pinner.
