@@ -1,5 +1,6 @@
 package org.bilbrook.bench.check;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares published probabilities with observed frequencies, for pairs of healthy base-load orders
  * under one model. At 2 million orders a second each order has 1,000 earlier partners, so pairs are
- * drawn at random, by published times only, up to a fixed rate.
+ * drawn at random, by published times only, up to a fixed rate. Their probabilities are computed
+ * in the background, one group of pairs at a time.
  */
 final class CalibrationStatistics {
   private static final long MAX_PAIR_DISTANCE_NS = 500_000;
@@ -18,6 +20,11 @@ final class CalibrationStatistics {
   private static final int BIN_COUNT = 10;
   private static final long MIN_BIN_PAIR_COUNT = 1_000;
   private static final int WINDOW_LENGTH = 1 << 14;
+  private static final int PAIRS_PER_GROUP = 4096;
+
+  /** {@code observed} is 1 if the later-placed order was first in true time, and 0.5 for a tie. */
+  private record Pair(
+      ResidualDistribution later, ResidualDistribution earlier, long gapNs, double observed) {}
 
   private final long[] correctedTimesNs = new long[WINDOW_LENGTH];
   private final long[] trueTimesNs = new long[WINDOW_LENGTH];
@@ -27,6 +34,8 @@ final class CalibrationStatistics {
   private final double[] observedSums = new double[BIN_COUNT];
   private final SplittableRandom random = new SplittableRandom(0);
   private ResidualDistribution @Nullable [] distributions;
+  private List<Pair> pairs = new ArrayList<>();
+  private CompletableFuture<Void> evaluation = CompletableFuture.completedFuture(null);
   private long windowStart;
   private long windowEnd;
   private int skipCount;
@@ -62,6 +71,8 @@ final class CalibrationStatistics {
   }
 
   List<Report.CalibrationBin> getBins() {
+    startEvaluation();
+    evaluation.join();
     List<Report.CalibrationBin> bins = new ArrayList<>();
     for (int i = 0; i < BIN_COUNT; i++) {
       long count = pairCounts[i];
@@ -93,11 +104,24 @@ final class CalibrationStatistics {
     if (gatewayIds[index] == order.gatewayId || Math.abs(gapNs) >= MAX_PAIR_DISTANCE_NS) {
       return;
     }
-    double published =
-        current[order.gatewayId].computeProbabilityFirst(current[gatewayIds[index]], gapNs);
     double observed = 0.5 + 0.5 * Long.signum(trueTimesNs[index] - order.trueTimeNs);
-    addToBin(published, observed);
-    addToBin(1 - published, 1 - observed);
+    pairs.add(new Pair(current[order.gatewayId], current[gatewayIds[index]], gapNs, observed));
+    if (pairs.size() == PAIRS_PER_GROUP) {
+      startEvaluation();
+    }
+  }
+
+  private void startEvaluation() {
+    List<Pair> group = pairs;
+    pairs = new ArrayList<>(PAIRS_PER_GROUP);
+    evaluation.join();
+    evaluation = CompletableFuture.runAsync(() -> group.forEach(this::evaluatePair));
+  }
+
+  private void evaluatePair(Pair pair) {
+    double published = pair.later().computeProbabilityFirst(pair.earlier(), pair.gapNs());
+    addToBin(published, pair.observed());
+    addToBin(1 - published, 1 - pair.observed());
   }
 
   private void addToBin(double published, double observed) {

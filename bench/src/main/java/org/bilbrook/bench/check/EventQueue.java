@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventQueue {
   private static final long BLOCKED_PARK_NS = 100_000;
+  private static final int PREFETCH_LENGTH = 4096;
 
   private static final class Chunk {
     final UnsafeBuffer buffer;
@@ -81,6 +82,10 @@ final class EventQueue {
     private Chunk chunk;
     private int readOffset;
     private int readLimit;
+    private int prefetchedOffset;
+
+    /** Keeps the compiler from removing the prefetching loads. */
+    private int prefetchSum;
 
     private Consumer(Chunk first) {
       chunk = first;
@@ -102,9 +107,23 @@ final class EventQueue {
         freeChunks.add(chunk);
         chunk = next;
         readOffset = 0;
+        prefetchedOffset = 0;
         readLimit = 0;
       }
+      if (readOffset >= prefetchedOffset) {
+        prefetchEvents();
+      }
       return true;
+    }
+
+    /** Loads the next events in a loop whose cache misses overlap. */
+    private void prefetchEvents() {
+      prefetchedOffset = Math.min(readLimit, readOffset + PREFETCH_LENGTH);
+      int sum = prefetchSum;
+      for (int offset = readOffset; offset < prefetchedOffset; offset += BitUtil.CACHE_LINE_LENGTH) {
+        sum += chunk.buffer.getByte(offset);
+      }
+      prefetchSum = sum;
     }
 
     UnsafeBuffer getBuffer() {

@@ -38,6 +38,7 @@ final class FeedWindow {
   /** A shard's part of a larger window would not stay in its processor's cache. */
   private static final int TARGET_ORDER_COUNT = 8192;
 
+  private static final int ORDERS_PER_PREFETCH = 128;
   private static final int MAX_BATCH_COUNT = 256;
 
   private final List<Batch> batches = new ArrayList<>();
@@ -120,6 +121,9 @@ final class FeedWindow {
   boolean readOrder(int index, SequencedOrder order) {
     int shardIndex = shardIndexes[index];
     int streamIndex = readIndexes[shardIndex]++;
+    if (streamIndex % ORDERS_PER_PREFETCH == 0) {
+      streams[shardIndex].prefetchOrders(streamIndex, ORDERS_PER_PREFETCH);
+    }
     streams[shardIndex].readRecord(streamIndex, order);
     return streams[shardIndex].readResult(streamIndex, order);
   }

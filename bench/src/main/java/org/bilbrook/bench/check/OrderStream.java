@@ -10,6 +10,7 @@ import java.util.Arrays;
 final class OrderStream {
   private static final int RECORD_FIELD_COUNT = 4;
   private static final int RESULT_FIELD_COUNT = 6;
+  private static final int LINE_FIELD_COUNT = 8;
   private static final int INITIAL_CAPACITY = 1024;
   private static final long JOINED = 1;
   private static final long EXEMPT = 2;
@@ -17,6 +18,9 @@ final class OrderStream {
   private long[] records = new long[INITIAL_CAPACITY * RECORD_FIELD_COUNT];
   private long[] results = new long[0];
   private int orderCount;
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  private long prefetchSum;
 
   int getOrderCount() {
     return orderCount;
@@ -87,6 +91,19 @@ final class OrderStream {
   /** Marks the order at {@code index} as a duplicate, which has no submission of its own. */
   void writeEmptyResult(int index) {
     results[index * RESULT_FIELD_COUNT] = 0;
+  }
+
+  /** Loads the next {@code count} orders from {@code index} in loops whose cache misses overlap. */
+  void prefetchOrders(int index, int count) {
+    int endIndex = Math.min(orderCount, index + count);
+    long sum = prefetchSum;
+    for (int i = index * RECORD_FIELD_COUNT; i < endIndex * RECORD_FIELD_COUNT; i += LINE_FIELD_COUNT) {
+      sum += records[i];
+    }
+    for (int i = index * RESULT_FIELD_COUNT; i < endIndex * RESULT_FIELD_COUNT; i += LINE_FIELD_COUNT) {
+      sum += results[i];
+    }
+    prefetchSum = sum;
   }
 
   /** Reads the submission of the order at {@code index}; returns false if it has none. */

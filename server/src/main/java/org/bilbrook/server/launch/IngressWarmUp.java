@@ -134,6 +134,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
                 marketClock,
                 clock,
                 _ -> {},
+                Runnable::run,
                 random));
     agents.add(sequencer);
     return network

@@ -16,9 +16,10 @@ import org.bilbrook.protocol.OrderRecord;
 /**
  * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
  *
- * <p>It makes three passes, in none of which a cache miss waits for the previous order's: the keys
- * are grouped by gateway, the runs are read in arrival order, and the payloads are gathered in
- * batch order. See journal/merge-layout.md.
+ * <p>Each gateway has a <i>group</i> of consecutive slots, one for each of its records in the batch.
+ * The slots are filled from the runs in arrival order, which needs only the gateways' record counts
+ * and so can overlap with the sort. Each sorted key then takes the next slot of its gateway. No
+ * pass waits for one order's cache miss before the next order's; see journal/merge-layout.md.
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
@@ -27,17 +28,19 @@ final class BatchAssembler {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
-  /** The batch indexes, grouped by gateway and ascending within each group. */
+  // By slot.
   private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
-
-  // By batch index.
-  private final short[] gatewayIds = new short[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] payloadLocations = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] stampsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
+
+  // By batch index.
+  private final short[] slots = new short[Limits.MAX_BATCH_RECORD_COUNT];
+  private final int[] stampOffsetsNs = new int[Limits.MAX_BATCH_RECORD_COUNT];
 
   // By gateway.
   private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] groupCursors = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] groupEnds = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
 
   // The runs whose records are read next.
@@ -49,25 +52,21 @@ final class BatchAssembler {
   /** Keeps the compiler from removing the prefetching loads. */
   private int prefetchSum;
 
-  /** Makes a record of {@code gatewayId} the one at {@code batchIndex}; true for its first. */
-  boolean addRecord(int batchIndex, int gatewayId) {
-    gatewayIds[batchIndex] = (short) gatewayId;
+  /** Counts a record of {@code gatewayId}, and returns true for its first in this batch. */
+  boolean countRecord(int gatewayId) {
     return recordCounts[gatewayId]++ == 0;
   }
 
-  /** Puts the group of {@code gatewayId} at {@code indexOffset}, and returns its record count. */
-  int startGroup(int gatewayId, int indexOffset, int declaredBoundNs) {
-    groupCursors[gatewayId] = indexOffset + recordCounts[gatewayId];
+  /** Puts the group of {@code gatewayId} at {@code firstSlot}, and returns its record count. */
+  int startGroup(int gatewayId, int firstSlot, int declaredBoundNs) {
+    groupCursors[gatewayId] = firstSlot;
+    groupEnds[gatewayId] = firstSlot;
     declaredBoundsNs[gatewayId] = declaredBoundNs;
     return recordCounts[gatewayId];
   }
 
-  /** Gives each gateway's head records its batch indexes, once every group is started. */
+  /** Moves each gateway's head records into its slots, once every group is started. */
   void takeRecords(RunBuffer runs, int recordCount) {
-    // Filling backwards leaves each cursor at the start of its group.
-    for (int batchIndex = recordCount - 1; batchIndex >= 0; batchIndex--) {
-      batchIndexes[--groupCursors[gatewayIds[batchIndex]]] = (short) batchIndex;
-    }
     for (int runIndex = 0, takenCount = 0; takenCount < recordCount; ) {
       int selectedCount = 0;
       while (selectedCount < RUNS_PER_PREFETCH && takenCount < recordCount) {
@@ -82,8 +81,8 @@ final class BatchAssembler {
       prefetchRecords(runs, selectedCount);
       for (int i = 0; i < selectedCount; i++) {
         Run run = runs.getRun(selectedRunIndexes[i]);
-        takeFromRun(runs, run, groupCursors[run.gatewayId], selectedCounts[i]);
-        groupCursors[run.gatewayId] += selectedCounts[i];
+        takeFromRun(runs, run, groupEnds[run.gatewayId], selectedCounts[i]);
+        groupEnds[run.gatewayId] += selectedCounts[i];
       }
     }
   }
@@ -112,51 +111,52 @@ final class BatchAssembler {
     prefetchSum = sum;
   }
 
+  /** Returns each slot's batch index, once the headers are written. */
   short[] getBatchIndexes() {
     return batchIndexes;
   }
 
-  /**
-   * Gives the next {@code count} records of {@code run} the batch indexes at {@code indexOffset}.
-   */
-  private void takeFromRun(RunBuffer runs, Run run, int indexOffset, int count) {
+  private void takeFromRun(RunBuffer runs, Run run, int firstSlot, int count) {
     DirectBuffer records = runs.getRecords();
     long baseStampNs = run.baseStampNs;
     int firstOffset = runs.getRecordOffset(run);
     int offset = firstOffset;
-    for (int i = indexOffset; i < indexOffset + count; i++) {
-      int batchIndex = batchIndexes[i];
+    for (int slot = firstSlot; slot < firstSlot + count; slot++) {
       int payloadLength = OrderRecord.getPayloadLength(records, offset);
-      stampsNs[batchIndex] = baseStampNs + OrderRecord.getTimeOffsetNs(records, offset);
+      stampsNs[slot] = baseStampNs + OrderRecord.getTimeOffsetNs(records, offset);
       offset += OrderRecord.HEADER_LENGTH;
-      payloadLocations[batchIndex] = (long) offset << Integer.SIZE | payloadLength;
+      payloadLocations[slot] = (long) offset << Integer.SIZE | payloadLength;
       offset += payloadLength;
     }
     run.recordPosition += offset - firstOffset;
     run.queuedCount -= count;
   }
 
-  /** Writes the orders' headers, and replaces each stamp with its distance from its time. */
+  /** Writes the record headers of the sorted {@code keys}. */
   void writeOrderHeaders(
       BatchWriter batch, long[] keys, int orderCount, long baseTimeNs, int[] penaltiesNs) {
     for (int batchIndex = 0; batchIndex < orderCount; batchIndex++) {
-      int gatewayId = gatewayIds[batchIndex];
+      int gatewayId = BatchOrderer.getGatewayId(keys[batchIndex]);
+      int slot = takeSlot(gatewayId, batchIndex);
       long correctedTimeNs =
           baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[batchIndex]) - penaltiesNs[gatewayId];
-      stampsNs[batchIndex] -= correctedTimeNs;
+      stampOffsetsNs[batchIndex] =
+          Math.clamp(stampsNs[slot] - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
       batch.addRecordHeader(
-          gatewayId,
-          correctedTimeNs,
-          declaredBoundsNs[gatewayId],
-          (int) payloadLocations[batchIndex]);
+          gatewayId, correctedTimeNs, declaredBoundsNs[gatewayId], (int) payloadLocations[slot]);
     }
   }
 
-  void writeResultHeaders(BatchWriter batch, int orderCount, int recordCount, long baseTimeNs) {
-    for (int batchIndex = orderCount; batchIndex < recordCount; batchIndex++) {
-      batch.addRecordHeader(
-          gatewayIds[batchIndex], baseTimeNs, 0, (int) payloadLocations[batchIndex]);
-    }
+  void writeResultHeader(BatchWriter batch, int batchIndex, int gatewayId, long baseTimeNs) {
+    int slot = takeSlot(gatewayId, batchIndex);
+    batch.addRecordHeader(gatewayId, baseTimeNs, 0, (int) payloadLocations[slot]);
+  }
+
+  private int takeSlot(int gatewayId, int batchIndex) {
+    int slot = groupCursors[gatewayId]++;
+    slots[batchIndex] = (short) slot;
+    batchIndexes[slot] = (short) batchIndex;
+    return slot;
   }
 
   /**
@@ -167,8 +167,9 @@ final class BatchAssembler {
   void copyPayloads(byte[] records, byte[] target, int offset, int recordCount) {
     int targetOffset = offset;
     for (int batchIndex = 0; batchIndex < recordCount; batchIndex++) {
-      int sourceOffset = (int) (payloadLocations[batchIndex] >>> Integer.SIZE);
-      int length = (int) payloadLocations[batchIndex];
+      long location = payloadLocations[slots[batchIndex]];
+      int sourceOffset = (int) (location >>> Integer.SIZE);
+      int length = (int) location;
       if (length <= SHORT_COPY_LENGTH && sourceOffset <= records.length - SHORT_COPY_LENGTH) {
         for (int i = 0; i < SHORT_COPY_LENGTH; i += Long.BYTES) {
           LONGS.set(target, targetOffset + i, (long) LONGS.get(records, sourceOffset + i));
@@ -183,8 +184,7 @@ final class BatchAssembler {
   /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
   int writeStampOffsets(MutableDirectBuffer buffer, int offset, int orderCount) {
     for (int i = 0; i < orderCount; i++) {
-      int stampOffsetNs = Math.clamp(stampsNs[i], Integer.MIN_VALUE, Integer.MAX_VALUE);
-      buffer.putInt(offset + i * Integer.BYTES, stampOffsetNs, LITTLE_ENDIAN);
+      buffer.putInt(offset + i * Integer.BYTES, stampOffsetsNs[i], LITTLE_ENDIAN);
     }
     return offset + orderCount * Integer.BYTES;
   }

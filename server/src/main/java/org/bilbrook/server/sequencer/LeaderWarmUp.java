@@ -62,6 +62,7 @@ final class LeaderWarmUp {
           new HostMarketClock(clock, 0),
           clock,
           Runnable::run,
+          Runnable::run,
           random);
   private final long[] nextSequences = new long[GATEWAY_COUNT];
   private int entryLength;

@@ -73,7 +73,7 @@ final class Leadership {
             state.getHorizonNs(),
             state.getOutcomes()::getNextGatewaySequence,
             model,
-            services.random());
+            services.random(), services.orderingExecutor());
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
         new SourceManager(

@@ -1,5 +1,6 @@
 package org.bilbrook.server.sequencer;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class OrderMerger {
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final RunBuffer runs = new RunBuffer();
-  private final BatchOrderer orderer = new BatchOrderer();
+  private final ConcurrentOrderer orderer;
   private final BatchAssembler assembler = new BatchAssembler();
   private final BatchWriter batch = new BatchWriter();
   private final PendingTimes times;
@@ -66,7 +67,9 @@ final class OrderMerger {
       long horizonNs,
       IntToLongFunction committedGatewaySequences,
       PublishableModel model,
-      RandomGenerator seedSource) {
+      RandomGenerator seedSource,
+      Executor orderingExecutor) {
+    orderer = new ConcurrentOrderer(orderingExecutor);
     this.times = new PendingTimes(horizonNs);
     // Created together, so that they are neighbours in memory.
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
@@ -227,13 +230,21 @@ final class OrderMerger {
         orderCount,
         resultCount);
     unpublishedModel = NO_MODEL;
-    orderer.orderKeys(times.getSelectedKeys(), orderCount, model, baseTimeNs, tieSeed);
-    takeRecords();
+    long[] keys = times.getSelectedKeys();
+    countRecords(keys);
+    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
+    startGroups();
+    assembler.takeRecords(runs, recordCount);
+    orderer.awaitKeys();
+    int payloadsOffset = batch.getPayloadOffset();
+    assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
+    for (int index = orderCount; index < recordCount; index++) {
+      int gatewayId = resultGatewayIds.pollInt();
+      queues[gatewayId].clearDeclaredBound();
+      assembler.writeResultHeader(batch, index, gatewayId, baseTimeNs);
+    }
     assembler.copyPayloads(
-        runs.getRecords().byteArray(), buffer.byteArray(), batch.getPayloadOffset(), recordCount);
-    assembler.writeOrderHeaders(
-        batch, times.getSelectedKeys(), orderCount, baseTimeNs, penaltiesNs);
-    assembler.writeResultHeaders(batch, orderCount, recordCount, baseTimeNs);
+        runs.getRecords().byteArray(), buffer.byteArray(), payloadsOffset, recordCount);
     return batch.getLength();
   }
 
@@ -300,25 +311,23 @@ final class OrderMerger {
     }
   }
 
-  /** Lists the gateways of the batch, and gives their head records their batch indexes. */
-  private void takeRecords() {
-    long[] keys = times.getSelectedKeys();
+  /** Lists the gateways of the batch, and counts their records. */
+  private void countRecords(long[] keys) {
     var results = resultGatewayIds.iterator();
     for (int i = 0; i < recordCount; i++) {
       int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
-      if (assembler.addRecord(i, gatewayId)) {
+      if (assembler.countRecord(gatewayId)) {
         listQueue(queues[gatewayId]);
       }
     }
+  }
+
+  private void startGroups() {
     int indexOffset = 0;
     for (int i = 0; i < listedCount; i++) {
       int gatewayId = listedGatewayIds[i];
       long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
       indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
-    }
-    assembler.takeRecords(runs, recordCount);
-    for (int i = orderCount; i < recordCount; i++) {
-      queues[resultGatewayIds.pollInt()].clearDeclaredBound();
     }
   }
 

@@ -1,5 +1,9 @@
 package org.bilbrook.server.sequencer;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
@@ -46,11 +50,27 @@ public final class ReplicaService {
                 context.getMarketClock(),
                 network.getClock(),
                 modelExecutor,
+                startOrderingThread(context),
                 new SecureRandom()));
     listenForSources(context, network, sequencer);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
     registerMonitoring(context, sequencer);
     return sequencer;
+  }
+
+  /** One waiting task suffices, because each orders whichever keys are pending. */
+  private static Executor startOrderingThread(NodeContext context) {
+    var executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("ordering").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    context.closeOnShutdown(executor::shutdownNow);
+    return executor;
   }
 
   private static void listenForSources(NodeContext context, Network network, Sequencer sequencer) {

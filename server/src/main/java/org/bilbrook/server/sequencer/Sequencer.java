@@ -53,6 +53,8 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
    *
    * @param distributor its duty cycle is run by the sequencer
    * @param modelExecutor runs computations of up to seconds
+   * @param orderingExecutor may order the keys of a large batch while the sequencer reads its
+   *     records; it may also discard the task
    * @param random draws the tie seeds, which firms must not be able to predict
    */
   public record Services(
@@ -62,6 +64,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
       MarketClock marketClock,
       NanoClock monotonicClock,
       Executor modelExecutor,
+      Executor orderingExecutor,
       RandomGenerator random) {}
 
   private record DocumentChange(

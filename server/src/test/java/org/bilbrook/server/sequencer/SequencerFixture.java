@@ -60,6 +60,7 @@ final class SequencerFixture implements BatchDistributor {
                 marketClock,
                 simulation.getClock(),
                 Runnable::run,
+                Runnable::run,
                 simulation.getRandom()));
     if (isFromSnapshot) {
       sequencer.restoreSnapshot(snapshot);

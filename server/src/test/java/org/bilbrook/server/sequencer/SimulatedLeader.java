@@ -39,6 +39,7 @@ public final class SimulatedLeader {
                 marketClock,
                 simulation.getClock(),
                 Runnable::run,
+                Runnable::run,
                 simulation.getRandom()));
     log.poll(sequencer);
     network = simulation.createNetwork(address.getHostString());

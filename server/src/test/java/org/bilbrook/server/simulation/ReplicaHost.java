@@ -66,6 +66,7 @@ final class ReplicaHost extends ServiceHost {
                 getMarketClock(),
                 monotonicClock,
                 Runnable::run,
+                Runnable::run,
                 createRandom()));
     SimulatedNetwork network = createNetwork();
     network.listen(
