@@ -1,17 +1,17 @@
 package org.bilbrook.bench.check;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.bilbrook.bench.report.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares published probabilities with observed frequencies, for pairs of healthy base-load orders
  * under one model. At 2 million orders a second each order has 1,000 earlier partners, so pairs are
- * drawn at random, by published times only, up to a fixed rate. Their probabilities are computed
- * in the background, one group of pairs at a time.
+ * drawn at random, by published times only, up to a fixed rate. Their probabilities are computed in
+ * the background, one group of pairs at a time.
  */
 final class CalibrationStatistics {
   private static final long MAX_PAIR_DISTANCE_NS = 500_000;

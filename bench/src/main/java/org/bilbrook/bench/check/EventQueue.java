@@ -120,7 +120,9 @@ final class EventQueue {
     private void prefetchEvents() {
       prefetchedOffset = Math.min(readLimit, readOffset + PREFETCH_LENGTH);
       int sum = prefetchSum;
-      for (int offset = readOffset; offset < prefetchedOffset; offset += BitUtil.CACHE_LINE_LENGTH) {
+      for (int offset = readOffset;
+          offset < prefetchedOffset;
+          offset += BitUtil.CACHE_LINE_LENGTH) {
         sum += chunk.buffer.getByte(offset);
       }
       prefetchSum = sum;

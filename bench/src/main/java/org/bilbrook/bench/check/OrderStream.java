@@ -97,10 +97,14 @@ final class OrderStream {
   void prefetchOrders(int index, int count) {
     int endIndex = Math.min(orderCount, index + count);
     long sum = prefetchSum;
-    for (int i = index * RECORD_FIELD_COUNT; i < endIndex * RECORD_FIELD_COUNT; i += LINE_FIELD_COUNT) {
+    for (int i = index * RECORD_FIELD_COUNT;
+        i < endIndex * RECORD_FIELD_COUNT;
+        i += LINE_FIELD_COUNT) {
       sum += records[i];
     }
-    for (int i = index * RESULT_FIELD_COUNT; i < endIndex * RESULT_FIELD_COUNT; i += LINE_FIELD_COUNT) {
+    for (int i = index * RESULT_FIELD_COUNT;
+        i < endIndex * RESULT_FIELD_COUNT;
+        i += LINE_FIELD_COUNT) {
       sum += results[i];
     }
     prefetchSum = sum;

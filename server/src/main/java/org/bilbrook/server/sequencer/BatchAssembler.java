@@ -16,10 +16,10 @@ import org.bilbrook.protocol.OrderRecord;
 /**
  * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
  *
- * <p>Each gateway has a <i>group</i> of consecutive slots, one for each of its records in the batch.
- * The slots are filled from the runs in arrival order, which needs only the gateways' record counts
- * and so can overlap with the sort. Each sorted key then takes the next slot of its gateway. No
- * pass waits for one order's cache miss before the next order's; see journal/merge-layout.md.
+ * <p>Each gateway has a <i>group</i> of consecutive slots, one for each of its records in the
+ * batch. The slots are filled from the runs in arrival order, which needs only the gateways' record
+ * counts and so can overlap with the sort. Each sorted key then takes the next slot of its gateway.
+ * No pass waits for one order's cache miss before the next order's; see journal/merge-layout.md.
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;

@@ -73,7 +73,8 @@ final class Leadership {
             state.getHorizonNs(),
             state.getOutcomes()::getNextGatewaySequence,
             model,
-            services.random(), services.orderingExecutor());
+            services.random(),
+            services.orderingExecutor());
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
         new SourceManager(

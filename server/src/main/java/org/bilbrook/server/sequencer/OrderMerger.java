@@ -1,9 +1,9 @@
 package org.bilbrook.server.sequencer;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;

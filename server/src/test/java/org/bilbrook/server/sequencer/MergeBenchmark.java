@@ -28,7 +28,8 @@ final class MergeBenchmark {
   private static final int KNOT_NOISE_NS = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final OrderMerger merger = new OrderMerger(0, _ -> 1, createModel(), random, Runnable::run);
+  private final OrderMerger merger =
+      new OrderMerger(0, _ -> 1, createModel(), random, Runnable::run);
   private final FragmentProgress progress = new FragmentProgress();
   private final FragmentWriter writer = new FragmentWriter();
   private final RunHeaderDecoder header = new RunHeaderDecoder();
