@@ -56,6 +56,9 @@ public interface NodeContext {
   EventLoop startEventLoop(
       String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents);
 
+  /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */
+  void addPollingLoop(EventLoop loop);
+
   /** Logs one line and ends the process; for a thread that is not an event loop. */
   void failNode(String component, Throwable cause);
 

@@ -141,10 +141,15 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
         EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
     eventLoops.add(Map.entry(name, loop));
     if (idlePolicy == IdlePolicy.LOW_LATENCY) {
-      pollingLoops.add(loop);
+      addPollingLoop(loop);
     }
     closeOnShutdown(loop);
     return loop;
+  }
+
+  @Override
+  public void addPollingLoop(EventLoop loop) {
+    pollingLoops.add(loop);
   }
 
   @Override

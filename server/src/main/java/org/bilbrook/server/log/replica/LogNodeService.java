@@ -47,6 +47,7 @@ public final class LogNodeService {
             wakeup,
             error -> context.failNode("log", error));
     context.closeOnShutdown(service);
+    context.addPollingLoop(service.getConsensusLoop());
     ReplicatedLog log = service.getLog();
     context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
     context.addStatus("log", log::getStatus);

@@ -118,6 +118,10 @@ public final class LogService implements AutoCloseable {
     return new LogService(directory, membership, settings, NioNetwork::new, wakeup, errorHandler);
   }
 
+  EventLoop getConsensusLoop() {
+    return consensusLoop;
+  }
+
   public ReplicatedLog getLog() {
     return replica;
   }
