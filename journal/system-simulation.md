@@ -67,6 +67,11 @@ a majority of wrong replica clocks at a restart.
 With all five fixes, 12,060 seeds passed and none failed. A seed costs about 0.38 s of CPU. 200 seeds
 took 68 s on two cores of a busy machine, so the default is 120.
 
+A later seed stopped a participant with `BEYOND_END` at a valid position again. A relay waited 250 ms
+before that answer, which outlasts the 200 ms for which it trusts its last heartbeat. But a root relay
+keeps sending heartbeats for its own 200 ms after losing the leader, so each level adds to the age of
+a watermark that counts as current. The wait is now 750 ms, for three levels.
+
 ## Planted bugs
 
 Each is a decorator in the test tree, and `catchesPlantedBug` requires the matching violation.

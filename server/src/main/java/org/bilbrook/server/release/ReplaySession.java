@@ -22,6 +22,12 @@ final class ReplaySession implements ConnectionHandler {
    */
   private static final long WATERMARK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /**
+   * {@code BEYOND_END} is final for a sequence number, so it takes this many waits. Each of up to
+   * three relay levels repeats a lost leader's watermark as current for 200 ms.
+   */
+  private static final int LOCATE_WAIT_COUNT = 3;
+
   /** Bytes per turn, and the send queue length at which a session yields to the others. */
   private static final int TURN_LENGTH = 256 << 10;
 
@@ -42,7 +48,7 @@ final class ReplaySession implements ConnectionHandler {
   private int remainingLength;
   private long waitEndTimeNs;
   private @Nullable BatchLookup lookup;
-  private boolean hasWaited;
+  private int waitCount;
 
   /** As of the start of the lookup, since a leader can appear while it is in flight. */
   private boolean wasWatermarkCurrent;
@@ -77,7 +83,7 @@ final class ReplaySession implements ConnectionHandler {
               .formatted(firstBatchNumber, fromSequence));
     }
     waitEndTimeNs = receiveTimeNs + WATERMARK_WAIT_NS;
-    hasWaited = false;
+    waitCount = 0;
     lookup = null;
     isActive = true;
     onRequest.accept(this);
@@ -116,12 +122,13 @@ final class ReplaySession implements ConnectionHandler {
       lookup = null;
     } else if (status != Status.BEYOND_END || source.getLastBatchNumber() == Long.MAX_VALUE) {
       endRequest(status, lookup.getReason());
-    } else if (hasWaited) {
+    } else if (waitCount == LOCATE_WAIT_COUNT) {
       endRequest(wasWatermarkCurrent ? status : Status.UNAVAILABLE, lookup.getReason());
     } else if (nowNs - waitEndTimeNs < 0) {
       return 0;
     } else {
-      hasWaited = true;
+      waitCount++;
+      waitEndTimeNs += WATERMARK_WAIT_NS;
       lookup = null;
     }
     return 1;

@@ -130,7 +130,7 @@ class EarlyKnowledgeTest {
 
     Link byNumber = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(201, 0);
     Link bySequence = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(0, 802);
-    tree.simulation.runFor(300 * MILLISECOND_NS);
+    tree.simulation.runFor(800 * MILLISECOND_NS);
 
     assertEquals(List.of(Status.OK), byNumber.statuses);
     assertEquals(List.of(Status.BEYOND_END), bySequence.statuses);

@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -81,6 +82,28 @@ class FeedReplayTest {
     assertEquals(FeedException.Reason.BEYOND_END, error.getReason());
     assertEquals(
         "sequence number 1002 is beyond the next one to be released, 1001", error.getMessage());
+  }
+
+  @Test
+  void acceptsReleasedSequenceWhileRootRelaysRepeatStaleWatermark() throws IOException {
+    tree =
+        new SimulatedTree(
+            1, directory.resolve("two-levels"), LocalTopology.createDefault().withRootRelays(2));
+    tree.runBatches(BATCH_COUNT - 10);
+    for (String replica : List.of("replica-1", "replica-2", "replica-3")) {
+      tree.simulation.partitionHosts(replica, "root-relay-1");
+      tree.simulation.partitionHosts(replica, "root-relay-2");
+    }
+    tree.runBatches(10);
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(END_SEQUENCE));
+
+    tree.simulation.runFor(1000 * MILLISECOND_NS);
+    tree.simulation.healPartitions();
+    tree.awaitLive();
+
+    assertNull(participant.error);
   }
 
   @Test
