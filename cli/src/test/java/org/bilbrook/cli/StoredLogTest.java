@@ -104,7 +104,7 @@ class StoredLogTest {
     assertTrue(Files.exists(fixture.resolve("odd.snapshot")));
     Files.delete(fixture.resolve("lock"));
     Files.write(fixture.resolve(PAYLOADS_NAME), payloads);
-    for (long number : LogFiles.selectSegmentNumbers(new FileDisk(fixture).listNames())) {
+    for (long number : LogFiles.listSegmentNumbers(new FileDisk(fixture), 0, Long.MAX_VALUE)) {
       removeTrailingZeros(fixture.resolve(LogFiles.getSegmentName(number)));
     }
   }

@@ -53,7 +53,10 @@ public final class ClusterInitializer {
           "clock",
           "When a gateway's clock counts as degraded, and the longest wait for an order.",
           "ingress",
-          "Slots, sessions and limits of order entry.",
+          """
+          Slots, sessions and limits of order entry. The defaults depend on a host's core count, and
+          # those shown are for the host that wrote this file. Set slot if ingress hosts differ.\
+          """,
           "sequencer",
           "Merging and model fitting on the leader.",
           "release",

@@ -105,7 +105,7 @@ class RetentionTest {
     cluster.awaitCommits(500);
 
     cluster.replicas.forEach(each -> assertEquals(0, cluster.getStatus(each).firstIndex()));
-    export.listNames().forEach(export::deleteFile);
+    export.visitNames(export::deleteFile);
     cluster.runUntil(() -> cluster.getStatus(cluster.replicas.getFirst()).firstIndex() > 0);
   }
 
@@ -172,7 +172,7 @@ class RetentionTest {
   }
 
   private static long[] listSegments(MemoryDisk disk) {
-    return LogFiles.selectSegmentNumbers(disk.listNames());
+    return LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE);
   }
 
   private static LogReader openOffline(MemoryDisk disk) {

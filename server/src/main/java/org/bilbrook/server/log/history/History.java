@@ -1,6 +1,5 @@
 package org.bilbrook.server.log.history;
 
-import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.TreeSet;
@@ -100,11 +99,10 @@ public final class History implements SegmentReader.Range {
       return false;
     }
     olderNumbers.clear();
-    long[] numbers = LogFiles.selectSegmentNumbers(disk.listNames());
     long firstNumber =
         Math.max(
-            LogFiles.findRunStart(numbers, baseNumber), Math.min(firstRetainedNumber, baseNumber));
-    Arrays.stream(numbers).filter(number -> number < firstNumber).forEach(olderNumbers::add);
+            LogFiles.findRunStart(disk, baseNumber), Math.min(firstRetainedNumber, baseNumber));
+    LogFiles.visitSegmentNumbers(disk, firstNumber, olderNumbers::add);
     // A crash may have come between raising the first retained number and deleting the file.
     NavigableSet<Long> expiredNumbers = olderNumbers.headSet(firstRetainedNumber, false);
     expiredNumbers.forEach(number -> disk.deleteFile(LogFiles.getSegmentName(number)));

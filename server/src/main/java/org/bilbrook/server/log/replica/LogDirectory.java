@@ -43,7 +43,7 @@ public final class LogDirectory {
    */
   public static void createLog(Path directory) {
     FileDisk disk = FileDisk.createDirectory(directory);
-    if (containsLog(directory) || LogFiles.selectSegmentNumbers(disk.listNames()).length > 0) {
+    if (containsLog(directory) || LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE).length > 0) {
       throw new IllegalArgumentException(
           directory + " already holds a log, so the cluster cannot be created again");
     }

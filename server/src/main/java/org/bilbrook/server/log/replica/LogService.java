@@ -1,5 +1,6 @@
 package org.bilbrook.server.log.replica;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,10 +58,7 @@ public final class LogService implements AutoCloseable {
       Network historyNetwork = networkFactory.get();
       resources.push(consensusNetwork);
       resources.push(historyNetwork);
-      Supplier<Disk> exportDisk =
-          settings.exportDirectory().isEmpty()
-              ? null
-              : () -> new FileDisk(Path.of(settings.exportDirectory()));
+      Supplier<Disk> exportDisk = createExportDiskFactory(settings);
       var environment =
           new LogReplica.Environment(
               disk,
@@ -158,5 +157,19 @@ public final class LogService implements AutoCloseable {
   public void close() {
     CloseHelper.closeAll(resources);
     resources.clear();
+  }
+
+  /** Warns now, since the first export may be weeks away. A missing mount must not stop trading. */
+  private static @Nullable Supplier<Disk> createExportDiskFactory(LogSettings settings) {
+    if (settings.exportDirectory().isEmpty()) {
+      return null;
+    }
+    Path directory = Path.of(settings.exportDirectory());
+    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+      LOGGER.warn(
+          "export_directory {} is not a writable directory; no segment is deleted until it is",
+          directory);
+    }
+    return () -> new FileDisk(directory);
   }
 }

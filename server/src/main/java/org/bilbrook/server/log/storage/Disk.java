@@ -1,8 +1,6 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +57,6 @@ public interface Disk {
 
   /** Passes each file's name to {@code visitor}, in memory that does not depend on their count. */
   void visitNames(Consumer<String> visitor);
-
-  default List<String> listNames() {
-    List<String> names = new ArrayList<>();
-    visitNames(names::add);
-    return names;
-  }
 
   /** Returns the time of the last write, in epoch milliseconds. */
   long getModifiedTimeMs(String name);

@@ -110,10 +110,8 @@ public final class LogCopier {
 
   /** Removes the tail of an earlier copy that retention has made impossible to complete. */
   private void deleteIncompleteSegments(long firstNumber, long lastNumber) {
-    for (long number : LogFiles.selectSegmentNumbers(target.listNames())) {
-      if (number >= firstNumber && number <= lastNumber) {
-        target.deleteFile(LogFiles.getSegmentName(number));
-      }
+    for (long number : LogFiles.listSegmentNumbers(target, firstNumber, lastNumber + 1)) {
+      target.deleteFile(LogFiles.getSegmentName(number));
     }
   }
 

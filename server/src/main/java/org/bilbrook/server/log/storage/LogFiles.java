@@ -2,9 +2,11 @@ package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.bilbrook.server.log.CorruptLogException;
 import org.jspecify.annotations.Nullable;
@@ -39,24 +41,53 @@ public final class LogFiles {
     return "0".repeat(DIGIT_COUNT - digits.length()) + digits + SEGMENT_SUFFIX;
   }
 
-  /** Returns the numbers of the segments among {@code names}, ascending. */
-  public static long[] selectSegmentNumbers(List<String> names) {
-    return names.stream()
-        .mapToLong(LogFiles::parseSegmentNumber)
-        .filter(number -> number >= 0)
-        .sorted()
-        .toArray();
-  }
-
   /** Returns -1 unless {@code name} is that of a segment. */
-  static long parseSegmentNumber(String name) {
+  private static long parseSegmentNumber(String name) {
     return SEGMENT_NAME.matcher(name).matches() ? Long.parseLong(name, 0, DIGIT_COUNT, 10) : -1;
   }
 
-  /** Returns the lowest number from which {@code numbers} has no gap up to {@code endNumber}. */
-  public static long findRunStart(long[] numbers, long endNumber) {
+  /**
+   * Passes the number of each segment below {@code endNumber} to {@code visitor}, in any order. It
+   * keeps no list, since a day at the peak rate has over 200,000 segments.
+   */
+  public static void visitSegmentNumbers(Disk disk, long endNumber, LongConsumer visitor) {
+    disk.visitNames(
+        name -> {
+          long number = parseSegmentNumber(name);
+          if (number >= 0 && number < endNumber) {
+            visitor.accept(number);
+          }
+        });
+  }
+
+  /** Returns the numbers of the segments in {@code [firstNumber, endNumber)}, ascending. */
+  public static long[] listSegmentNumbers(Disk disk, long firstNumber, long endNumber) {
+    LongStream.Builder numbers = LongStream.builder();
+    visitSegmentNumbers(
+        disk,
+        endNumber,
+        number -> {
+          if (number >= firstNumber) {
+            numbers.add(number);
+          }
+        });
+    return numbers.build().sorted().toArray();
+  }
+
+  static LongSummaryStatistics summarizeSegmentNumbers(Disk disk, long endNumber) {
+    var numbers = new LongSummaryStatistics();
+    visitSegmentNumbers(disk, endNumber, numbers);
+    return numbers;
+  }
+
+  /** Returns the lowest number from which no segment is missing below {@code endNumber}. */
+  public static long findRunStart(Disk disk, long endNumber) {
+    LongSummaryStatistics numbers = summarizeSegmentNumbers(disk, endNumber);
+    if (numbers.getCount() == endNumber - numbers.getMin()) {
+      return numbers.getMin();
+    }
     long number = endNumber;
-    while (Arrays.binarySearch(numbers, number - 1) >= 0) {
+    while (number > 0 && disk.hasFile(getSegmentName(number - 1))) {
       number--;
     }
     return number;

@@ -1,7 +1,6 @@
 package org.bilbrook.server.log.storage;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,15 +110,13 @@ public final class Snapshot {
   /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
   void deleteStaleSegments(Disk disk, Runnable progressListener) {
     if (firstStaleSegmentNumber < segmentNumber) {
-      List<String> names;
+      long[] numbers;
       synchronized (disk) { // Waits for a segment that SegmentAllocator is publishing.
-        names = disk.listNames();
+        numbers = LogFiles.listSegmentNumbers(disk, firstStaleSegmentNumber, segmentNumber);
       }
-      for (long number : LogFiles.selectSegmentNumbers(names)) {
-        if (number >= firstStaleSegmentNumber && number < segmentNumber) {
-          disk.deleteFile(LogFiles.getSegmentName(number));
-          progressListener.run();
-        }
+      for (long number : numbers) {
+        disk.deleteFile(LogFiles.getSegmentName(number));
+        progressListener.run();
       }
       withFirstStaleSegmentNumber(segmentNumber).storeAsInstalled(disk);
     }

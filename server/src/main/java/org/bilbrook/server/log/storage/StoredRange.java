@@ -33,7 +33,7 @@ public final class StoredRange implements SegmentReader.Range {
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
             ? snapshot.getSegmentNumber()
-            : findRunStart(disk, snapshot.getSegmentNumber());
+            : LogFiles.findRunStart(disk, snapshot.getSegmentNumber());
     return new StoredRange(
         last.logId(), firstNumber * segmentLength, last.endPosition() == 0 ? -1 : last.position());
   }
@@ -74,34 +74,8 @@ public final class StoredRange implements SegmentReader.Range {
     return latest.orElse(Snapshot.INITIAL);
   }
 
-  /** Returns the lowest number from which no segment is missing below {@code endNumber}. */
-  private static long findRunStart(Disk disk, long endNumber) {
-    LongSummaryStatistics numbers = summarizeSegmentNumbers(disk, endNumber);
-    if (numbers.getCount() == endNumber - numbers.getMin()) {
-      return numbers.getMin();
-    }
-    long number = endNumber;
-    while (number > 0 && disk.hasFile(LogFiles.getSegmentName(number - 1))) {
-      number--;
-    }
-    return number;
-  }
-
-  /** Keeps no list, since a day at the peak rate has over 200,000 segments. */
-  private static LongSummaryStatistics summarizeSegmentNumbers(Disk disk, long endNumber) {
-    var numbers = new LongSummaryStatistics();
-    disk.visitNames(
-        name -> {
-          long number = LogFiles.parseSegmentNumber(name);
-          if (number >= 0 && number < endNumber) {
-            numbers.accept(number);
-          }
-        });
-    return numbers;
-  }
-
   private static StoredRange loadExport(Disk disk, int segmentLength) {
-    LongSummaryStatistics numbers = summarizeSegmentNumbers(disk, Long.MAX_VALUE);
+    LongSummaryStatistics numbers = LogFiles.summarizeSegmentNumbers(disk, Long.MAX_VALUE);
     if (numbers.getCount() == 0) {
       throw new IllegalArgumentException(disk + " holds no log");
     }
@@ -116,6 +90,6 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(), findRunStart(disk, lastNumber) * segmentLength, last.getPosition());
+        last.getLogId(), LogFiles.findRunStart(disk, lastNumber) * segmentLength, last.getPosition());
   }
 }

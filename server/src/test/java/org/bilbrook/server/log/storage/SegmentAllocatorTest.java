@@ -18,7 +18,7 @@ class SegmentAllocatorTest {
   void preparesTheCurrentSegmentAndTwoMore() {
     runAllocator();
 
-    assertArrayEquals(new long[] {0, 1, 2}, LogFiles.selectSegmentNumbers(disk.listNames()));
+    assertArrayEquals(new long[] {0, 1, 2}, LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE));
   }
 
   @Test
@@ -34,7 +34,7 @@ class SegmentAllocatorTest {
 
     runAllocator();
 
-    assertArrayEquals(new long[] {1, 2, 3}, LogFiles.selectSegmentNumbers(disk.listNames()));
+    assertArrayEquals(new long[] {1, 2, 3}, LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE));
   }
 
   private void runAllocator() {

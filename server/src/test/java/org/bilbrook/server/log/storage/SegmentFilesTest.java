@@ -98,9 +98,11 @@ class SegmentFilesTest {
 
     assertFalse(disk.renameIfAbsent("source", "target"));
     assertTrue(disk.renameIfAbsent("source", "other"));
+    var names = new ArrayList<String>();
+    disk.visitNames(names::add);
     assertEquals(
         List.of(LogFiles.getSegmentName(0), "metadata", "other", "target"),
-        disk.listNames().stream().sorted().toList());
+        names.stream().sorted().toList());
     assertEquals(2, disk.readAll("target")[0]);
   }
 
