@@ -90,6 +90,8 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(), LogFiles.findRunStart(disk, lastNumber) * segmentLength, last.getPosition());
+        last.getLogId(),
+        LogFiles.findRunStart(disk, lastNumber) * segmentLength,
+        last.getPosition());
   }
 }
