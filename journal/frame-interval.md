@@ -100,6 +100,21 @@ all work on outcomes. With four workers it believed that it was at its 70% targe
 cycles' time had work. A frame with its share of replies and outcomes costs 12 to 15 µs, not 9. Both are
 now counted, and the target is 65%.
 
+## A higher frame rate did not shorten the window
+
+With pinned threads, five workers and `peak.toml` for 10 s, one run each. The stolen time is that of the
+whole run, and shows how unequal the runs were.
+
+| Limit for a worker | Stolen, s | Frames a second | Window p50 / p99, ms |
+|---|---|---|---|
+| **60,000** | 6.4 | 286,000 | 2.7 / 4.5 |
+| **60,000** | 0.2 | 314,000 | 2.2 / 2.7 |
+| 90,000 | 9.8 | 329,000 | 3.2 / 4.8 |
+| 90,000, stretched while 2% of frames leave a quarter interval late | 2.7 | 328,000 | 2.9 / 3.9 |
+
+Only the slowest worker's interval counts. The faster ones spent their headroom on frames that closed no
+slot sooner, and in the third row saturated a gateway thread with them.
+
 ## Congested paths
 
 Between separate machines, 100 gateways at a 1 ms interval saturated the tunnel between two hosts, while
