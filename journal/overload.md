@@ -41,3 +41,28 @@ fragment is waiting.
 - A refusal must be logged too, and its run takes 56 bytes. Refusals for overload are therefore
   counted, and become one run for each gateway every 10 ms, or when the buffer has room again. The ingress keeps reading, so watermarks,
   probes and liveness continue. Only publishers, which are never refused, get backpressure.
+
+## A tenfold surge
+
+`scenarios/overload.toml` offers 20 million orders a second for 2 s, seven to nine times what the
+service took in these runs. One run for each rule on 32 cores:
+
+| Rule | Longest wait for an acknowledgement | Backlog gone after the surge | Result |
+|---|---|---|---|
+| Age only | 11 s | Never; the harness stalled with 34 million orders outstanding | Void, 96.7% submitted |
+| Age, or backlog over resolution rate | 1.6 s | In the third second | Void, 98.5% submitted |
+| The same, and a frame's excess is carried over | 0.96 s | In the first second | Exit 0, 99.1% submitted |
+
+The leader's merge and the checker also became faster between the first two runs.
+
+- **The age responds too late.** By the time it reaches 250 ms, a tenfold surge has queued 2.5 s of
+  work. The backlog's length divided by the recent resolution rate shows that at once. In
+  `boundsDelayAtTenTimesTheSustainableLoad` it took the light gateway's worst latency from 2,690 to
+  701 ms, and its refusals from 597 to 0.
+- **The limit leaked.** A gateway's first frame in each period was always admitted, and under a
+  backlog that frame holds the whole period's orders. So 600 gateways got 4 to 6 million orders a
+  second through at any share. One heavy gateway, as in the earlier tests, cannot show that. In
+  `boundsDelayWhenManyGatewaysOverloadTheService` the latency was 2,760 ms with the leak.
+- Orders go unsubmitted when the busiest gateway's 128 MiB buffer fills, after about 1 s at its 2.9
+  million orders a second. To leave more margin, the estimate's share now falls with the sixth power
+  instead of the third. That was not measured at this rate.

@@ -10,6 +10,20 @@ and was started again. Other jobs kept the load average between 40 and 70, so th
 | 1M orders/s, the same | All nine nodes were ready again in 2.0 to 4.7 s. Each ingress restart refused 110,000 to 480,000 orders while its gateways moved. The checker was stopped before its verdict |
 | 2M orders/s, leader last, before the transport's fix | No violation and no unresolved order in 66 million, but 38% refused. The load ended before the last relay and the leader were restarted |
 
-A rolling restart at peak is therefore not yet shown in full, and it is not free: an ingress does not hand its gateways
-over before it stops. `OperationsTest` restarts every node under a light load and compares all acknowledgements with
-the feed.
+None of these was clean, because an ingress did not hand its gateways over before it stopped.
+
+## With handovers
+
+On SIGTERM a leader now transfers the leadership, and an ingress drains; see journal/gateway-handover.md.
+`scenarios/rolling-restart.toml` now sends SIGTERM, where it used to send SIGKILL. One run at 2 million orders a second,
+with nothing else on the machine, so it is not comparable with the runs above:
+
+| Node stopped | Follower | Follower | Leader | Ingress | Relay |
+|---|---|---|---|---|---|
+| Outage, ms | 56 | 43 | 89 | 77 | 24 |
+
+No promise was broken. 5 of 80 million orders were refused, all from one late frame of a gateway that had not moved. For
+two seconds, while the last gateways returned to the ingress and the relay's JVM started, p99 was 145 to 188 ms. Which of
+the two caused that is not known.
+
+`OperationsTest` restarts every node under a light load and compares all acknowledgements with the feed.
