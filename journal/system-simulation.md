@@ -65,12 +65,21 @@ their median defines market time, so this fault is limited to 2 ms. The service 
 a majority of wrong replica clocks at a restart.
 
 With all five fixes, 12,060 seeds passed and none failed. A seed costs about 0.38 s of CPU. 200 seeds
-took 68 s on two cores of a busy machine, so the default is 120.
+took 68 s on two cores of a busy machine, so the default was 120. 
 
 A later seed stopped a participant with `BEYOND_END` at a valid position again. A relay waited 250 ms
 before that answer, which outlasts the 200 ms for which it trusts its last heartbeat. But a root relay
 keeps sending heartbeats for its own 200 ms after losing the leader, so each level adds to the age of
 a watermark that counts as current. The wait is now 750 ms, for three levels.
+
+A later search, with ingress drains and a changed release path, failed 11 of 4,000 seeds; in each, refusals or late
+deliveries never ended. The reports that were read had root relays, 400 µs cycles and all participants on one relay
+worker, and the one seed that was traced had only late deliveries. A key waited for its ciphertext round, which took one
+duty cycle for each subscriber, while the leader's schedule counted only the time in the sends. The round of a due key now
+ends in one cycle (`finishesCiphertextRoundOfDueKeyInOneDutyCycle`). After that, 2,000 seeds passed.
+
+At 0.3% of the seeds, 120 would miss such a bug two times in three, so the default is now 300. With the planted bugs,
+that takes 63 to 75 s on 8 cores.
 
 ## Planted bugs
 

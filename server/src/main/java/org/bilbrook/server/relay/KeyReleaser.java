@@ -116,7 +116,7 @@ final class KeyReleaser {
     }
     if (!isPlanned) {
       if (!isReady(key, nowNs)) {
-        return fanout.sendNext();
+        return sendCiphertext(key, nowNs);
       }
       measurements.recordReadiness(key, nowNs);
       plan.preparePlan(key, sessions);
@@ -138,6 +138,20 @@ final class KeyReleaser {
     return fanout.getLastSentId() >= key.ciphertextId
         || (fanout.getLastQueuedId() < key.ciphertextId
             && nowNs > key.releaseTimeNs + settings.spreadTargetNs());
+  }
+
+  /** Finishes the round of a due key at once: a starved thread has too few duty cycles for it. */
+  private int sendCiphertext(PendingKey key, long nowNs) {
+    int workCount = fanout.sendNext();
+    while (nowNs >= key.releaseTimeNs && isCiphertextUnsent(key) && fanout.sendNext() > 0) {
+      workCount++;
+    }
+    return workCount;
+  }
+
+  private boolean isCiphertextUnsent(PendingKey key) {
+    return fanout.getLastSentId() < key.ciphertextId
+        && fanout.getLastQueuedId() >= key.ciphertextId;
   }
 
   private int sendDueKeys(PendingKey key, long startNs) {

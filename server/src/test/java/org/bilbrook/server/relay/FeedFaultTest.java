@@ -61,6 +61,26 @@ class FeedFaultTest {
     tree.assertPromisesHold();
   }
 
+  /** At one subscriber for each duty cycle, a round of 20 would outlast the spread target. */
+  @Test
+  void finishesCiphertextRoundOfDueKeyInOneDutyCycle() throws IOException {
+    startTree(1, LocalTopology.createDefault(), 40);
+    tree.simulation.setTickNs(1);
+
+    for (int cycle = 0; cycle < 4000; cycle++) {
+      if (cycle % 20 == 0 && cycle < 3900) {
+        tree.commitBatch(tree.proposeBatch());
+      }
+      tree.simulation.runStep();
+      tree.simulation.advanceTime(200_000);
+    }
+
+    tree.simulation.setTickNs(100_000);
+    tree.assertPromisesHold();
+    long settledBatchNumber = tree.log.getLastBatchNumber() - 100;
+    tree.participants.forEach(it -> assertEquals(0, it.countLateAfter(settledBatchNumber)));
+  }
+
   @Test
   void replaysBatchThatDeadLeaderLeftWithoutKey() throws IOException {
     startDefaultTree();
