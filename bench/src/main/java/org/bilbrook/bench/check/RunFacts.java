@@ -12,7 +12,6 @@ import java.util.List;
  * @param measurementEndNs end of the load
  * @param gateways indexed by gateway identifier
  * @param participants indexed by participant index
- * @param raceSpreadNs width of a race's span of true times; 0 means exact ties
  * @param spreadTargetNs the service's {@code spread_target}
  * @param marketTimeOffsetNs market time minus true time; 0 on one machine
  * @param timeUncertaintyNs largest error of a comparison of times from two machines; 0 on one
@@ -25,7 +24,6 @@ public record RunFacts(
     List<Gateway> gateways,
     List<Participant> participants,
     List<Fault> faults,
-    long raceSpreadNs,
     long spreadTargetNs,
     long marketTimeOffsetNs,
     long timeUncertaintyNs) {

@@ -15,7 +15,6 @@ public record ClientStatus(
     String nodeName,
     boolean isReady,
     boolean isScheduleComplete,
-    long submittedCount,
     long acknowledgedCount,
     long refusedCount,
     long outstandingCount,

@@ -40,7 +40,6 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
   private boolean hasHadFault;
   private boolean isFlagged;
   private long orderIndex;
-  private long submittedCount;
   private long acknowledgedCount;
   private long refusedCount;
   private long lastSequence;
@@ -113,7 +112,6 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
         client == null ? "" : client.getIngressName(),
         client != null && client.getState() == GatewayState.LOGGED_ON,
         schedule.getTimeNs() == GatewaySchedule.END,
-        submittedCount,
         acknowledgedCount,
         refusedCount,
         client == null ? 0 : client.getOutstandingCount(),
@@ -246,7 +244,6 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
         target.onNotSubmitted(gatewayId, nextArrivalNs);
         continue;
       }
-      submittedCount++;
       target.onSubmitted(
           gatewayId,
           gatewaySequence,

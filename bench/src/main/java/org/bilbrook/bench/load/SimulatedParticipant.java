@@ -89,7 +89,6 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
         0,
         0,
         0,
-        0,
         Math.max(0, nextSequence - 1));
   }
 

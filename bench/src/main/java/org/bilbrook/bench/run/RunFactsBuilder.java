@@ -50,7 +50,6 @@ public final class RunFactsBuilder {
             .mapToObj(this::describeParticipant)
             .toList(),
         faultPlan.entries().stream().map(this::describeFault).toList(),
-        scenario.load().races().spreadNs(),
         spreadTargetNs,
         marketTimeOffsetNs,
         timeUncertaintyNs);

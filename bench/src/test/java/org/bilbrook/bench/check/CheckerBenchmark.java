@@ -65,7 +65,6 @@ public final class CheckerBenchmark {
             Collections.nCopies(lastGatewaySequences.length, History.HEALTHY_GATEWAY),
             Collections.nCopies(participantCount, new RunFacts.Participant(true, List.of())),
             List.of(),
-            0,
             2 * MS,
             0,
             0);

@@ -146,7 +146,6 @@ final class History {
         gateways,
         participants,
         faults,
-        15 * US,
         2 * MS,
         0,
         timeUncertaintyNs);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -37,6 +38,7 @@ class ThreadPinnerTest {
 
   @Test
   void separatesBusyThreadFromOthersAndRestoresAffinity(@TempDir Path directory) throws Exception {
+    assumeTrue(Files.exists(Path.of("/proc/thread-self/schedstat")), "needs scheduler statistics");
     int ownId = LinuxThreads.getCurrentThreadId();
     BitSet allCpus = LinuxThreads.getAffinity(ownId);
     assumeTrue(allCpus.cardinality() >= 2, "needs two CPUs");
