@@ -47,10 +47,38 @@ pool after an outage, and nothing is copied to grow.
 The probability thread takes 80 to 120 ns an order at 2M/s when every entry changes four times a
 second, and 300 ns with 2,000 gateways.
 
-## Limit
+## The limit of one thread
 
 The join is one thread. In `peak.toml` on a busy 32-vCPU machine it took 94% and 97% of a core with the
 last two versions, so it sustains little more than 2 million orders a second there, and 2.4 to 5
 million in the benchmark above. Beyond that the queues absorb about 45 million orders, and then the
 load threads block. Going further needs the ledgers sharded by gateway thread, with a merge for the
 checks that need sequence order.
+
+## Shards
+
+At 5 million orders a second offered, the join thread was saturated while the service acknowledged 2.1
+million. Matching a record with its ledger entry alone took 120 ns. The join now runs on four threads,
+by gateway. The feed thread collects delivered batches into a window, the shards join it, and meanwhile
+the feed thread runs the checks that need the total order on the previous window. No check changed.
+
+The figures are CPU time from `perf`, in `high-rate.toml` on 32 virtual cores, one run each. Sampling
+itself slows this machine by up to a third, and the runs differ in their backlog.
+
+| Version | Acknowledged, M/s | Shards, ns an order | Feed thread, ns an order |
+|---|---|---|---|
+| Shards read and write shared arrays at random; any pool thread takes any shard | about 3.2 | 760 | 240 |
+| One thread a shard, which copies its part of the window in and out | about 2.6 | 670 | 250 |
+| Windows of 8,192 orders instead of 32,768, and a prefetching pass | 3.8 | 530 | 200 |
+
+**Wrong guess.** Four threads were expected to share the 290 to 450 ns of one. The total doubled instead. On this
+machine a dependent load takes 8 to 25 ns over 512 KB, 100 to 150 ns over 4 MB and about 210 ns over
+32 MB, so nothing survives in a shared cache, and a random read of what another thread wrote costs as
+much as the rest of the join. Hence only sequential streams cross threads. Aligning all objects to 64
+bytes, against false sharing, was in the last run too; it showed nothing certain and was dropped.
+
+Calibration evaluates a fixed 250,000 pairs a second, which took 0.2 to 0.5 cores of the feed thread, so
+it moved to the background.
+
+The checker now follows about 4.5 million orders a second and takes three to four cores for it. Above
+that it falls behind into its queues and finishes after the run.

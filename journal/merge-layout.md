@@ -40,3 +40,46 @@ until a profile showed the transport's copy.
 **The batch interval** also fed the backlog. It was 1.5 times the relays' whole cost per batch, bytes
 included: T = 1.5 (f + uT) diverges as the relays' utilization u nears two thirds. It now covers only
 the cost per message, and the leader ignores it while it has a backlog.
+
+## Beyond the peak rate
+
+**Problem.** Offered 5 million orders a second in `high-rate.toml`, the leader acknowledged 2.1 million,
+and its merge took 200 ns an order. Its profile was flat and made of cache misses: the machine has no
+usable shared cache ([checker](checker.md) has the latencies), and the orders that wait for their slot
+alone exceed a core's own.
+
+`MergeBenchmark` (in the test sources) times the merge alone at 6 million orders a second. The system
+column is the highest rate acknowledged for a second under a backlog. Each is one run, the thread counts
+and other parts changed between the rows, and `perf` ran for two seconds of each.
+
+| Step | `writeBatch` alone, ns an order | System, M/s |
+|---|---|---|
+| Before | 87 to 89 | 2.1 to 2.3 |
+| 1. Three passes instead of queue, run and record for each order | 81 to 83 | |
+| 2. Fixed-length copies of short payloads; a byte table of margins | 66 to 67 | 3.1 |
+| 3. Runs read in arrival order; no byte count unless payloads are long | 67 | 3.6 |
+| 4. Prefetching loads; lookahead 3 ms instead of 8; 8 entries in flight instead of 4 | | 4.4 |
+| 5. Fewer outcomes filed by gateway; the sort on a helper thread | | 5.4 to 6.3 |
+
+**2.** `Unsafe.copyMemory` for 24 to 40 bytes was the largest single item; 48 bytes through a
+`VarHandle` took a third of the time. The margins of 600 gateways are 1.4 MB of `int`s. One byte a pair, in
+units of 8 ns, decides all gaps but those in the last unit.
+
+**4.** A record's position depends on its predecessor's length, so parsing waits for one cache line at a
+time. Loading the lines of 32 runs first lets the misses overlap.
+
+**5.** Outcomes left the shared queue after 512 KB, which at these rates is before their confirmations
+arrive, so nearly every block was filed by gateway. A section now stays until 31 of 32 blocks are
+confirmed. Waiting only for half of them gained nothing. The sort needs only keys, and reading the records
+needs only each gateway's count, so batches of 4,096 orders or more do both at once. The helper sleeps
+between batches, and the leader sorts by itself if the helper has not started.
+
+**What did not help.** Batches of 4,096 orders with 1 ms of lookahead, to fit the cache: 160 ns an order
+as before, and 2.2 to 2.7 million a second. Huge pages with the serial collector: 74 to 88 ns against 81 to
+83. Polling neighbours were suspected of sharing the core, but 30 spinning threads slowed a C loop no
+more than its own variation. `perf record -a` at 499 Hz lowered the leader's rate from 5.0 to 3.5
+million a second, so the early profiles overstated every cost.
+
+**What remains.** About a fifth of the thread is bulk copies, decryption and checksums, and a tenth waits
+for the helper. Ten million a second would need the sockets on a second thread, and 1.6 GB/s for three
+replicas, which is about all that one virtual disk takes.

@@ -96,3 +96,35 @@ the snapshot is stored. The file is now written and then forced once. One run ea
 |---|---|---|---|
 | `DSYNC` | 0 to 1.6 million | 6.5 s | 325 ms |
 | One `force` | 1.1 to 2.0 million | 0.24 s | 58 ms |
+
+## The commit's tail at the peak rate
+
+Commit p99 was 4 to 6 ms. A block trace showed the virtual disk to serve one request at a time, with zero
+filling in bursts ahead of the writers' requests, and an inode write in 37% of the synchronous writes. So the
+floor is not the bare write. The C program above, 52 KiB every 0.5 ms from each of three writers, two runs:
+
+| File | p50 | p99 |
+|---|---|---|
+| Filled before the run | 460, 470 | 1697, 1076 |
+| Filled evenly in 256 KiB steps | 637, 524 | 2655, 1841 |
+| Filled evenly in 64 KiB steps | 777, 699 | 2306, 2643 |
+| `fallocate` | 919, 540 | 2333, 2408 |
+| `fallocate`, 156 KiB (6 million orders a second) | 2050, 1847 | 5130, 5093 |
+
+Then `peak.toml`, 4 s, one run each, with timestamps inside the three replicas. Microseconds, p50 / p99:
+
+| | One write | A write that starts a segment, p50 | Append to applied |
+|---|---|---|---|
+| Before (host steal 1.3%) | 557 / 3861 | 3509 | 1271 / 6309 |
+| No directory sync when a prepared segment starts; no filling (0.1%) | 555 / 2362 | 2415 | 1083 / 3829 |
+| The same, but filling at the log's own pace (0.3%) | 432 / 2378 | 2038 | 843 / 3816 |
+| With [pinning](cpu-pinning.md), consensus threads included (0.1%) | 348 / 1247 | 988 | 631 / 2128 |
+| The same, but followers block instead of polling (0.1%) | 349 / 1389 | 1005 | 715 / 2476 |
+
+With pinning that left out the consensus threads, commit p99 was 4.4 ms: three polling threads shared the
+unclaimed CPUs with the writers. Blocking followers save 1.3 cores, and were not kept.
+
+The commit is now at this disk's floor for three replicas. Waking the writer takes 26 µs (p99 174), and
+reaching a follower 74 µs (p99 181). Not tried: flushing the device through another, clean file to avoid
+the inode write, because it is durable only on some file systems; and reusing snapshot files, whose deletion
+costs a discard of about 1 ms on this mount.
