@@ -36,7 +36,7 @@ final class FeedWindow {
   static final int MAX_ORDER_COUNT = Limits.MAX_BATCH_RECORD_COUNT;
 
   /** A shard's part of a larger window would not stay in its processor's cache. */
-  private static final int TARGET_ORDER_COUNT = 8192;
+  private static final int TARGET_ORDER_COUNT = 12 * 1024;
 
   private static final int ORDERS_PER_PREFETCH = 128;
   private static final int MAX_BATCH_COUNT = 256;

@@ -1,5 +1,6 @@
 package org.bilbrook.bench.check;
 
+import org.bilbrook.protocol.Limits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * that do not depend on the total order. Shards run in parallel; see journal/checker.md.
  */
 final class JoinShard {
-  static final int SHARD_COUNT = 4;
+  static final int SHARD_COUNT = 6;
 
+  private static final byte[] SHARD_INDEXES = assignShards();
   private static final int MAX_EVENTS_PER_DRAIN = 16 * 1024;
   private static final int GROUPS_PER_PREFETCH = 32;
 
@@ -67,10 +69,23 @@ final class JoinShard {
     clocks = new ClockStatistics(facts);
   }
 
-  /** Lower identifiers are busier, so shards are assigned in ascending and descending turns. */
   static int getShardIndex(int gatewayId) {
-    int position = gatewayId & (2 * SHARD_COUNT - 1);
-    return Math.min(position, 2 * SHARD_COUNT - 1 - position);
+    return SHARD_INDEXES[Math.min(gatewayId, SHARD_INDEXES.length - 1)];
+  }
+
+  /** An identifier is a rank, so each goes to the shard with the least load under Zipf's law. */
+  private static byte[] assignShards() {
+    byte[] shardIndexes = new byte[Limits.MAX_GATEWAY_COUNT];
+    double[] loads = new double[SHARD_COUNT];
+    for (int gatewayId = 0; gatewayId < shardIndexes.length; gatewayId++) {
+      int leastIndex = 0;
+      for (int index = 1; index < SHARD_COUNT; index++) {
+        leastIndex = loads[index] < loads[leastIndex] ? index : leastIndex;
+      }
+      shardIndexes[gatewayId] = (byte) leastIndex;
+      loads[leastIndex] += 1.0 / (gatewayId + 1);
+    }
+    return shardIndexes;
   }
 
   /** Thread-safe. */
