@@ -58,8 +58,8 @@ checks that need sequence order.
 ## Shards
 
 At 5 million orders a second offered, the join thread was saturated while the service acknowledged 2.1
-million. Matching a record with its ledger entry alone took 120 ns. The join now runs on four threads,
-by gateway. The feed thread collects delivered batches into a window, the shards join it, and meanwhile
+million. Matching a record with its ledger entry alone took 120 ns. The join now runs on several threads,
+by gateway; four in the runs of this table. The feed thread collects delivered batches into a window, the shards join it, and meanwhile
 the feed thread runs the checks that need the total order on the previous window. No check changed.
 
 The figures are CPU time from `perf`, in `high-rate.toml` on 32 virtual cores, one run each. Sampling
@@ -80,5 +80,8 @@ bytes, against false sharing, was in the last run too; it showed nothing certain
 Calibration evaluates a fixed 250,000 pairs a second, which took 0.2 to 0.5 cores of the feed thread, so
 it moved to the background.
 
-The checker now follows about 4.5 million orders a second and takes three to four cores for it. Above
-that it falls behind into its queues and finishes after the run.
+With four shards, the busiest had a third of the orders. At 5 million a second the checker fell behind in
+both of two runs, until a full queue blocked a gateway thread for 4 to 6 s. Six shards, balanced by Zipf's
+law, with queues twice as long, followed that rate in the next run. The benchmark leaves the checker up
+to four further cores above the peak rate: with 15 threads of order entry instead of 10, commit p99 was
+11 ms instead of 4.7 (one run each).

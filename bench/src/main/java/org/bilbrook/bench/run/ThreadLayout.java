@@ -24,6 +24,11 @@ public record ThreadLayout(
    */
   private static final int SMALL_HOST_CORE_COUNT = 12;
 
+  // The fixed threads check this rate, and a higher one takes further cores.
+  private static final double FIXED_CHECKER_ORDERS_PER_SECOND = 2e6;
+  private static final double CHECKER_ORDERS_PER_SECOND_PER_CORE = 5e5;
+  private static final int MAX_EXTRA_CHECKER_CORE_COUNT = 4;
+
   private static final int MAX_THREAD_COUNT = 1024;
   private static final int MIN_NODE_COUNT = 2;
   private static final double MAX_UTILIZATION = 0.75;
@@ -67,7 +72,7 @@ public record ThreadLayout(
             * scenario.load().getFeedBytesPerSecond()
             / FEED_BYTES_PER_SECOND_PER_THREAD;
     int availableCount =
-        coreCount - FIXED_THREAD_COUNT - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
+        coreCount - FIXED_THREAD_COUNT - countExtraCheckerCores(scenario.load()) - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
     // Rounding up three tiers takes about this many further cores.
     int roundingCount = 2;
     double threadsPerCore =
@@ -97,6 +102,12 @@ public record ThreadLayout(
       }
     }
     return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, pairCount);
+  }
+
+  /** The checker sleeps and wakes, so it runs on the cores that no polling thread has. */
+  private static int countExtraCheckerCores(Scenario.Load load) {
+    double extraRate = load.ordersPerSecond() - FIXED_CHECKER_ORDERS_PER_SECOND;
+    return Math.clamp((long) (extraRate / CHECKER_ORDERS_PER_SECOND_PER_CORE), 0, MAX_EXTRA_CHECKER_CORE_COUNT);
   }
 
   private static double estimateIngressCores(Workload workload) {
