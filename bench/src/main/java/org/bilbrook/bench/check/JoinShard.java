@@ -1,6 +1,5 @@
 package org.bilbrook.bench.check;
 
-import org.bilbrook.protocol.Limits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.Limits;
 
 /**
  * Joins the feed's orders of some gateways with those gateways' events, and records the figures

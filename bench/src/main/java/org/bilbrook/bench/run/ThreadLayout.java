@@ -72,7 +72,10 @@ public record ThreadLayout(
             * scenario.load().getFeedBytesPerSecond()
             / FEED_BYTES_PER_SECOND_PER_THREAD;
     int availableCount =
-        coreCount - FIXED_THREAD_COUNT - countExtraCheckerCores(scenario.load()) - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
+        coreCount
+            - FIXED_THREAD_COUNT
+            - countExtraCheckerCores(scenario.load())
+            - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
     // Rounding up three tiers takes about this many further cores.
     int roundingCount = 2;
     double threadsPerCore =
@@ -107,7 +110,8 @@ public record ThreadLayout(
   /** The checker sleeps and wakes, so it runs on the cores that no polling thread has. */
   private static int countExtraCheckerCores(Scenario.Load load) {
     double extraRate = load.ordersPerSecond() - FIXED_CHECKER_ORDERS_PER_SECOND;
-    return Math.clamp((long) (extraRate / CHECKER_ORDERS_PER_SECOND_PER_CORE), 0, MAX_EXTRA_CHECKER_CORE_COUNT);
+    return Math.clamp(
+        (long) (extraRate / CHECKER_ORDERS_PER_SECOND_PER_CORE), 0, MAX_EXTRA_CHECKER_CORE_COUNT);
   }
 
   private static double estimateIngressCores(Workload workload) {
