@@ -22,6 +22,12 @@ final class OffsetEstimator {
   /** The link's deviation errs on the high side, for safety. Published probabilities must not. */
   private static final double TYPICAL_NOISE_SHARE = 0.45;
 
+  /** A node whose market time has at most this bound tracks it too well to move any gateway. */
+  private static final double STEADY_MARKET_BOUND_NS = 100_000;
+
+  /** The share of a wider bound by which the node's market time can move within seconds. */
+  private static final double MARKET_WANDER_SHARE = 0.5;
+
   private static final double WARM_SAMPLE_COUNT = 32;
 
   private static final double MIN_EVEN_PATH_SHARE = 0.8;
@@ -156,10 +162,13 @@ final class OffsetEstimator {
     return errorNs - coldShare * Numbers.clampMagnitude(errorNs, boundNs);
   }
 
-  /** Returns how much of a shift in the followed error may be due to the path or to noise. */
+  /**
+   * Returns how much of a shift in the followed error may be due to the path, noise or this node.
+   */
   double getPathChangeNs() {
     return asymmetry.getPathChangeNs(link.getHalfRoundTripNs())
         + link.getUnsettledNs()
+        + MARKET_WANDER_SHARE * Math.max(0, marketBoundNs - STEADY_MARKET_BOUND_NS)
         + 3 * (link.getDeviationNs() + asymmetry.getBaselineNoiseNs());
   }
 

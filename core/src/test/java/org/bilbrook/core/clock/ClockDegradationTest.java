@@ -128,6 +128,23 @@ class ClockDegradationTest {
     }
   }
 
+  @Test
+  void movementOfUncertainMarketTimeIsNotBlamedOnGateway() {
+    SimulatedGateway gateway = createGateway(1);
+    gateway.nodeBoundNs = 700_000;
+    runWarmUp(gateway);
+    for (int step = 1; step <= 200; step++) {
+      gateway.nodeErrorNs = step * 1_250L;
+      gateway.runUntil(8 + step * 0.01);
+    }
+    gateway.runUntil(14);
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+
+    gateway.offsetUs = timeS -> -500;
+    gateway.runUntil(14 + DETECTION_LIMIT_S);
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+  }
+
   /** The orders just before a step can be handed the times of those just after it. */
   @Test
   void boundCoversAnUndeclaredStepFromItsFirstFrame() {
