@@ -85,6 +85,12 @@ phases, so all their frames came in one burst of 3 ms. That saturated the worker
 in which no overdue frame could reveal a stall. A unit test failed for the same reason; it had passed by
 luck before. The two changes of the second row were not measured apart.
 
+`quiet.toml` then showed two flaws, with a window of 12 to 15 ms at p50. In a market of 300 orders a
+second one order was 1/150 of a worker's, so dozens of gateways were periodic. And when the one load thread
+saturated, the interval grew beyond 7 ms, where idle frames no longer halved the cost: all gateways became
+periodic, and the thread stayed saturated. A busy gateway now needs 8 orders a second, and the saving is
+judged on the frames that orders cause.
+
 ## Replies in bursts
 
 A reply used to follow the fourth frame after the last outcomes. Outcomes arrive for all sessions at

@@ -107,8 +107,10 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     /** Any other order lets a busy thread delay some client by a whole pass over the others. */
     private int findEarliestIndex() {
       int earliestIndex = 0;
+      long earliestNs = dueTimesNs[0];
       for (int index = 1; index < dueTimesNs.length; index++) {
-        if (dueTimesNs[index] < dueTimesNs[earliestIndex]) {
+        if (dueTimesNs[index] < earliestNs) {
+          earliestNs = dueTimesNs[index];
           earliestIndex = index;
         }
       }

@@ -17,7 +17,11 @@ public final class ThreadAssignment {
   private static final double FRAME_COST_NS = 13_000;
 
   private static final double ORDER_COST_NS = 90;
-  private static final double IDLE_FRAMES_PER_SECOND = 50;
+
+  /** An idle gateway sends half as many, but each is answered. */
+  private static final double IDLE_FRAMES_PER_SECOND = 100;
+
+  private static final double FRAMES_PER_ARRIVAL = 1.4;
   private static final double MAX_FRAMES_PER_SECOND = 500;
 
   private ThreadAssignment() {}
@@ -27,7 +31,8 @@ public final class ThreadAssignment {
     double arrivalsPerSecond =
         workload.getOrdersPerSecond(gatewayId)
             / workload.getScenario().load().basketOrders().getMean();
-    return Math.min(MAX_FRAMES_PER_SECOND, IDLE_FRAMES_PER_SECOND + 2 * arrivalsPerSecond);
+    return Math.min(
+        MAX_FRAMES_PER_SECOND, IDLE_FRAMES_PER_SECOND + FRAMES_PER_ARRIVAL * arrivalsPerSecond);
   }
 
   /** Estimates the cores that driving one gateway takes. */

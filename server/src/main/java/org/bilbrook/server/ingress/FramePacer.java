@@ -36,11 +36,14 @@ final class FramePacer {
   /** A frame on demand costs this many periodic ones, because it is more often answered. */
   private static final double ON_DEMAND_COST = 1.4;
 
-  /** The most that a gateway on demand may cost, as a share of its periodic frames. */
-  private static final double MAX_ON_DEMAND_SHARE = 0.5;
+  /** The most frames that a gateway's orders may cause on demand, as a share of periodic ones. */
+  private static final double MAX_ORDER_FRAME_SHARE = 0.35;
 
   /** A gateway with this share of the orders is periodic, since its clock matters the most. */
   private static final double BUSY_GATEWAY_SHARE = 1.0 / 150;
+
+  /** In a quiet market a single order has that share, but does not make a gateway busy. */
+  private static final double MIN_BUSY_ARRIVALS_PER_SECOND = 8;
 
   /** Outcomes do not wait for a frame if the replies take at most this share of the budget. */
   private static final double MAX_IMMEDIATE_REPLY_SHARE = 0.05;
@@ -75,7 +78,8 @@ final class FramePacer {
   /** Chooses the shortest interval that fits {@code budget}, and the mode of each session. */
   void updateIntervals(List<SessionPace> paces, FrameBudget budget, long nowNs) {
     double arrivalsPerSecond = updateRates(paces, nowNs);
-    busyArrivalsPerSecond = BUSY_GATEWAY_SHARE * arrivalsPerSecond;
+    busyArrivalsPerSecond =
+        Math.max(MIN_BUSY_ARRIVALS_PER_SECOND, BUSY_GATEWAY_SHARE * arrivalsPerSecond);
     double framesPerSecond = budget.getFramesPerSecond();
     long periodicIntervalNs = (long) (paces.size() * 1e9 / framesPerSecond);
     long intervalNs = Math.max(settings.frameIntervalNs(), periodicIntervalNs);
@@ -192,8 +196,6 @@ final class FramePacer {
       SessionPace pace = paces.get(index);
       pace.arrivalsPerSecond +=
           RATE_SMOOTHING * (pace.arrivalCount / periodSeconds - pace.arrivalsPerSecond);
-      // A gateway without orders for some seconds is never among the busiest.
-      pace.arrivalsPerSecond = pace.arrivalsPerSecond < 0.1 ? 0 : pace.arrivalsPerSecond;
       pace.arrivalCount = 0;
       totalRate += pace.arrivalsPerSecond;
       totalTransitNs += pace.transitNs;
@@ -215,16 +217,22 @@ final class FramePacer {
   }
 
   private boolean isOnDemandAt(SessionPace pace, long intervalNs, long nowNs) {
+    double periodicRate = 1e9 / intervalNs;
     return nowNs - pace.learningEndNs >= 0
         && pace.arrivalsPerSecond <= busyArrivalsPerSecond
-        && estimateOnDemandCost(pace, intervalNs) * intervalNs <= MAX_ON_DEMAND_SHARE * 1e9;
+        && estimateOrderFrameRate(pace, intervalNs) <= MAX_ORDER_FRAME_SHARE * periodicRate
+        && estimateOnDemandCost(pace, intervalNs) < periodicRate;
   }
 
   /** Returns the cost of a gateway on demand, in periodic frames a second. */
   private double estimateOnDemandCost(SessionPace pace, long intervalNs) {
-    double lingerSeconds = (intervalNs - marginNs) / 1e9;
-    double orderFrameRate = pace.arrivalsPerSecond / (1 + pace.arrivalsPerSecond * lingerSeconds);
     // Each frame with orders postpones the next idle frame, so the two rates overlap.
-    return ON_DEMAND_COST * Math.hypot(orderFrameRate, 1e9 / IDLE_FRAME_INTERVAL_NS);
+    return ON_DEMAND_COST
+        * Math.hypot(estimateOrderFrameRate(pace, intervalNs), 1e9 / IDLE_FRAME_INTERVAL_NS);
+  }
+
+  private double estimateOrderFrameRate(SessionPace pace, long intervalNs) {
+    double lingerSeconds = (intervalNs - marginNs) / 1e9;
+    return pace.arrivalsPerSecond / (1 + pace.arrivalsPerSecond * lingerSeconds);
   }
 }

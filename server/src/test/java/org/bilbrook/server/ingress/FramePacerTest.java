@@ -82,6 +82,25 @@ class FramePacerTest {
   }
 
   @Test
+  void keepsGatewayOnDemandAfterSingleOrderInQuietMarket() {
+    settleInterval(1000, 1000, _ -> 0);
+
+    runPeriod(1000, rank -> rank == 0 ? 1 : 0, 0, 0);
+
+    assertTrue(paces.getFirst().isNextOnDemand);
+  }
+
+  @Test
+  void keepsIdleGatewaysOnDemandDuringCongestion() {
+    settleInterval(1000, 1000, _ -> 0);
+
+    IntStream.range(0, 20).forEach(_ -> runPeriod(1000, _ -> 0, 0, PERIOD_NS / 2));
+
+    assertTrue(pacer.getFrameIntervalNs() > 8 * MILLISECOND_NS);
+    assertTrue(paces.getFirst().isNextOnDemand);
+  }
+
+  @Test
   void makesGatewayPeriodicOnBurst() {
     settleInterval(1000, 1000, _ -> 0);
     SessionPace pace = paces.getFirst();
