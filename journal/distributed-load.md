@@ -44,7 +44,7 @@ to its own firms, so no credentials pass between machines either.
 ## A load process that ended before the run
 
 The process test failed once on 32 cores with "the load process has ended early: closed by peer", and nothing else was
-known, because the test printed only the coordinator's output. Seventeen more runs on 8 cores, most of them two or three
+known, because the test printed only the coordinator's output. About twenty more runs on 8 cores, most of them two or three
 at once, all passed. Guesses that reading the code refuted: a lost update when two processes replace tokens at once, a
 batch that carries only a model, and a port in the ephemeral range.
 

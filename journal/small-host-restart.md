@@ -37,10 +37,10 @@ shares the cores among threads, and the rest of the cluster was not idle:
 
 | | Before | After |
 |---|---|---|
-| Full restart | 12.7, 15.8, 23.2 s, and five runs that gave up | 10.6, 14.4 s |
-| `smoke.toml`, wall time | 55, 71 s | 36 s |
-| `smoke.toml`, refused | 0.003%, 0.08% | 0.03% |
-| `smoke.toml`, median latency | 24, 39 ms | 46 ms |
+| Full restart | 12.7, 15.8, 23.2 s, and five runs that gave up | 9.5, 9.8, 10.6, 13.9, 14.4 s |
+| `smoke.toml`, wall time | 55, 71 s | 36, 39, 42 s |
+| `smoke.toml`, refused | 0.003%, 0.08% | 0.03%, 0.03%, 0.08% |
+| `smoke.toml`, median latency | 24, 39 ms | 46, 57, 80 ms |
 
 The later timers cost latency. On a host this slow, the margin to the benchmark's limit is still less than a factor of two.
 
