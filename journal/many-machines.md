@@ -66,14 +66,56 @@ hosts, with 56 participants on each edge, had a spread of 12 / 495 ms (catch-up 
 came before any slow reader. That tail is unexplained. The second and third runs also contain other
 changes of that hour, so a regression is not ruled out.
 
+## Good clocks were flagged
+
+One run flagged 49 good clocks, and others up to 8. Its probes were not kept, so we recorded every
+probe of three small runs. None raised a flag, but they showed that both sides' clocks moved.
+
+| Clock | Movement seen | Change |
+|---|---|---|
+| The harness's true time on a gateway host, which every simulated clock there follows | Under congestion, one host's apparent offset went from +1.7 to -1.8 ms, and up to 1.6 ms from the other hosts'. It was fitted to the fastest whole exchange of each half second, against a reference that was itself being steered | The widest band between each direction's fastest messages, over two minutes, against the coordinator's oscillator |
+| An ingress's market time | Up to 0.5 ms in 2 s, within its bound of 0.4 to 3.4 ms | Half of that bound beyond 100 µs is allowed for before a shift is followed or flagged |
+
+After the first change, three checked runs of 600 gateways had 0, 0 and 2 flags, and the last another 4
+in warm-up; those that we read in the logs lasted a second. After both, three runs had none. That is
+few runs for a rare event, and that the 49 had these causes is an inference. Raising the threshold by
+the whole bound was rejected: on a good network it would put detection beyond 150 µs.
+
+## Deliveries were marked late
+
+The acceptance check saw 88 to 99.7% of deliveries marked late across hosts. Its recorder runs all
+gateways and nine participants on one host, so we added remote participants to the layout and sampled
+each term of the mark; `docs/multi-host.md` has the table. The relay was rarely late. The link was:
+nine feeds and all frames share it, and 100 gateways at the default 1 ms saturated the tunnel, after
+which most orders were refused too. That was before the ingress lengthened the interval under
+congestion, and we have not repeated it. The mark was left as it is. Judging by the middle of the
+bracket would have cut 48% to 20%, but would mark a late delivery on time on any uneven path.
+
+## The second attempt at the full rate
+
+Socket buffers and congestion control were wrong guesses again. With replicas and relays chosen from a
+matrix of all pairs, 2 million a second reached 100 participants with 0.77% refused. For 1,000 the edges
+had to span both groups of hosts, so the rate had to stay under one flow between them.
+
+| Run | Result |
+|---|---|
+| 1 million, 300 participants | Latency 43 / 293 ms, spread 7.5 / 253 ms. The batch interval sat near its 10 ms limit, because the cost that it follows grows with the batch |
+| The same with `max_batch_interval = "2ms"` | The release stage fell from 10.4 to 6.7 ms at p50, but the slowest edge host could not keep up: spread 60 / 797 ms |
+| 1 million, 1,000 participants | 967 were live at 34 s. One edge host had 50% steal time; stopped unchecked |
+| Again | 21% refused, with 25 and 34% steal time on two replicas |
+| Again, on other replicas | A root had 42% steal time and half of the tree fell into replay; about 19% refused from then on; stopped unchecked |
+| 600,000, with 32 entries in flight | Nothing refused after warm-up. Half of the tree fell behind after the leader kill |
+
+The second and third runs with 1,000 also had a new frame pacer, so its share in their refusals is not
+isolated. With 50 hosts, at least one had over 30% steal time in every run, and spread is a maximum
+over all of them.
+
 ## Not done
 
 - Relay workers on one host each fetch their own copy of the feed. Sharing one would allow more workers
   on an edge without more flows, which here decided between spread and rate.
 - Replay does not prefetch or use several replicas at once, so it is limited to one flow.
 - Replay has no lower priority than replication on a replica's link.
-- One run flagged 49 good clocks, and others up to 8. Simulated clocks follow a true time that is
-  itself steered across the network, so we do not know whether the service or the harness was wrong.
 - The fix to the drain has no automated test, which would have to last over 20 s.
-- The fairness gain was 0.00 to 0.07 in every run. We did not investigate whether anything can be
-  learned across paths of 1 to 3 ms with this much jitter.
+- A subtree that falls behind sends its participants to their backup relays and into replay, which
+  loads the replicas and the other relays further. Nothing limits that.
