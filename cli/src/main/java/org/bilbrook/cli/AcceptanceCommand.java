@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.bilbrook.bench.acceptance.FaultKind;
 import org.bilbrook.bench.acceptance.Findings;
 import org.bilbrook.bench.acceptance.LocalFaultRun;
 import org.bilbrook.bench.acceptance.RecordChecker;
@@ -60,6 +63,15 @@ final class AcceptanceCommand {
         description = "Lead of the gateways' time source over this host's clock (default: 0).")
     private long commonOffsetUs;
 
+    @Option(
+        names = "--faults",
+        paramLabel = "KIND",
+        split = ",",
+        description =
+            "Faults to inject, of ${COMPLETION-CANDIDATES} (default: all). record injects only"
+                + " CLIENT and CLOCK.")
+    private @Nullable Set<FaultKind> faultKinds;
+
     RecordOptions createOptions(long spreadTargetUs, boolean isOnClusterHost) {
       return new RecordOptions(
           Objects.requireNonNull(outputDirectory),
@@ -69,7 +81,8 @@ final class AcceptanceCommand {
           gatewayThreadCount,
           Duration.ofNanos(1000 * spreadTargetUs),
           isOnClusterHost,
-          Duration.ofNanos(1000 * commonOffsetUs));
+          Duration.ofNanos(1000 * commonOffsetUs),
+          Objects.requireNonNullElse(faultKinds, EnumSet.allOf(FaultKind.class)));
     }
   }
 

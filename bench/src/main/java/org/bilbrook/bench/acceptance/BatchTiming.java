@@ -7,13 +7,22 @@ final class BatchTiming {
 
   private long minOffsetNs = Long.MIN_VALUE;
   private long maxOffsetNs = Long.MAX_VALUE;
+  private long minOffsetSequence;
+  private long maxOffsetSequence;
   private long firstTrueTimeNs = Long.MAX_VALUE;
   private long lastTrueTimeNs = Long.MIN_VALUE;
   private long firstAcknowledgementNs = Long.MAX_VALUE;
 
-  void addOrder(long trueTimeNs, long correctedTimeNs, long boundNs) {
-    minOffsetNs = Math.max(minOffsetNs, correctedTimeNs - trueTimeNs - boundNs);
-    maxOffsetNs = Math.min(maxOffsetNs, correctedTimeNs - trueTimeNs + boundNs);
+  void addOrder(long sequence, long trueTimeNs, long correctedTimeNs, long boundNs) {
+    long offsetNs = correctedTimeNs - trueTimeNs;
+    if (offsetNs - boundNs > minOffsetNs) {
+      minOffsetNs = offsetNs - boundNs;
+      minOffsetSequence = sequence;
+    }
+    if (offsetNs + boundNs < maxOffsetNs) {
+      maxOffsetNs = offsetNs + boundNs;
+      maxOffsetSequence = sequence;
+    }
     firstTrueTimeNs = Math.min(firstTrueTimeNs, trueTimeNs);
     lastTrueTimeNs = Math.max(lastTrueTimeNs, trueTimeNs);
   }
@@ -34,6 +43,14 @@ final class BatchTiming {
   /** Returns how far the orders' bounds are from admitting one offset; positive is a conflict. */
   long getBoundConflictNs() {
     return getEarliestMarketTimeNs(lastTrueTimeNs) - getLatestMarketTimeNs(lastTrueTimeNs);
+  }
+
+  String describeConflict() {
+    return "sequence "
+        + minOffsetSequence
+        + " (late) and sequence "
+        + maxOffsetSequence
+        + " (early)";
   }
 
   long getEarliestMarketTimeNs(long timeNs) {

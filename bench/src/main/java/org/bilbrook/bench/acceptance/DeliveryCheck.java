@@ -9,12 +9,14 @@ import java.util.Comparator;
 import java.util.List;
 import org.agrona.CloseHelper;
 import org.bilbrook.protocol.BatchView;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every participant's deliveries against the final replay and the release times. */
 final class DeliveryCheck implements Closeable {
   private final long spreadTargetNs;
   private final Findings findings;
   private final List<RowReader> readers = new ArrayList<>();
+  private final List<@Nullable DeliveryRow> nextRows = new ArrayList<>();
 
   DeliveryCheck(Path directory, Manifest manifest, Findings findings) throws IOException {
     spreadTargetNs = manifest.spreadTargetNs();
@@ -22,17 +24,32 @@ final class DeliveryCheck implements Closeable {
     for (int index = 0; index < manifest.participantCount(); index++) {
       readers.add(
           new RowReader(Manifest.getDeliveryFile(directory, index), DeliveryRow.COLUMN_COUNT));
+      nextRows.add(DeliveryRow.readRow(readers.getLast()));
     }
   }
 
-  void checkBatch(BatchView batch, long fingerprint, BatchTiming timing) throws IOException {
+  void checkBatch(BatchView batch, long fingerprint, long probabilityPpb, BatchTiming timing)
+      throws IOException {
     List<DeliveryRow> rows = new ArrayList<>();
     for (int index = 0; index < readers.size(); index++) {
-      DeliveryRow row = DeliveryRow.readRow(readers.get(index));
+      DeliveryRow row = nextRows.get(index);
+      if (row != null
+          && row.isResumed()
+          && row.batchNumber() > batch.getBatchNumber()
+          && batch.getRecordCount() == 0) {
+        // A client resumes at a sequence number, so it may skip a batch that has only a model.
+        continue;
+      }
+      nextRows.set(index, DeliveryRow.readRow(readers.get(index)));
       if (row != null
           && row.batchNumber() == batch.getBatchNumber()
           && row.fingerprint() == fingerprint) {
         rows.add(row);
+        if (Math.abs(row.probabilityPpb() - probabilityPpb) > 1) {
+          findings.reportViolation(
+              Violation.PUBLISHED_PROBABILITY,
+              "expected " + probabilityPpb + " ppb, but got " + row);
+        }
       } else if (row != null || timing.getFirstAcknowledgementNs() != Long.MAX_VALUE) {
         // Participants stop after the last acknowledged record, so they may lack later batches.
         findings.reportViolation(
@@ -51,7 +68,7 @@ final class DeliveryCheck implements Closeable {
 
   void finishCheck() throws IOException {
     for (int index = 0; index < readers.size(); index++) {
-      DeliveryRow row = DeliveryRow.readRow(readers.get(index));
+      DeliveryRow row = nextRows.get(index);
       if (row != null) {
         findings.reportViolation(
             Violation.FEED_DIFFERENCE,

@@ -68,10 +68,12 @@ public record LocalFaultRun(
           "firm add participant --roles participant --output-directory firms --count "
               + participantCount);
       runCommand(directory, "firm add publisher --roles publisher --output-directory firms");
+      List<ClusterNode> replicas = nodes.subList(0, replicaCount);
       new Recorder(options, directory.resolve("firms"))
           .recordRun(
-              new RandomFaults(
-                  nodes.subList(0, replicaCount), nodes.subList(replicaCount, nodes.size())));
+              new RandomFaults(replicas, nodes.subList(replicaCount, nodes.size())),
+              (context, lastSequence) ->
+                  ReplicaAudit.verifyDisks(context, directory, replicas, lastSequence));
     } finally {
       killNodes.run();
     }

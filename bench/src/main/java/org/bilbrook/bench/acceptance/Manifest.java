@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The index of a record directory, and the names of its other files. All recorded times are
@@ -15,6 +16,7 @@ import java.util.List;
  * @param spreadTargetNs the cluster's {@code spread_target}
  * @param referenceGatewayIds the gateways whose declared bounds hold around market time
  * @param gatewayIds the gateways, including the publisher
+ * @param restarts the first logons of gateways' later clients, in the order in which they happened
  * @param faults the injected faults, each starting with its kind
  * @param errors failures of clients and nodes that no fault explains
  */
@@ -26,11 +28,19 @@ record Manifest(
     List<Integer> gatewayIds,
     int publisherId,
     int participantCount,
+    List<Restart> restarts,
+    List<Degradation> degradations,
     List<String> faults,
     List<String> errors) {
-  static final int FORMAT_VERSION = 1;
+  /** A new client of a gateway, and the next gateway sequence number that its logon named. */
+  record Restart(int gatewayId, long firstGatewaySequence) {}
 
-  /** Columns: true time. Row {@code i} is the order with gateway sequence {@code i + 1}. */
+  /** The period of true time in which a gateway's jitter is far above the service's limit. */
+  record Degradation(int gatewayId, long startNs, long endNs) {}
+
+  static final int FORMAT_VERSION = 2;
+
+  /** Columns: true time. The rows are one client's orders, from its first gateway sequence on. */
   static final int ORDER_COLUMN_COUNT = 1;
 
   /** Columns: gateway sequence, sequence number or negated refusal code, declared bound, time. */
@@ -54,12 +64,12 @@ record Manifest(
     }
   }
 
-  static Path getOrderFile(Path directory, int gatewayId) {
-    return directory.resolve("gateway-" + gatewayId + ".orders");
+  static Path getOrderFile(Path directory, int gatewayId, int instanceIndex) {
+    return directory.resolve("gateway-" + gatewayId + "-" + instanceIndex + ".orders");
   }
 
-  static Path getOutcomeFile(Path directory, int gatewayId) {
-    return directory.resolve("gateway-" + gatewayId + ".outcomes");
+  static Path getOutcomeFile(Path directory, int gatewayId, int instanceIndex) {
+    return directory.resolve("gateway-" + gatewayId + "-" + instanceIndex + ".outcomes");
   }
 
   static Path getDeliveryFile(Path directory, int participantIndex) {
@@ -69,6 +79,16 @@ record Manifest(
   /** The file holds the format version (i32), then each batch after its length (i32). */
   static Path getReplayFile(Path directory) {
     return directory.resolve("replay.batches");
+  }
+
+  /** Returns the first gateway sequence number of each of the gateway's clients. */
+  long[] listFirstSequences(int gatewayId) {
+    return LongStream.concat(
+            LongStream.of(1),
+            restarts.stream()
+                .filter(restart -> restart.gatewayId() == gatewayId)
+                .mapToLong(Restart::firstGatewaySequence))
+        .toArray();
   }
 
   void writeManifest(Path directory) throws IOException {

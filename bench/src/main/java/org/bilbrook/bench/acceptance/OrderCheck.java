@@ -6,9 +6,13 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.Model;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every record of the feed against what its gateway submitted and was told. */
@@ -16,6 +20,8 @@ final class OrderCheck implements Closeable {
   private final Manifest manifest;
   private final Findings findings;
   private final @Nullable GatewayCursor[] cursors = new GatewayCursor[Character.MAX_VALUE + 1];
+  private final @Nullable ClockFlagCheck[] clockChecks = new ClockFlagCheck[cursors.length];
+  private final Map<Long, Long> orderCountsBySecond = new TreeMap<>();
   private final BitSet referenceGatewayIds = new BitSet();
   private final byte[] expectedPayload = new byte[Payloads.MAX_LENGTH];
   private final UnsafeBuffer expectedBuffer = new UnsafeBuffer(expectedPayload);
@@ -30,12 +36,15 @@ final class OrderCheck implements Closeable {
     this.findings = findings;
     manifest.referenceGatewayIds().forEach(referenceGatewayIds::set);
     for (int id : manifest.gatewayIds()) {
-      cursors[id] = new GatewayCursor(directory, id, id == manifest.publisherId(), findings);
+      cursors[id] = new GatewayCursor(directory, manifest, id, findings);
+    }
+    for (Manifest.Degradation degradation : manifest.degradations()) {
+      clockChecks[degradation.gatewayId()] = new ClockFlagCheck(degradation, findings);
     }
   }
 
   /** Checks {@code batch}, which is a view of all of {@code bytes}, and brackets market time. */
-  BatchTiming checkBatch(BatchView batch, byte[] bytes) throws IOException {
+  BatchTiming checkBatch(BatchView batch, byte[] bytes, @Nullable Model model) throws IOException {
     var timing = new BatchTiming();
     var allOrders = new BatchTiming();
     int offset = batch.getFirstPayloadOffset();
@@ -47,12 +56,23 @@ final class OrderCheck implements Closeable {
         checkOutcome(cursor, batch, index, timing);
         if (index < batch.getOrderCount()) {
           checkTrueTime(cursor, batch, index);
+          ClockFlagCheck clockCheck = clockChecks[batch.getGatewayId(index)];
+          if (clockCheck != null && model != null) {
+            clockCheck.checkOrder(
+                cursor.getTrueTimeNs(), model.getEntry(batch.getGatewayId(index)));
+          }
           long correctedTimeNs = batch.getCorrectedTimeNs(index);
           allOrders.addOrder(
-              cursor.getTrueTimeNs(), correctedTimeNs, batch.getDeclaredBoundNs(index));
+              batch.getFirstSequence() + index,
+              cursor.getTrueTimeNs(),
+              correctedTimeNs,
+              batch.getDeclaredBoundNs(index));
           if (referenceGatewayIds.get(batch.getGatewayId(index))) {
             timing.addOrder(
-                cursor.getTrueTimeNs(), correctedTimeNs, batch.getDeclaredBoundNs(index));
+                batch.getFirstSequence() + index,
+                cursor.getTrueTimeNs(),
+                correctedTimeNs,
+                batch.getDeclaredBoundNs(index));
           }
         }
       }
@@ -61,8 +81,15 @@ final class OrderCheck implements Closeable {
     if (allOrders.hasOrders() && allOrders.getBoundConflictNs() > 0) {
       findings.reportViolation(
           Violation.DECLARED_BOUND,
-          "the errors of two corrected times in batch %d differ by %d ns more than their bounds"
-              .formatted(batch.getBatchNumber(), allOrders.getBoundConflictNs()));
+          "in batch %d, the errors of %s differ by %d ns more than their bounds"
+              .formatted(
+                  batch.getBatchNumber(),
+                  allOrders.describeConflict(),
+                  allOrders.getBoundConflictNs()));
+    }
+    if (batch.getOrderCount() > 0) {
+      orderCountsBySecond.merge(
+          batch.getCorrectedTimeNs(0) / 1_000_000_000, (long) batch.getOrderCount(), Long::sum);
     }
     return timing;
   }
@@ -72,6 +99,12 @@ final class OrderCheck implements Closeable {
       if (cursor != null) {
         cursor.finishCheck();
       }
+    }
+    List<Long> counts = orderCountsBySecond.values().stream().sorted().toList();
+    if (!counts.isEmpty()) {
+      findings.addToTotal("seconds_with_orders", counts.size());
+      findings.addToTotal("orders_per_second.median", counts.get(counts.size() / 2));
+      findings.addToTotal("orders_per_second.max", counts.getLast());
     }
   }
 
@@ -90,11 +123,17 @@ final class OrderCheck implements Closeable {
     long gatewaySequence =
         length < Long.BYTES ? 0 : batch.getBuffer().getLong(offset, ByteOrder.LITTLE_ENDIAN);
     int expectedLength =
-        Payloads.writePayload(expectedBuffer, manifest.seed(), gatewayId, gatewaySequence);
+        Payloads.writePayload(
+            expectedBuffer,
+            manifest.seed(),
+            gatewayId,
+            cursor.findInstanceIndex(gatewaySequence),
+            gatewaySequence);
     boolean isResult = index >= batch.getOrderCount();
     if (!Arrays.equals(bytes, offset, offset + length, expectedPayload, 0, expectedLength)
         || isResult != (gatewayId == manifest.publisherId())) {
-      findings.reportViolation(Violation.PAYLOAD, "sequence " + sequence + " is altered");
+      findings.reportViolation(
+          Violation.PAYLOAD, "sequence " + sequence + " is altered or was discarded");
       return false;
     }
     if (gatewaySequence <= cursor.getGatewaySequence()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
@@ -27,20 +28,20 @@ final class ParticipantLoop implements Callable<Long> {
 
   private final RecordingContext context;
   private final Map<Integer, Credentials> credentialsByIndex;
-  private final @Nullable RandomGenerator pauseRandom;
+  private final @Nullable RandomGenerator faultRandom;
   private final List<RecordingParticipant> participants = new CopyOnWriteArrayList<>();
   private byte[] scratch = new byte[0];
   private long lastBatchNumber;
   private volatile boolean isStopped;
 
-  /** With {@code pauseRandom}, the thread stops reading for up to 2 s every few seconds. */
+  /** With {@code faultRandom}, the participants pause or restart every few seconds. */
   ParticipantLoop(
       RecordingContext context,
       Map<Integer, Credentials> credentialsByIndex,
-      @Nullable RandomGenerator pauseRandom) {
+      @Nullable RandomGenerator faultRandom) {
     this.context = context;
     this.credentialsByIndex = credentialsByIndex;
-    this.pauseRandom = pauseRandom;
+    this.faultRandom = faultRandom;
   }
 
   /** Returns whether every participant is live and has every record through {@code sequence}. */
@@ -76,7 +77,7 @@ final class ParticipantLoop implements Callable<Long> {
   }
 
   private void pollUntilStopped(Network network) throws InterruptedException {
-    long nextPauseNs = System.nanoTime();
+    long nextFaultNs = System.nanoTime();
     while (!isStopped) {
       int workCount = 0;
       long nowNs = System.nanoTime();
@@ -84,21 +85,31 @@ final class ParticipantLoop implements Callable<Long> {
         workCount += participant.client.doWork(nowNs);
       }
       network.awaitAndPoll(workCount == 0 ? IDLE_TIMEOUT_NS : 0);
-      if (pauseRandom != null
-          && nowNs > nextPauseNs
-          && context.getPhase() == RecordingContext.Phase.LOADING) {
-        long pauseMs = pauseRandom.nextLong(10, 2000);
-        context.reportFault("pause_participant for " + pauseMs + " ms");
-        Thread.sleep(pauseMs);
-        nextPauseNs = System.nanoTime() + pauseRandom.nextLong(3_000_000_000L, 8_000_000_000L);
+      if (faultRandom != null && nowNs > nextFaultNs && context.isInjecting(FaultKind.CLIENT)) {
+        injectFault(faultRandom);
+        nextFaultNs = System.nanoTime() + faultRandom.nextLong(1_000_000_000L, 6_000_000_000L);
       }
+    }
+  }
+
+  private void injectFault(RandomGenerator random) throws InterruptedException {
+    if (random.nextBoolean()) {
+      long pauseMs = random.nextLong(10, 2000);
+      context.reportFault("pause_participant for " + pauseMs + " ms");
+      Thread.sleep(pauseMs);
+    } else {
+      context.reportFault("restart_participant");
+      participants.forEach(RecordingParticipant::restartClient);
     }
   }
 
   private final class RecordingParticipant implements FeedListener, Closeable {
     private final int index;
     private final RowWriter writer;
-    private final ParticipantClient client;
+    private final Function<ParticipantSettings, ParticipantClient> clientFactory;
+    private volatile ParticipantClient client;
+    private long nextSequence = 1;
+    private boolean isResumed;
 
     RecordingParticipant(
         int index, Credentials credentials, Network network, BatchDecryptor decryptor)
@@ -108,13 +119,16 @@ final class ParticipantLoop implements Callable<Long> {
           context.createWriter(
               Manifest.getDeliveryFile(context.getOptions().outputDirectory(), index),
               DeliveryRow.COLUMN_COUNT);
+      clientFactory =
+          settings -> new ParticipantClient(credentials, settings, network, decryptor, this);
+      client = clientFactory.apply(ParticipantSettings.createDefault().withStartSequence(1));
+    }
+
+    void restartClient() {
+      client.close();
+      isResumed = true;
       client =
-          new ParticipantClient(
-              credentials,
-              ParticipantSettings.createDefault().withStartSequence(1),
-              network,
-              decryptor,
-              this);
+          clientFactory.apply(ParticipantSettings.createDefault().withStartSequence(nextSequence));
     }
 
     @Override
@@ -132,8 +146,14 @@ final class ParticipantLoop implements Callable<Long> {
               delivery.getReleaseTimeNs(),
               delivery.getDeliveryTimeNs(),
               delivery.getPathCompensationNs(),
-              delivery.getRelayClockBoundNs())
+              delivery.getRelayClockBoundNs(),
+              isResumed,
+              DeliveryRow.hasFirstPair(batch) && delivery.hasModel()
+                  ? DeliveryRow.convertToPpb(delivery.computeProbabilityFirst(0, 1))
+                  : DeliveryRow.NO_PAIR)
           .writeRow(writer);
+      isResumed = false;
+      nextSequence = batch.getNextSequence();
       lastBatchNumber = Math.max(lastBatchNumber, batch.getBatchNumber());
     }
 

@@ -4,24 +4,31 @@ import java.nio.ByteOrder;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Payloads of 24 to 40 bytes that identify their order: the gateway sequence number, followed by
- * bytes that depend on it, the gateway and the seed.
+ * Payloads that identify their order: the gateway sequence number, followed by bytes that depend on
+ * it, the gateway's client and the seed. One in 256 has up to 1,024 bytes, and the others 24 to 40.
  */
 final class Payloads {
-  static final int MAX_LENGTH = 40;
+  static final int MAX_LENGTH = 1024;
+  private static final int MAX_SHORT_LENGTH = 40;
   private static final int MIN_LENGTH = 24;
 
   private Payloads() {}
 
   /** Fills {@code target} from offset 0, and returns the payload's length. */
   static int writePayload(
-      MutableDirectBuffer target, long seed, int gatewayId, long gatewaySequence) {
-    long hash = mixBits(mixBits(seed + gatewayId) + gatewaySequence);
+      MutableDirectBuffer target,
+      long seed,
+      int gatewayId,
+      int instanceIndex,
+      long gatewaySequence) {
+    long hash = mixBits(mixBits(seed + gatewayId + ((long) instanceIndex << 32)) + gatewaySequence);
+    int maxLength = hash >>> 56 == 0 ? MAX_LENGTH : MAX_SHORT_LENGTH;
+    int length = MIN_LENGTH + Math.floorMod(hash, maxLength - MIN_LENGTH + 1);
     target.putLong(0, gatewaySequence, ByteOrder.LITTLE_ENDIAN);
-    for (int offset = Long.BYTES; offset < MAX_LENGTH; offset += Long.BYTES) {
+    for (int offset = Long.BYTES; offset < length; offset += Long.BYTES) {
       target.putLong(offset, hash * (offset + 1), ByteOrder.LITTLE_ENDIAN);
     }
-    return MIN_LENGTH + Math.floorMod(hash, MAX_LENGTH - MIN_LENGTH + 1);
+    return length;
   }
 
   /** The SplitMix64 output function, apart from the service's so that it can check the tie rule. */

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -18,23 +21,19 @@ import java.util.stream.Stream;
 import org.bilbrook.transport.Poller;
 
 /**
- * Injects faults that the service claims to tolerate. One thread targets the replicas, and waits
- * until all are ready between two faults, so that at most a minority of disks is ever stale.
- * Another independently targets one ingress or relay at a time.
+ * Injects faults that the service claims to tolerate. One thread targets the replicas. It damages
+ * disks only while all are ready, so that at most a minority is ever stale; its other faults also
+ * hit a long recovery. Another thread independently targets one ingress or relay at a time.
  */
 final class RandomFaults implements Recorder.FaultSource {
-  private enum ReplicaFault {
-    KILL,
-    TERMINATE,
-    PAUSE,
-    WIPE,
-    OLD_DISK,
-    KILL_ALL,
-    KILL_ALL_AND_WIPE,
-    KILL_CLUSTER
-  }
-
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Set<FaultKind> REPLICA_FAULTS =
+      EnumSet.range(FaultKind.KILL, FaultKind.KILL_CLUSTER);
+  private static final Set<FaultKind> RELAY_FAULTS = EnumSet.range(FaultKind.KILL, FaultKind.WIPE);
+  private static final Set<FaultKind> INGRESS_FAULTS =
+      EnumSet.range(FaultKind.KILL, FaultKind.PAUSE);
+  private static final Set<FaultKind> DISK_FAULTS =
+      EnumSet.of(FaultKind.WIPE, FaultKind.OLD_DISK, FaultKind.KILL_ALL_AND_WIPE);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<ClusterNode> replicas;
@@ -62,67 +61,84 @@ final class RandomFaults implements Recorder.FaultSource {
                 return null;
               });
       // Drawing without replacement covers every kind in a short run.
-      List<ReplicaFault> remaining = new ArrayList<>();
+      List<FaultKind> remaining = new ArrayList<>();
       while (waitForNextFault(context, replicas, random.nextLong(500, 3000))) {
-        if (remaining.isEmpty()) {
-          remaining.addAll(List.of(ReplicaFault.values()));
+        boolean isRecovered = replicas.stream().allMatch(ClusterNode::isReady);
+        if (remaining.stream().allMatch(kind -> !isRecovered && DISK_FAULTS.contains(kind))) {
+          selectFaults(context, REPLICA_FAULTS).stream()
+              .filter(kind -> !remaining.contains(kind))
+              .forEach(remaining::add);
         }
-        injectReplicaFault(context, remaining.remove(random.nextInt(remaining.size())), random);
+        Collections.shuffle(remaining, random);
+        Optional<FaultKind> fault =
+            remaining.stream()
+                .filter(kind -> isRecovered || !DISK_FAULTS.contains(kind))
+                .findFirst();
+        if (fault.isPresent()) {
+          remaining.remove(fault.get());
+          injectReplicaFault(context, fault.get(), random);
+        }
       }
       edgeFaults.get();
     }
   }
 
-  /** Waits until {@code nodes} are ready and then for the delay; returns false after the load. */
+  /**
+   * Waits a limited time for {@code nodes} to be ready, and then for the delay; returns false after
+   * the load.
+   */
   private static boolean waitForNextFault(
       RecordingContext context, List<ClusterNode> nodes, long delayMs) throws InterruptedException {
     BooleanSupplier isLoadOver = () -> context.getPhase() != RecordingContext.Phase.LOADING;
-    if (!Poller.waitUntil(
-        () ->
-            isLoadOver.getAsBoolean()
-                || nodes.stream().anyMatch(ClusterNode::hasExited)
-                || nodes.stream().allMatch(ClusterNode::isReady),
-        RECOVERY_TIMEOUT)) {
-      context.reportError(
-          "a node was not ready " + RECOVERY_TIMEOUT.toSeconds() + " s after a fault");
-      return false;
-    }
+    Poller.waitUntil(
+        () -> isLoadOver.getAsBoolean() || nodes.stream().allMatch(ClusterNode::isReady),
+        RECOVERY_TIMEOUT);
     boolean isOver = Poller.waitUntil(isLoadOver, Duration.ofMillis(delayMs));
     List<ClusterNode> exited = nodes.stream().filter(ClusterNode::hasExited).toList();
     exited.forEach(node -> context.reportError(node.getName() + " exited without a fault"));
     return !isOver && exited.isEmpty();
   }
 
+  private static List<FaultKind> selectFaults(RecordingContext context, Set<FaultKind> kinds) {
+    return kinds.stream().filter(context.getOptions().faultKinds()::contains).toList();
+  }
+
   private void injectEdgeFault(RecordingContext context, RandomGenerator random)
       throws IOException, InterruptedException {
     ClusterNode node = edgeNodes.get(random.nextInt(edgeNodes.size()));
     String role = node.getName().split("-", 2)[0];
-    String kind =
-        List.of("kill", "terminate", "pause", "wipe")
-            .get(random.nextInt(role.equals("relay") ? 4 : 3));
+    List<FaultKind> kinds =
+        selectFaults(context, role.equals("relay") ? RELAY_FAULTS : INGRESS_FAULTS);
+    if (kinds.isEmpty()) {
+      return;
+    }
+    FaultKind kind = kinds.get(random.nextInt(kinds.size()));
     long durationMs = drawDurationMs(random);
     synchronized (edgeNodes) {
-      context.reportFault(kind + "_" + role + " " + node.getName() + " for " + durationMs + " ms");
-      if (kind.equals("pause")) {
+      context.reportFault(
+          kind.name().toLowerCase(Locale.ROOT)
+              + "_"
+              + role
+              + " "
+              + node.getName()
+              + " for "
+              + durationMs
+              + " ms");
+      if (kind == FaultKind.PAUSE) {
         pauseNodes(List.of(node), durationMs);
-      } else if (kind.equals("terminate")) {
+      } else if (kind == FaultKind.TERMINATE) {
         terminateAndRestartNodes(context, List.of(node), durationMs);
       } else {
-        killNodes(List.of(node), durationMs);
-        if (kind.equals("wipe")) {
-          node.wipeDisk();
-        }
-        startNodes(List.of(node));
+        restartNodes(List.of(node), durationMs, kind == FaultKind.WIPE ? List.of(node) : List.of());
       }
     }
   }
 
-  private void injectReplicaFault(
-      RecordingContext context, ReplicaFault fault, RandomGenerator random)
+  private void injectReplicaFault(RecordingContext context, FaultKind fault, RandomGenerator random)
       throws IOException, InterruptedException {
     List<ClusterNode> minority = drawMinority(random);
     long durationMs = drawDurationMs(random);
-    boolean isWholeRole = fault == ReplicaFault.KILL_ALL || fault == ReplicaFault.KILL_CLUSTER;
+    boolean isWholeRole = fault == FaultKind.KILL_ALL || fault == FaultKind.KILL_CLUSTER;
     context.reportFault(
         "%s_replicas %s for %d ms"
             .formatted(
@@ -137,6 +153,7 @@ final class RandomFaults implements Recorder.FaultSource {
       case KILL_ALL -> restartNodes(replicas, durationMs, List.of());
       case KILL_ALL_AND_WIPE -> restartNodes(replicas, durationMs, minority);
       case OLD_DISK -> restoreOldDisks(minority, durationMs);
+      case CLIENT, CLOCK -> throw new IllegalArgumentException(fault + " is no fault of replicas");
       case KILL_CLUSTER -> {
         synchronized (edgeNodes) {
           restartNodes(

@@ -81,11 +81,7 @@ final class RankingCheck {
       return;
     }
     long[] keys = new long[batch.getOrderCount()];
-    Arrays.setAll(
-        keys,
-        index ->
-            batch.getCorrectedTimeNs(index)
-                + current.getEntry(batch.getGatewayId(index)).getPenaltyNs());
+    Arrays.setAll(keys, index -> computeKey(batch, current, index));
     var range = Arrays.stream(keys).summaryStatistics();
     if (range.getMin() < previousMaxKey) {
       findings.reportViolation(
@@ -95,6 +91,29 @@ final class RankingCheck {
     }
     previousMaxKey = Math.max(previousMaxKey, range.getMax());
     executor.execute(() -> checkPairs(batch, current, keys));
+  }
+
+  /** Returns the model in force for the last checked batch. */
+  @Nullable Model getModel() {
+    return model;
+  }
+
+  /** Returns the expected {@link DeliveryRow#probabilityPpb} of the last checked batch. */
+  long computeFirstPairPpb(BatchView batch) {
+    Model current = model;
+    if (current == null || !DeliveryRow.hasFirstPair(batch)) {
+      return DeliveryRow.NO_PAIR;
+    }
+    return DeliveryRow.convertToPpb(
+        computeProbabilityFirst(
+            current.getEntry(batch.getGatewayId(0)),
+            current.getEntry(batch.getGatewayId(1)),
+            computeKey(batch, current, 1) - computeKey(batch, current, 0)));
+  }
+
+  private static long computeKey(BatchView batch, Model current, int index) {
+    return batch.getCorrectedTimeNs(index)
+        + current.getEntry(batch.getGatewayId(index)).getPenaltyNs();
   }
 
   private static double interpolateRank(GatewayModel entry, int passedKnotCount, double value) {

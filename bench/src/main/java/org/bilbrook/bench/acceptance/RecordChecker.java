@@ -89,7 +89,10 @@ public final class RecordChecker {
         findings.addToTotal("batches", 1);
         ranking.checkBatch(batch);
         deliveries.checkBatch(
-            batch, DeliveryRow.computeFingerprint(bytes, length), orders.checkBatch(batch, bytes));
+            batch,
+            DeliveryRow.computeFingerprint(bytes, length),
+            ranking.computeFirstPairPpb(batch),
+            orders.checkBatch(batch, bytes, ranking.getModel()));
       }
       if (nextSequence == 1) {
         findings.reportViolation(Violation.AVAILABILITY, "the feed has no record");

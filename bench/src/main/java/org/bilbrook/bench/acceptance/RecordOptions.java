@@ -2,6 +2,7 @@ package org.bilbrook.bench.acceptance;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * The parameters of one recording.
@@ -19,7 +20,8 @@ public record RecordOptions(
     int gatewayThreadCount,
     Duration spreadTarget,
     boolean isOnClusterHost,
-    Duration commonOffset) {
+    Duration commonOffset,
+    Set<FaultKind> faultKinds) {
   /** Validates the values. */
   public RecordOptions {
     if (ordersPerSecond < 1 || gatewayThreadCount < 1 || !duration.isPositive()) {

@@ -34,6 +34,12 @@ public final class Recorder {
         throws IOException, InterruptedException, ExecutionException;
   }
 
+  /** Runs after the final replay, while the cluster is still up. */
+  interface ClusterCheck {
+    void checkCluster(RecordingContext context, long lastSequence)
+        throws IOException, InterruptedException;
+  }
+
   private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(60);
   private static final int RESULTS_PER_SECOND = 1000;
   private static final int PARTICIPANTS_PER_THREAD = 4;
@@ -59,10 +65,11 @@ public final class Recorder {
 
   /** Writes the record. Faults, if any, are the caller's. */
   public void recordRun() throws IOException, InterruptedException, ExecutionException {
-    recordRun(_ -> {});
+    recordRun(_ -> {}, (_, _) -> {});
   }
 
-  void recordRun(FaultSource faults) throws IOException, InterruptedException, ExecutionException {
+  void recordRun(FaultSource faults, ClusterCheck clusterCheck)
+      throws IOException, InterruptedException, ExecutionException {
     Files.createDirectories(options.outputDirectory());
     try (ExecutorService fileExecutor = Executors.newSingleThreadExecutor();
         ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -101,6 +108,7 @@ public final class Recorder {
       }
       ReplayRecorder.recordReplay(
           context, participantFirms.getFirst(), getMaximum(lastBatchNumbers));
+      clusterCheck.checkCluster(context, getMaximum(lastSequences));
       List<Integer> gatewayIds =
           Stream.concat(gateways.stream(), Stream.of(publisher))
               .map(GatewaySettings::gatewayId)
@@ -133,7 +141,7 @@ public final class Recorder {
     return groups.stream().map(group -> new GatewayLoop(context, group, random.split())).toList();
   }
 
-  /** Participant 0 pauses at random, so it has a thread of its own. */
+  /** Participant 0 pauses and restarts at random, so it has a thread of its own. */
   private List<ParticipantLoop> createParticipantLoops(RecordingContext context) {
     List<ParticipantLoop> loops = new ArrayList<>();
     loops.add(new ParticipantLoop(context, Map.of(0, participantFirms.getFirst()), random.split()));

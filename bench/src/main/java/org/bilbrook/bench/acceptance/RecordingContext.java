@@ -24,6 +24,8 @@ final class RecordingContext {
   private final Executor fileExecutor;
   private final List<String> errors = new CopyOnWriteArrayList<>();
   private final List<String> faults = new CopyOnWriteArrayList<>();
+  private final List<Manifest.Restart> restarts = new CopyOnWriteArrayList<>();
+  private final long startNs = System.nanoTime();
   private volatile Phase phase = Phase.CONNECTING;
 
   RecordingContext(RecordOptions options, Executor fileExecutor) {
@@ -42,6 +44,19 @@ final class RecordingContext {
   void setPhase(Phase value) {
     LOGGER.info("phase {}", value);
     phase = value;
+  }
+
+  /** Returns whether faults of this kind are due now. */
+  boolean isInjecting(FaultKind kind) {
+    return phase == Phase.LOADING && options.faultKinds().contains(kind);
+  }
+
+  NoisyClock createClock(int gatewayId) {
+    return new NoisyClock(options, gatewayId, startNs);
+  }
+
+  void reportRestart(Manifest.Restart restart) {
+    restarts.add(restart);
   }
 
   RowWriter createWriter(Path file, int columnCount) throws IOException {
@@ -67,6 +82,11 @@ final class RecordingContext {
         gatewayIds,
         publisherId,
         participantCount,
+        List.copyOf(restarts),
+        gatewayIds.stream()
+            .filter(id -> id != publisherId)
+            .flatMap(id -> createClock(id).getDegradation().stream())
+            .toList(),
         List.copyOf(faults),
         List.copyOf(errors));
   }
@@ -77,7 +97,6 @@ final class RecordingContext {
    */
   private boolean isReferenceGateway(int gatewayId) {
     return (options.isOnClusterHost() && options.commonOffset().isZero())
-        || new NoisyClock(options.seed(), gatewayId, options.commonOffset()).getBoundNs()
-            == NoisyClock.NO_BOUND;
+        || createClock(gatewayId).getBoundNs() == NoisyClock.NO_BOUND;
   }
 }

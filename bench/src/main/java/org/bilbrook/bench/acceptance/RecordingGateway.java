@@ -2,99 +2,97 @@ package org.bilbrook.bench.acceptance;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
-import org.bilbrook.client.gateway.EmbeddedGatewayClient;
-import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
-import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
 
-/** One gateway client, and the record of its orders and outcomes. */
-final class RecordingGateway implements GatewayListener, Closeable {
+/** One gateway, and the clients that succeed each other as that gateway. */
+final class RecordingGateway implements Closeable {
   private final RecordingContext context;
-  private final int gatewayId;
+  private final GatewaySettings settings;
+  private final Network network;
   private final NoisyClock clock;
-  private final EmbeddedGatewayClient client;
-  private final RowWriter orders;
-  private final RowWriter outcomes;
-  private long lastSequence;
+  private final List<GatewayInstance> instances = new ArrayList<>();
+  private GatewayInstance current;
+
+  /** The previous client, which keeps submitting until the service fences it. */
+  private @Nullable GatewayInstance predecessor;
 
   RecordingGateway(RecordingContext context, GatewaySettings settings, Network network)
       throws IOException {
     this.context = context;
-    gatewayId = settings.gatewayId();
-    clock =
-        new NoisyClock(context.getOptions().seed(), gatewayId, context.getOptions().commonOffset());
-    client =
-        new EmbeddedGatewayClient(
-            settings.withClockSource(clock), network, this, new SplittableRandom());
-    Path directory = context.getOptions().outputDirectory();
-    orders =
-        context.createWriter(
-            Manifest.getOrderFile(directory, gatewayId), Manifest.ORDER_COLUMN_COUNT);
-    outcomes =
-        context.createWriter(
-            Manifest.getOutcomeFile(directory, gatewayId), Manifest.OUTCOME_COLUMN_COUNT);
+    this.settings = settings;
+    this.network = network;
+    clock = context.createClock(settings.gatewayId());
+    current = new GatewayInstance(context, settings, 0, clock, network);
+    instances.add(current);
   }
 
-  EmbeddedGatewayClient getClient() {
-    return client;
+  boolean isPublisher() {
+    return settings.isPublisher();
+  }
+
+  /** Returns whether only one client runs, and it is logged on with no outstanding order. */
+  boolean isIdle() {
+    return predecessor == null
+        && current.getClient().getState() == GatewayState.LOGGED_ON
+        && current.getClient().getOutstandingCount() == 0;
   }
 
   /** Returns the highest acknowledged sequence number. */
   long getLastSequence() {
-    return lastSequence;
+    return instances.stream().mapToLong(GatewayInstance::getLastSequence).max().orElseThrow();
   }
 
-  /** Submits an order whose true time is now. One that meets backpressure is not an order. */
   void submitOrder(MutableDirectBuffer scratch) {
-    int length =
-        Payloads.writePayload(
-            scratch, context.getOptions().seed(), gatewayId, client.getNextGatewaySequence());
-    long trueTimeNs = System.nanoTime();
-    if (client.submit(clock.readClock(trueTimeNs), scratch, 0, length) > 0) {
-      orders.appendValue(trueTimeNs);
+    current.submitOrder(scratch);
+    if (predecessor != null) {
+      predecessor.submitOrder(scratch);
     }
   }
 
-  @Override
-  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
-    lastSequence = Math.max(lastSequence, sequence);
-    writeOutcome(gatewaySequence, sequence, declaredBoundNs);
-  }
-
-  @Override
-  public void onRefused(long gatewaySequence, RefusalReason reason) {
-    writeOutcome(gatewaySequence, -reason.getCode(), 0);
-  }
-
-  @Override
-  public void onLoggedOn(long nextGatewaySequence) {
-    if (nextGatewaySequence != 1) {
-      context.reportError("gateway " + gatewayId + " has submitted orders before; add new firms");
+  int doWork(long nowNs) {
+    int workCount = current.getClient().doWork(nowNs);
+    GatewayInstance replaced = predecessor;
+    if (replaced != null) {
+      workCount += replaced.getClient().doWork(nowNs);
+      if (replaced.getClient().getState().isFinal()) {
+        predecessor = null;
+      }
     }
+    return workCount;
+  }
+
+  /**
+   * Starts a new client, unless the previous restart is still in progress.
+   *
+   * @param isFencing whether the old client keeps running, instead of being closed first
+   */
+  void restartClient(boolean isFencing) throws IOException {
+    if (predecessor != null || !current.hasLoggedOn()) {
+      return;
+    }
+    context.reportFault(
+        (isFencing ? "fence_" : "restart_")
+            + (isPublisher() ? "publisher " : "gateway ")
+            + settings.gatewayId());
+    current.markReplaced();
+    if (isFencing) {
+      predecessor = current;
+    } else {
+      current.getClient().close();
+    }
+    current = new GatewayInstance(context, settings, instances.size(), clock, network);
+    instances.add(current);
   }
 
   @Override
-  public void onStateChanged(GatewayState state, String reason) {
-    if (state == GatewayState.FENCED || state == GatewayState.REJECTED) {
-      context.reportError("gateway " + gatewayId + " is " + state + ": " + reason);
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    try (orders;
-        outcomes) {
-      client.close();
-    }
-  }
-
-  private void writeOutcome(long gatewaySequence, long result, long boundNs) {
-    outcomes.appendValue(gatewaySequence).appendValue(result);
-    outcomes.appendValue(boundNs).appendValue(System.nanoTime());
+  public void close() {
+    CloseHelper.closeAll(instances);
   }
 }

@@ -24,6 +24,10 @@ enum Violation {
   NEIGHBOUR_ORDER,
   /** A probability above the threshold is overridden, or a model allows that. */
   THRESHOLD,
+  /** The probability that a participant's client computes is not the model's. */
+  PUBLISHED_PROBABILITY,
+  /** A degraded clock is not flagged and penalized, or stays so after its recovery. */
+  CLOCK_FLAG,
   /** An exact tie is against the tie hash. */
   TIE_ORDER,
   /** A batch names the wrong model, or undercuts the keys of an earlier batch. */
@@ -32,6 +36,6 @@ enum Violation {
   EARLY_RELEASE,
   /** A replayed or delayed batch is not marked late. */
   LATE_MARK,
-  /** A client or a node failed, or the cluster did not recover. */
+  /** A client or a node failed, the cluster did not recover, or a disk failed verification. */
   AVAILABILITY
 }

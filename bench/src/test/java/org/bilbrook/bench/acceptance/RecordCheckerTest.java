@@ -56,6 +56,63 @@ class RecordCheckerTest {
             "exchanged orders",
             Violation.GATEWAY_SEQUENCE,
             record -> record.secondBatch.set(0, record.firstBatch.set(0, record.third))),
+        createCase(
+            "discarded order in the feed",
+            Violation.PAYLOAD,
+            record -> record.secondBatch.set(0, record.restartGateway())),
+        createCase(
+            "outcome of a discarded order",
+            Violation.OUTCOME,
+            record -> record.restartGateway().results.add(3L)),
+        createCase(
+            "changed outcome after a restart",
+            Violation.OUTCOME,
+            record -> {
+              record.restartGateway();
+              record.secondClientOrders.getFirst().results.set(0, -1L);
+            }),
+        createCase(
+            "logon beyond the last order",
+            Violation.OUTCOME,
+            record -> record.restarts.add(new Manifest.Restart(0, 4))),
+        createCase(
+            "batch skipped at a resumption",
+            Violation.FEED_DIFFERENCE,
+            record ->
+                record.deliveryChange =
+                    rows -> {
+                      rows.removeFirst();
+                      rows.set(
+                          0,
+                          new DeliveryRow(
+                              2,
+                              rows.getFirst().fingerprint(),
+                              true,
+                              0,
+                              RELEASE_NS,
+                              0,
+                              0,
+                              true,
+                              DeliveryRow.NO_PAIR));
+                    }),
+        createCase(
+            "wrong probability",
+            Violation.PUBLISHED_PROBABILITY,
+            record ->
+                record.deliveryChange =
+                    rows ->
+                        rows.set(
+                            0,
+                            new DeliveryRow(
+                                1,
+                                rows.getFirst().fingerprint(),
+                                true,
+                                0,
+                                RELEASE_NS,
+                                0,
+                                0,
+                                false,
+                                500_000_000))),
         createCase("sequence gap", Violation.FEED_GAP, record -> record.secondFirstSequence++),
         createCase(
             "missing batch",
@@ -70,7 +127,8 @@ class RecordCheckerTest {
             Violation.FEED_DIFFERENCE,
             record ->
                 record.deliveryChange =
-                    rows -> rows.set(0, new DeliveryRow(1, 0, true, 0, RELEASE_NS, 0, 0))),
+                    rows ->
+                        rows.set(0, new DeliveryRow(1, 0, true, 0, RELEASE_NS, 0, 0, false, 0))),
         createCase(
             "inversion by 1 ns",
             Violation.TRUE_TIME,
@@ -145,6 +203,20 @@ class RecordCheckerTest {
   }
 
   @Test
+  void acceptsRestartWithRepeatedOutcomeAndDiscardedOrder() throws IOException {
+    Findings findings = checkRecord(directory, SyntheticRecord::restartGateway);
+    assertEquals(Set.of(), findings.getViolationKinds());
+    assertTrue(findings.formatReport().contains("outcomes_repeated_after_restart 1\n"));
+  }
+
+  @Test
+  void requiresReplicaToHoldEveryAcknowledgedSequence() {
+    assertTrue(ReplicaAudit.hasCompleteRange("data holds sequence numbers 1 to 70.", 70));
+    assertFalse(ReplicaAudit.hasCompleteRange("data holds sequence numbers 1 to 69.", 70));
+    assertFalse(ReplicaAudit.hasCompleteRange("data holds sequence numbers 11 to 70.", 70));
+  }
+
+  @Test
   void acceptsInversionWithinBounds() throws IOException {
     Findings findings =
         checkRecord(
@@ -174,9 +246,9 @@ class RecordCheckerTest {
   @Test
   void rejectsOtherFormatVersion() throws IOException {
     new SyntheticRecord().writeRecord(directory);
-    Files.write(Manifest.getOrderFile(directory, 0), new byte[] {2, 1});
+    Files.write(Manifest.getOrderFile(directory, 0, 0), new byte[] {1, 1});
     IOException error = assertThrows(IOException.class, () -> RecordChecker.checkRecord(directory));
-    assertTrue(error.getMessage().contains("format version 2"));
+    assertTrue(error.getMessage().contains("format version 1"));
   }
 
   @Test
@@ -202,7 +274,15 @@ class RecordCheckerTest {
             rows.set(
                 0,
                 new DeliveryRow(
-                    1, rows.getFirst().fingerprint(), isLate, releaseTimeNs, timeNs, 0, 0));
+                    1,
+                    rows.getFirst().fingerprint(),
+                    isLate,
+                    releaseTimeNs,
+                    timeNs,
+                    0,
+                    0,
+                    false,
+                    rows.getFirst().probabilityPpb()));
   }
 
   private static Findings checkRecord(Path target, Consumer<SyntheticRecord> change)

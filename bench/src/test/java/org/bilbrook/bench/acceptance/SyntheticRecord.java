@@ -30,6 +30,7 @@ final class SyntheticRecord {
     final int gatewayId;
     final long gatewaySequence;
     final List<Long> results = new ArrayList<>();
+    int instanceIndex;
     long trueTimeNs;
     long correctedTimeNs;
     long payloadSeed = SEED;
@@ -55,6 +56,14 @@ final class SyntheticRecord {
   final List<Order> secondBatch = new ArrayList<>(List.of(third, result));
   final Map<Integer, GatewayModel> modelEntries = new TreeMap<>();
   final List<String> errors = new ArrayList<>();
+
+  /** The orders that gateway 0's first client submitted. */
+  final List<Order> firstClientOrders = new ArrayList<>(List.of(first, third));
+
+  /** The orders of gateway 0's second client, and those whose outcomes it received again. */
+  final List<Order> secondClientOrders = new ArrayList<>();
+
+  final List<Manifest.Restart> restarts = new ArrayList<>();
   int thresholdPpm = 550_000;
   long tieSeed;
   long secondFirstSequence = 3;
@@ -69,6 +78,20 @@ final class SyntheticRecord {
         0, 0, 0, IntStream.rangeClosed(-16, 16).map(knot -> meanNs + 1000 * knot).toArray());
   }
 
+  /**
+   * Restarts gateway 0 after its first order, whose outcome the second client receives again.
+   * Returns the first client's second order, which is discarded.
+   */
+  Order restartGateway() {
+    var discarded = new Order(0, 2, 1_090_000, 0);
+    discarded.results.clear();
+    third.instanceIndex = 1;
+    firstClientOrders.set(1, discarded);
+    secondClientOrders.addAll(List.of(new Order(0, 1, first.trueTimeNs, 1), third));
+    restarts.add(new Manifest.Restart(0, 2));
+    return discarded;
+  }
+
   void writeRecord(Path directory) throws IOException {
     new Manifest(
             Manifest.FORMAT_VERSION,
@@ -78,12 +101,15 @@ final class SyntheticRecord {
             List.of(0, 1, PUBLISHER_ID),
             PUBLISHER_ID,
             2,
+            restarts,
+            List.of(),
             List.of(),
             errors)
         .writeManifest(directory);
-    writeGateway(directory, List.of(first, third));
-    writeGateway(directory, List.of(second, refused));
-    writeGateway(directory, List.of(result));
+    writeClient(directory, 0, 0, firstClientOrders);
+    writeClient(directory, 0, 1, secondClientOrders);
+    writeClient(directory, 1, 0, List.of(second, refused));
+    writeClient(directory, PUBLISHER_ID, 0, List.of(result));
     byte[] model = new Model(thresholdPpm, createUniformEntry(0), modelEntries).encode();
     List<DeliveryRow> rows = new ArrayList<>();
     try (var output =
@@ -103,12 +129,20 @@ final class SyntheticRecord {
                 MARKET_OFFSET_NS + RELEASE_TIME_NS,
                 RELEASE_TIME_NS + 100_000,
                 0,
-                0));
+                0,
+                false,
+                rows.isEmpty() ? computeFirstPairPpb() : DeliveryRow.NO_PAIR));
       }
     }
     writeDeliveries(directory, 0, rows);
     deliveryChange.accept(rows);
     writeDeliveries(directory, 1, rows);
+  }
+
+  /** The difference of two uniform residuals has a triangular distribution. */
+  private long computeFirstPairPpb() {
+    long gapNs = firstBatch.getLast().correctedTimeNs - firstBatch.getFirst().correctedTimeNs;
+    return DeliveryRow.convertToPpb(1 - Math.pow(1 - gapNs / 32_000.0, 2) / 2);
   }
 
   private byte[] encodeBatch(
@@ -131,7 +165,12 @@ final class SyntheticRecord {
     var payload = new UnsafeBuffer(new byte[Payloads.MAX_LENGTH]);
     for (Order order : orders) {
       int length =
-          Payloads.writePayload(payload, order.payloadSeed, order.gatewayId, order.gatewaySequence);
+          Payloads.writePayload(
+              payload,
+              order.payloadSeed,
+              order.gatewayId,
+              order.instanceIndex,
+              order.gatewaySequence);
       writer.addRecord(
           order.gatewayId,
           MARKET_OFFSET_NS + order.correctedTimeNs,
@@ -143,20 +182,22 @@ final class SyntheticRecord {
     return Arrays.copyOf(buffer.byteArray(), writer.getLength());
   }
 
-  private static void writeGateway(Path directory, List<Order> orders) throws IOException {
-    int gatewayId = orders.getFirst().gatewayId;
+  private static void writeClient(
+      Path directory, int gatewayId, int instanceIndex, List<Order> orders) throws IOException {
     try (var times =
             new RowWriter(
-                Manifest.getOrderFile(directory, gatewayId),
+                Manifest.getOrderFile(directory, gatewayId, instanceIndex),
                 Manifest.ORDER_COLUMN_COUNT,
                 Runnable::run);
         var outcomes =
             new RowWriter(
-                Manifest.getOutcomeFile(directory, gatewayId),
+                Manifest.getOutcomeFile(directory, gatewayId, instanceIndex),
                 Manifest.OUTCOME_COLUMN_COUNT,
                 Runnable::run)) {
       for (Order order : orders) {
-        times.appendValue(order.trueTimeNs);
+        if (order.instanceIndex == instanceIndex) {
+          times.appendValue(order.trueTimeNs);
+        }
         for (long value : order.results) {
           outcomes.appendValue(order.gatewaySequence).appendValue(value);
           outcomes.appendValue(order.acknowledgedBoundNs).appendValue(order.outcomeTimeNs);
