@@ -109,12 +109,11 @@ final class NoisyClock implements ClockSource {
   }
 
   private double getJitterNs(long trueTimeNs) {
-    if (!isDegrading) {
+    long ageNs = trueTimeNs - degradationStartNs;
+    if (!isDegrading || ageNs > DEGRADED_DURATION_NS) {
       return jitterNs;
     }
-    long ageNs = trueTimeNs - degradationStartNs;
-    double distanceNs = (double) Math.max(-ageNs, ageNs - DEGRADED_DURATION_NS);
-    double progress = Math.clamp(1 - distanceNs / RAMP_DURATION_NS, 0, 1);
+    double progress = Math.clamp(1 + (double) ageNs / RAMP_DURATION_NS, 0, 1);
     return jitterNs + progress * (DEGRADED_JITTER_NS - jitterNs);
   }
 }
