@@ -54,9 +54,10 @@ public record ThreadLayout(
   }
 
   /**
-   * First gives each tier the threads that its throughput needs, shrinking all in proportion if
-   * they do not fit. Remaining cores go to the audience, because spread grows with the participants
-   * per thread, and then to order entry. A relay worker and a participant thread form a pair.
+   * First gives each tier the threads that its throughput needs. If they do not fit, order entry
+   * shrinks, since it can lengthen its frame interval. Remaining cores go to the audience, because
+   * spread grows with the participants per thread, and then to order entry. A relay worker and a
+   * participant thread form a pair.
    */
   public static ThreadLayout computeLayout(Workload workload, int coreCount) {
     Scenario scenario = workload.getScenario();
@@ -76,13 +77,13 @@ public record ThreadLayout(
             - FIXED_THREAD_COUNT
             - countExtraCheckerCores(scenario.load())
             - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
-    // Rounding up three tiers takes about this many further cores.
-    int roundingCount = 2;
+    int copyPairCount =
+        Math.clamp(
+            (long) Math.ceil(copyCores / MAX_UTILIZATION), 1, Math.max(1, availableCount / 3));
+    // Rounding up the two tiers of order entry takes about one further core.
+    int entryCount = Math.max(0, availableCount - 2 * copyPairCount - 1);
     double threadsPerCore =
-        Math.min(
-            1 / MAX_UTILIZATION,
-            Math.max(0, availableCount - roundingCount)
-                / (gatewayCores + ingressCores + 2 * copyCores));
+        Math.min(1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
     int gatewayThreads =
         Math.clamp((long) Math.ceil(gatewayCores * threadsPerCore), 1, gatewayCount);
     int ingressWorkers = Math.max(MIN_NODE_COUNT, (int) Math.ceil(ingressCores * threadsPerCore));
