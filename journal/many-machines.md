@@ -76,7 +76,7 @@ probe of three small runs. None raised a flag, but they showed that both sides' 
 | The harness's true time on a gateway host, which every simulated clock there follows | Under congestion, one host's apparent offset went from +1.7 to -1.8 ms, and up to 1.6 ms from the other hosts'. It was fitted to the fastest whole exchange of each half second, against a reference that was itself being steered | The widest band between each direction's fastest messages, over two minutes, against the coordinator's oscillator |
 | An ingress's market time | Up to 0.5 ms in 2 s, within its bound of 0.4 to 3.4 ms | Half of that bound beyond 100 µs is allowed for before a shift is followed or flagged |
 
-After the first change, three checked runs of 600 gateways had 0, 0 and 2 flags, and the last another 4
+After the first change, four checked runs of 600 gateways had 0, 0, 0 and 2 flags, and the last another 4
 in warm-up; those that we read in the logs lasted a second. After both, three runs had none. That is
 few runs for a rare event, and that the 49 had these causes is an inference. Raising the threshold by
 the whole bound was rejected: on a good network it would put detection beyond 150 µs.
