@@ -43,7 +43,18 @@ and the orders refused in the move.
 | With a limit of 50 ms of wall time | 2 | 293 ms, 31,148 | | | |
 | The limit skips the worker's own stalls; ingress warm-up | 3 | 215 ms, 0 | | 268 ms, 0 | |
 
-The standby connection and the hold were not measured separately.
+The standby connection and the hold were not measured separately. A later run of `faults.toml` with two
+ingresses refused nothing at the kill, but ended early and gave no outage.
+
+`faults.toml` at a tenth of its rate, with 100 gateways and 4 participants, exited 0 with no unresolved
+order on ten seeds in a row. Its 8 cores were oversubscribed, and every run refused orders in stalls.
+
+| Fault | Ingress killed | Leader killed | Leader cut off | Leader paused | All replicas |
+|---|---|---|---|---|---|
+| Outage, ms | 101 to 175 | 208 to 395 | 287 to 496 | 271 to 352; once 1,190 | 2,790 to 4,570 |
+
+In the 1,190 ms case the election was prompt. The only ingress with gateways then closed no slot for
+200 ms while the other one was starting, and was evicted, and all gateways needed a new handshake.
 
 ## What went wrong
 
