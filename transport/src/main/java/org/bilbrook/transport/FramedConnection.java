@@ -208,6 +208,10 @@ abstract class FramedConnection implements Connection {
     }
   }
 
+  final boolean hasUndeliveredBytes() {
+    return !inbound.isEmpty();
+  }
+
   final boolean isDraining() {
     return state == State.DRAINING;
   }

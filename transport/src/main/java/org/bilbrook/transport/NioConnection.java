@@ -44,6 +44,7 @@ final class NioConnection extends FramedConnection {
   private @Nullable TlsRecordCodec codec;
   private boolean isHandshakeStepRunning;
   private boolean isWriteBlocked;
+  private boolean isAcknowledgementDelayed;
   private boolean isOutputShutDown;
   private boolean hasDeadline = true;
   private long deadlineNs;
@@ -167,6 +168,7 @@ final class NioConnection extends FramedConnection {
     try {
       channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
       channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+      isAcknowledgementDelayed = true;
     } catch (IOException e) {
       closeOnError(e);
     }
@@ -235,6 +237,11 @@ final class NioConnection extends FramedConnection {
         receive(buffers.socketInputView, 0, length, receiveTimeNs);
       } else if (!isDraining()) {
         receiveRecords(codec, input.flip(), receiveTimeNs);
+      }
+      if (isAcknowledgementDelayed && hasUndeliveredBytes() && key.isValid()) {
+        // The rest of the message may be waiting for the acknowledgement, which would take 40 ms.
+        isAcknowledgementDelayed = false;
+        channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
       }
       if (length < IoBuffers.CAPACITY) {
         return;

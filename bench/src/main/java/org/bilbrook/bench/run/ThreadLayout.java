@@ -77,13 +77,17 @@ public record ThreadLayout(
             - FIXED_THREAD_COUNT
             - countExtraCheckerCores(scenario.load())
             - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
+    // Spread grows with the participants per pair, so a large audience gets every core to spare.
+    boolean isAudienceLarge = computeSpreadPairCount(participantCount) > MAX_SMALL_RELAY_COUNT;
+    availableCount += isAudienceLarge ? 1 : 0;
     int copyPairCount =
         Math.clamp(
             (long) Math.ceil(copyCores / MAX_UTILIZATION), 1, Math.max(1, availableCount / 3));
     // Rounding up the two tiers of order entry takes about one further core.
     int entryCount = Math.max(0, availableCount - 2 * copyPairCount - 1);
     double threadsPerCore =
-        Math.min(1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
+        Math.min(
+            isAudienceLarge ? 1 : 1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
     int gatewayThreads =
         Math.clamp((long) Math.ceil(gatewayCores * threadsPerCore), 1, gatewayCount);
     int ingressWorkers = Math.max(MIN_NODE_COUNT, (int) Math.ceil(ingressCores * threadsPerCore));

@@ -27,6 +27,14 @@ class ThreadLayoutTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fanout", "quiet", "many-participants"})
+  void givesLargeAudienceHalfOfTheCores(String scenarioName) {
+    ThreadLayout layout = ThreadLayout.computeLayout(readWorkload(scenarioName), 32);
+
+    assertEquals(16, layout.relayWorkerCount() + layout.participantThreadCount(), layout::toString);
+  }
+
   @Test
   void usesTheSmallestRedundantLayoutOnTwoCores() throws IOException {
     var expected = new ThreadLayout(1, 2, 2, 1);

@@ -237,7 +237,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
 
   /** Returns false, without delivering, after an error or if the model must be replayed. */
   private boolean deliverBatch(BatchView batch, @Nullable ReceivedKey key) {
-    if (hasDelivered && batch.getFirstSequence() != nextSequence) {
+    if (!isContinuedBy(batch)) {
       sink.onError(
           new FeedException(
               FeedException.Reason.HISTORY_CHANGED,
@@ -260,6 +260,15 @@ final class FeedAssembler implements ReplayClient.Receiver {
     delivery.setTiming(key, key == null || measureLateness(key, nowNs), nowNs);
     sink.onBatch(delivery);
     return true;
+  }
+
+  /** The first batch may start before the start sequence number, but must then hold it. */
+  private boolean isContinuedBy(BatchView batch) {
+    if (hasDelivered || batch.getFirstSequence() == nextSequence) {
+      return batch.getFirstSequence() == nextSequence;
+    }
+    return startSequence == ParticipantSettings.LIVE_END
+        || (batch.getFirstSequence() < startSequence && startSequence < batch.getNextSequence());
   }
 
   /**

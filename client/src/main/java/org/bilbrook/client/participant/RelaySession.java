@@ -57,6 +57,9 @@ final class RelaySession implements ConnectionHandler, CiphertextChannel.Receive
   /** Longer than a cold relay lags, so that its participants do not crowd the other relays. */
   private static final long DEGRADED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
+  private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
+
   private final FeedCodec codec = new FeedCodec();
   private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
@@ -76,6 +79,7 @@ final class RelaySession implements ConnectionHandler, CiphertextChannel.Receive
   private @Nullable CiphertextChannel data;
   private @Nullable ReplayClient replay;
   private long lastMessageTimeNs;
+  private long lastCiphertextTimeNs;
   private long lastHealthyTimeNs;
   private long lastReplayTimeNs;
   private long nextProgressTimeNs;
@@ -109,6 +113,7 @@ final class RelaySession implements ConnectionHandler, CiphertextChannel.Receive
     idleTimeoutNs = settings.idleTimeout().toNanos();
     probeSampler = new ProbeSampler(settings.clockSource(), network.getClock());
     lastMessageTimeNs = network.getClock().nanoTime();
+    lastCiphertextTimeNs = lastMessageTimeNs;
     connection = network.connect(relay.toSocketAddress(), security, this);
     connection.setMaxMessageLength(FeedCodec.MAX_CONTROL_MESSAGE_LENGTH);
     sendLogon(connection);
@@ -199,7 +204,11 @@ final class RelaySession implements ConnectionHandler, CiphertextChannel.Receive
   public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
     if (data != null && !connection.isClosed()) {
       assembler.onCiphertext(ciphertextId, buffer, offset, length);
-      data.prepareForKey();
+      long nowNs = network.getClock().nanoTime();
+      if (nowNs - lastCiphertextTimeNs > length * MIN_NS_PER_BYTE_FOR_DELAYED_ACK) {
+        data.prepareForKey();
+      }
+      lastCiphertextTimeNs = nowNs;
     }
   }
 

@@ -16,7 +16,7 @@ final class SealedKeyMerger {
   }
 
   /** Beyond this many waiting keys, the missing ones are skipped and their batches replayed. */
-  static final int MAX_WAITING_COUNT = 1024;
+  static final int MAX_WAITING_COUNT = 16_384;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 

@@ -62,7 +62,12 @@ public final class BatchArchive implements AutoCloseable {
   /** Returns the batch that holds {@code sequence}, or null if none is committed and retained. */
   public @Nullable EntryView readBatchWithSequence(long sequence) {
     EntryView found = readBatchFrom(findIndex(EntryView::getNextSequence, sequence));
-    return found != null && found.getFirstSequence() <= sequence ? found : null;
+    // The log can grow during the search, so the batch after its former end may precede sequence.
+    return found != null
+            && found.getFirstSequence() <= sequence
+            && sequence < found.getNextSequence()
+        ? found
+        : null;
   }
 
   @Override

@@ -5,10 +5,8 @@ final class ReleaseSchedule {
   /** Keeps the send times of different firms distinct even when sending costs nothing. */
   private static final long MIN_SEND_WINDOW_NS = 10_000;
 
-  /**
-   * Keeps the relays at half their capacity, so that they and their readers recover from a stall.
-   */
-  private static final double INTERVAL_PER_COST = 2;
+  /** Keeps the relays below their capacity, so that they and their readers recover from a stall. */
+  private static final double INTERVAL_PER_COST = 1.6;
 
   /** Covers the variation of a round's duration, and the last participants' reads. */
   private static final double ROUND_MARGIN = 1.3;
@@ -71,9 +69,15 @@ final class ReleaseSchedule {
         Math.max(MIN_SEND_WINDOW_NS, settings.getMaxTreeDelayNs()));
   }
 
+  /**
+   * A longer interval saves no cost per byte. That cost therefore counts only once and within a
+   * limit, or intervals and batches would grow each other as soon as bytes take half of a worker's
+   * time.
+   */
   long getMinBatchIntervalNs() {
-    long costNs = timing.keyCostNs() + computeRoundCostNs(meanBatchLength);
-    return Math.min((long) (INTERVAL_PER_COST * costNs), settings.maxBatchIntervalNs());
+    long byteCostNs = computeRoundCostNs(meanBatchLength) - timing.roundCostNs();
+    long intervalNs = (long) (INTERVAL_PER_COST * (timing.keyCostNs() + timing.roundCostNs()));
+    return Math.min(intervalNs + Math.min(byteCostNs, intervalNs), settings.maxBatchIntervalNs());
   }
 
   private long computeRoundCostNs(double batchLength) {

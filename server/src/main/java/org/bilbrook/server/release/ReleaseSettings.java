@@ -42,7 +42,7 @@ public record ReleaseSettings(
           2_000_000,
           1_000_000,
           30_000_000,
-          10_000_000,
+          25_000_000,
           false,
           true,
           10,

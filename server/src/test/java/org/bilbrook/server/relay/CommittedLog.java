@@ -40,6 +40,10 @@ final class CommittedLog {
     long maxIndex = Long.MAX_VALUE;
     final Set<Long> corruptIndexes = new HashSet<>();
     int readCount;
+
+    /** Entries that the copy gains with each read, as while its replica catches up. */
+    int growthPerRead;
+
     private long entryIndex;
 
     @Override
@@ -55,6 +59,7 @@ final class CommittedLog {
     @Override
     public boolean readEntry(long index) {
       readCount++;
+      maxIndex += growthPerRead;
       entryIndex = Math.max(index, firstIndex);
       if (corruptIndexes.contains(entryIndex)) {
         throw new CorruptLogException("entry " + entryIndex + " fails its checksum");

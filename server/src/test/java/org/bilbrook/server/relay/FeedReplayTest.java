@@ -166,6 +166,31 @@ class FeedReplayTest {
   }
 
   @Test
+  void endsFeedWhenFirstBatchLacksStartSequence() {
+    RecordingParticipant participant = startFrom(END_SEQUENCE);
+
+    tree.firstSequence = 2;
+    tree.runBatches(100);
+
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, participant.error.getReason());
+    assertEquals(0, participant.deliveries.size());
+  }
+
+  @Test
+  void resumesAtItsSequenceWhileReplicaLogGrowsDuringTheSearch() {
+    for (CommittedLog.Copy copy : tree.logCopies) {
+      copy.maxIndex = 40;
+      copy.growthPerRead = 1;
+    }
+
+    RecordingParticipant participant = startFrom(END_SEQUENCE);
+    tree.runBatches(10);
+
+    tree.assertPromisesHold();
+    assertEquals(BATCH_COUNT + 1, participant.deliveries.getFirst().batchNumber());
+  }
+
+  @Test
   void endsFeedOfRevokedFirm() {
     RecordingParticipant participant = startFrom(1);
 

@@ -38,6 +38,17 @@ class ReleaseScheduleTest {
   }
 
   @Test
+  void addsCostPerByteToIntervalOnlyOnce() {
+    long emptyIntervalNs = schedule.getMinBatchIntervalNs();
+
+    for (int i = 0; i < 2000; i++) {
+      schedule.selectReleaseTimeNs(START_NS, START_NS, 64 << 10);
+    }
+
+    assertEquals(ROUND_NS, (double) (schedule.getMinBatchIntervalNs() - emptyIntervalNs), 10);
+  }
+
+  @Test
   void leavesRoomForRoundBetweenWindows() {
     long firstNs = schedule.selectReleaseTimeNs(START_NS, START_NS, 0);
 
