@@ -71,6 +71,9 @@ In the 1,190 ms case the election was prompt. The only ingress with gateways the
   but the first session already loads most of the classes. See journal/warm-up.md. With the warm-up,
   and 3 s before the first invitation, the return refused 3 orders. It still shows: p99 was 31 to
   50 ms in its seconds, against 12 to 20 ms after them.
+- **The bound of a resent order could overflow.** With an ingress killed during a 16 s outage of all
+  replicas, the acceptance check found 1,162 orders against true time, with their declared bound
+  saturated at 2.147 s. Resent orders older than 500 ms are now refused.
 
 ## What remains
 

@@ -16,6 +16,12 @@ final class OrderAdmission {
   /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
   private static final int MAX_RUNS_PER_FRAME = 32;
 
+  /**
+   * Older resent orders are refused. Their age enters the declared bound here, and again if the
+   * leader clamps them, and that bound must fit an int.
+   */
+  private static final long MAX_RESENT_AGE_NS = 500_000_000;
+
   private final UnsafeBuffer flooredRecords =
       new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);
   private final FragmentQueue fragments;
@@ -71,13 +77,15 @@ final class OrderAdmission {
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     // A resent order may have been waiting for an outcome with a time below the horizon, because of
     // its penalty or its jitter. The leader clamps it.
-    earliestTimeNs =
-        session.isInHandover
-            ? session.closedThroughNs - maxWindowNs
-            : Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    if (session.isInHandover) {
+      long floorNs =
+          Math.max(session.closedThroughNs - maxWindowNs, marketTimeNs - MAX_RESENT_AGE_NS);
+      earliestTimeNs = Math.min(earliestTimeNs, floorNs);
+    }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
-    handoverBoundNs = session.isInHandover ? marketTimeNs - earliestTimeNs : 0;
+    handoverBoundNs = session.isInHandover ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount

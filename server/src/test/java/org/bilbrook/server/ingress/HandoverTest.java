@@ -72,6 +72,25 @@ class HandoverTest {
   }
 
   @Test
+  void refusesResentOrdersWhoseAgeWouldNotFitTheDeclaredBound() {
+    startTrading(fixture, 2);
+    fixture.leader.crash();
+    fixture.runMilliseconds(3000);
+    fixture.workerNetworks[0].close();
+    // The logon reaches the new leader only once that suspects the first worker.
+    fixture.simulation.partitionHosts("ingress1", "replica1");
+    fixture.startNextLeader();
+    fixture.runMilliseconds(150);
+    fixture.simulation.healPartitions();
+    fixture.drainAndVerify();
+
+    int maxBoundNs =
+        fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
+    assertEquals(500 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+  }
+
+  @Test
   void drainsGatewaysWithoutDisconnectingThem() {
     startTrading(fixture, 4);
     drainWorker(0);
