@@ -27,8 +27,10 @@ leader takes 2.2 to 2.8 million in its first second and refuses the excess.
 |---|---|---|
 | `hot-gateway.toml`, before pinning | From the load | p50 6.2, p99 14 ms; no worse than `peak.toml` then |
 | `large-payloads.toml`, before pinning | From the load: 6 relay workers | No refusal, but deliveries were 8 s late: 32 participants need 5.6 GB/s |
+| `large-payloads.toml` | The same | 0.007% refused; 12% of deliveries late, by about 3.4 s; commit p99 11.5 ms |
 | `many-gateways.toml` | 9 for gateways, 7 ingress workers, 1 for participants | Collapsed in both of two runs: one thread cannot read 2.8 GB/s |
 | `many-gateways.toml` | 6, 5, and 4 relay workers with 4 participant threads | 2 million a second held; p50 29 ms, p99 343 ms with the end of the warm-up's backlog |
+| `many-gateways.toml` | From the load, once the layout keeps threads for the feed: 7, 6, 3 and 3 | 2 million a second held; p50 30, p99 39 ms; 0.036% refused |
 
 With 2,000 gateways the window stage is 22 ms at the median, and the three replicas spend 0.8 cores on the
 medians of the model's pairs, which grow with the square of the gateway count.
