@@ -96,3 +96,7 @@ that has no report around market time. The rule above limits the distance betwee
 `max_window`, so a worker that still waits for a prior now adds that much. A worker that has just
 received its first prior covers both times for 1 s, for the others that have stopped waiting. All nine
 offsets then passed 150 seeds each (`-DmarketOffsetSeedCount=150`).
+
+`acceptance run` on an 8-core host then had no violation in four runs of 45 s, with offsets of 29, 29,
+2 and 0.4 ms; 54 to 83% of their orders were acknowledged. A run with 29 ms on three cores had none
+either, but refused 99% of its orders and so shows little.
