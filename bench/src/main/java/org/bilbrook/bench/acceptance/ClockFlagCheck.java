@@ -6,8 +6,11 @@ import org.bilbrook.protocol.GatewayModel;
 final class ClockFlagCheck {
   private static final long INTERVAL_NS = 100_000_000;
 
-  /** The time allowed for each change, counted in intervals with orders to exclude outages. */
-  private static final int MAX_INTERVAL_COUNT = 50;
+  /** The time allowed for the flag, counted in intervals with orders to exclude outages. */
+  private static final int MAX_FLAG_INTERVAL_COUNT = 50;
+
+  /** Clearing takes longer, because the jitter estimate forgets gradually. */
+  private static final int MAX_CLEAR_INTERVAL_COUNT = 150;
 
   private final Manifest.Degradation degradation;
   private final Findings findings;
@@ -39,8 +42,10 @@ final class ClockFlagCheck {
     boolean isPenalized = entry.getPenaltyNs() > 0;
     if (isFlagged == isDegraded && isPenalized == isDegraded) {
       isDecided = true;
-      findings.addToTotal(isDegraded ? "degraded_clocks.flagged" : "degraded_clocks.cleared", 1);
-    } else if (intervalCount > MAX_INTERVAL_COUNT) {
+      String name = isDegraded ? "degraded_clocks.flagged" : "degraded_clocks.cleared";
+      findings.addToTotal(name, 1);
+      findings.updateMaximum(name + ".max_trading_ms", intervalCount * INTERVAL_NS / 1_000_000);
+    } else if (intervalCount > (isDegraded ? MAX_FLAG_INTERVAL_COUNT : MAX_CLEAR_INTERVAL_COUNT)) {
       isDecided = true;
       findings.reportViolation(
           Violation.CLOCK_FLAG,

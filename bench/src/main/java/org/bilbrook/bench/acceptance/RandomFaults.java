@@ -33,7 +33,7 @@ final class RandomFaults implements Recorder.FaultSource {
       EnumSet.range(FaultKind.KILL, FaultKind.PAUSE);
   private static final Set<FaultKind> DISK_FAULTS =
       EnumSet.of(FaultKind.WIPE, FaultKind.OLD_DISK, FaultKind.KILL_ALL_AND_WIPE);
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(8);
+  private static final long MAX_RECOVERY_WAIT_MS = 12_000;
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<ClusterNode> replicas;
@@ -55,14 +55,14 @@ final class RandomFaults implements Recorder.FaultSource {
       Future<?> edgeFaults =
           executor.submit(
               () -> {
-                while (waitForNextFault(context, edgeNodes, edgeRandom.nextLong(1000, 5000))) {
+                while (waitForNextFault(context, edgeNodes, edgeRandom)) {
                   injectEdgeFault(context, edgeRandom);
                 }
                 return null;
               });
       // Drawing without replacement covers every kind in a short run.
       List<FaultKind> remaining = new ArrayList<>();
-      while (waitForNextFault(context, replicas, random.nextLong(500, 3000))) {
+      while (waitForNextFault(context, replicas, random)) {
         boolean isRecovered = replicas.stream().allMatch(ClusterNode::isReady);
         if (remaining.stream().allMatch(kind -> !isRecovered && DISK_FAULTS.contains(kind))) {
           selectFaults(context, REPLICA_FAULTS).stream()
@@ -83,17 +83,15 @@ final class RandomFaults implements Recorder.FaultSource {
     }
   }
 
-  /**
-   * Waits a limited time for {@code nodes} to be ready, and then for the delay; returns false after
-   * the load.
-   */
+  /** Waits a random time, which is shorter if {@code nodes} are ready; false after the load. */
   private static boolean waitForNextFault(
-      RecordingContext context, List<ClusterNode> nodes, long delayMs) throws InterruptedException {
+      RecordingContext context, List<ClusterNode> nodes, RandomGenerator random)
+      throws InterruptedException {
     BooleanSupplier isLoadOver = () -> context.getPhase() != RecordingContext.Phase.LOADING;
     Poller.waitUntil(
         () -> isLoadOver.getAsBoolean() || nodes.stream().allMatch(ClusterNode::isReady),
-        RECOVERY_TIMEOUT);
-    boolean isOver = Poller.waitUntil(isLoadOver, Duration.ofMillis(delayMs));
+        Duration.ofMillis(random.nextLong(MAX_RECOVERY_WAIT_MS)));
+    boolean isOver = Poller.waitUntil(isLoadOver, Duration.ofMillis(random.nextLong(500, 4000)));
     List<ClusterNode> exited = nodes.stream().filter(ClusterNode::hasExited).toList();
     exited.forEach(node -> context.reportError(node.getName() + " exited without a fault"));
     return !isOver && exited.isEmpty();
@@ -176,9 +174,9 @@ final class RandomFaults implements Recorder.FaultSource {
     return nodes.subList(0, random.nextInt(1, replicas.size() / 2 + 1));
   }
 
-  /** Log-uniform from 30 ms to 2 s, which lies on both sides of the service's timeouts. */
+  /** Log-uniform from 30 ms to 6 s, which lies on both sides of the service's timeouts. */
   private static long drawDurationMs(RandomGenerator random) {
-    return (long) Math.exp(random.nextDouble(Math.log(30), Math.log(2000)));
+    return (long) Math.exp(random.nextDouble(Math.log(30), Math.log(6000)));
   }
 
   private static void restoreOldDisks(List<ClusterNode> nodes, long durationMs)

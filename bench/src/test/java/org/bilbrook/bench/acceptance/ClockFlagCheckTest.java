@@ -40,7 +40,7 @@ class ClockFlagCheckTest {
     var findings = new Findings();
     var check =
         new ClockFlagCheck(new Manifest.Degradation(0, 10 * SECOND_NS, 20 * SECOND_NS), findings);
-    for (long timeNs = 0; timeNs < 30 * SECOND_NS; timeNs += SECOND_NS / 50) {
+    for (long timeNs = 0; timeNs < 40 * SECOND_NS; timeNs += SECOND_NS / 50) {
       GatewayModel laterEntry = timeNs < 21 * SECOND_NS ? whileDegraded : afterwards;
       check.checkOrder(timeNs, timeNs < 11 * SECOND_NS ? HEALTHY : laterEntry);
     }
