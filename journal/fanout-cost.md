@@ -79,9 +79,43 @@ last ciphertext of a round.
   adds the round's cost, scaled by the batch's length, to the measured arrival of the ciphertext. Before,
   it used the tail of the whole delay, and released 4.5 to 7.7 ms after the commit instead of 2.
 - **The interval** at 1.35 times the relay's cost left participant threads about 90% busy, so they took
-  tens of milliseconds to recover from a stall. The last row shows them beyond 100%. It is twice the cost
-  again. At three times, the peak's interval fed back through the cost per byte and reached 4 ms.
+  tens of milliseconds to recover from a stall. The last row shows them beyond 100%. At three times,
+  the peak's interval fed back through the cost per byte and reached 4 ms, so that cost now counts once.
+  With pinned threads, 1.6 times gave a latency of 11.3 / 16.2 ms and 8% late, against 13.3 / 19.7 and 19%
+  at twice; it is 1.6. Under a cap of 10 ms, 4,000 participants had a latency of 82 / 1,340 ms, and under
+  25 ms, 41 / 99.
 - **A slow relay** is one that takes twice the common window. When all were beyond `spread_target`, every
   participant used to move, which helped no one.
 - **Backups** were rotated before they were sorted by zone, so some workers were the first backup of
   several times their share of a dead relay's firms. They are now rotated after sorting.
+
+## Deferred acknowledgements on a fast feed
+
+With `TCP_QUICKACK` off after every ciphertext, four of four pinned runs at the peak rate had participants
+40 ms or more behind for long periods, two of them on a quiet host. Acknowledging a partly received message
+at once did not cure it, and `ss` showed no fall in BBR's pacing rate. The mechanism was not found. The
+client now defers acknowledgements only below 16 MB/s. One run without them on a busy host had a spread p99
+of 16 ms, and one run of the final version on a quiet host 0.83 ms.
+
+The other two of those runs were on a host that withheld cores for 100 and 240 s in all. There one worker's
+participants fell seconds behind and stayed in replay, as they also do in `large-payloads.toml`; see
+[readers that fall behind](slow-readers.md). That is not fixed.
+
+## Threads for 1,000 participants
+
+At most 25 of 32 threads are pinned, and the replicas take five. The whole `fanout.toml`, one run a row:
+
+| Gateway, ingress, relay, participant threads | Spread p50 / p99, ms | Latency p50 / p99, ms | Late | Refused |
+|---|---|---|---|---|
+| 2, 2, 8, 8 | 2.4 / 16 | 18 / 281 | 14% | 0.62% |
+| The same; the thread of faulty participants is not pinned | 2.0 / 13 | 13 / 43 | 6% | 0.53% |
+| **3, 2, 8, 7**, likewise | 3.0 / 22 | 15 / 48 | 14% | 0.002% |
+
+Two gateway threads saturate at times and then have orders refused, which is worse than a wider spread.
+Ten pairs left order entry without cores, with an outage of 1.7 s. Without faults, 8 pairs gave a spread
+of 2.3 to 2.9 ms at the median and 3.9 to 6.1 at p99. A key then costs a relay 11 to 12 µs, against 9.2 in
+C, and a participant thread 13 to 18 µs. The target of 1.5 ms needs about twelve pairs.
+
+With participants that are slow, disconnected and partitioned, three runs had a p99 of 26, 43 and 431 ms,
+two of them while `ss` ran beside. Relay workers stalled for up to 76 ms in two; the cause was not found.
+Under `trusted_hold` the spread was 0.78 / 5.5 ms, as one thread calls 125 listeners in turn.

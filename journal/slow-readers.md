@@ -56,3 +56,10 @@ One run with 32 participants on 4 workers and the same fault: all were live at e
 and the latency's maximum outside the fault window was 24 ms. In that run one participant was disconnected
 for 3 s and live 0.93 s after its return, 4.2 times the live rate. Many participants of one worker that
 are all more than 1.5 s behind at the peak rate still share its replay thread, and may not catch up.
+
+## Resuming at an old batch
+
+The acceptance check saw a participant resume at batch 40 instead of 1,514 while a wiped replica caught
+up. The search by sequence number ended at that replica's last entry, the log grew, and the next batch was
+returned because only its first sequence number was checked. Both ends are checked now, and the client
+ends the feed if its first batch lacks the start sequence number.

@@ -58,6 +58,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final BlockingQueue<String> clientErrors =
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
+  private final int participantThreadCount;
   private volatile AutoCloseable pinning = () -> {};
 
   /** Starts the threads, on which all clients start to log on. */
@@ -69,6 +70,7 @@ public final class LoadGenerator implements AutoCloseable {
       int participantThreadCount) {
     this.workload = workload;
     this.trueClock = trueClock;
+    this.participantThreadCount = participantThreadCount;
     try {
       ThreadAssignment.assignParticipants(
               clients.participants(), clients.participantsNamedByFault(), participantThreadCount)
@@ -101,9 +103,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
+    // The further thread, of participants that a fault names, must not take a measured one's CPU.
     pinning =
         ThreadPinner.start(
-            Stream.concat(gatewayThreads.stream(), participantThreads.stream())
+            Stream.concat(
+                    gatewayThreads.stream(),
+                    participantThreads.stream().limit(participantThreadCount))
                 .<Executor>map(thread -> thread::executeTask)
                 .toList());
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));

@@ -77,7 +77,7 @@ public record ThreadLayout(
             - FIXED_THREAD_COUNT
             - countExtraCheckerCores(scenario.load())
             - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
-    // Spread grows with the participants per pair, so a large audience gets every core to spare.
+    // Spread grows with the participants per pair, so a large audience gets one more core.
     boolean isAudienceLarge = computeSpreadPairCount(participantCount) > MAX_SMALL_RELAY_COUNT;
     availableCount += isAudienceLarge ? 1 : 0;
     int copyPairCount =
@@ -86,8 +86,7 @@ public record ThreadLayout(
     // Rounding up the two tiers of order entry takes about one further core.
     int entryCount = Math.max(0, availableCount - 2 * copyPairCount - 1);
     double threadsPerCore =
-        Math.min(
-            isAudienceLarge ? 1 : 1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
+        Math.min(1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
     int gatewayThreads =
         Math.clamp((long) Math.ceil(gatewayCores * threadsPerCore), 1, gatewayCount);
     int ingressWorkers = Math.max(MIN_NODE_COUNT, (int) Math.ceil(ingressCores * threadsPerCore));
@@ -98,6 +97,11 @@ public record ThreadLayout(
     int pairCount =
         Math.clamp((availableCount - gatewayThreads - ingressWorkers) / 2, 1, usefulPairCount);
     int relayWorkers = Math.max(MIN_NODE_COUNT, pairCount);
+    // An even number of workers needs only half as many relay processes.
+    if (isAudienceLarge
+        && gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
+      relayWorkers += relayWorkers % 2;
+    }
     while (gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
       double gatewayUtilization = gatewayThreads < gatewayCount ? gatewayCores / gatewayThreads : 0;
       double ingressUtilization = ingressCores / ingressWorkers;

@@ -29,10 +29,16 @@ class ThreadLayoutTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"fanout", "quiet", "many-participants"})
-  void givesLargeAudienceHalfOfTheCores(String scenarioName) {
+  void givesLargeAudienceEightRelayWorkers(String scenarioName) {
     ThreadLayout layout = ThreadLayout.computeLayout(readWorkload(scenarioName), 32);
 
-    assertEquals(16, layout.relayWorkerCount() + layout.participantThreadCount(), layout::toString);
+    assertEquals(8, layout.relayWorkerCount(), layout::toString);
+  }
+
+  @Test
+  void keepsGatewayThreadsBelowSaturationBesideLargeAudience() {
+    assertEquals(
+        new ThreadLayout(3, 2, 8, 7), ThreadLayout.computeLayout(readWorkload("fanout"), 32));
   }
 
   @Test
