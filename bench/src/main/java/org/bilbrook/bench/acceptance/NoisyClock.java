@@ -11,8 +11,8 @@ import org.bilbrook.client.clock.HostClocks;
  * reported bound is always true and has no margin; one clock in ten reports none.
  *
  * <p>With {@link FaultKind#CLOCK}, the jitter of one clock in twenty grows to 500 microseconds and
- * later recovers. Another one in twenty steps away and back every few seconds, by up to 3 ms or by
- * the offset of TAI, and signals each step.
+ * later recovers. Another one in twenty steps away and back at intervals of 30 ms to 6 s, by up to
+ * 3 ms or by the offset of TAI, and signals each step.
  */
 final class NoisyClock implements ClockSource {
   private static final long HOST_OFFSET_NS = HostClocks.SYSTEM.measureOffsetNs();
@@ -51,8 +51,10 @@ final class NoisyClock implements ClockSource {
     isDegrading = faultClass == 0;
     degradationStartNs = startNs + RAMP_DURATION_NS + random.nextLong(15_000_000_000L);
     stepNs = faultClass == 1 ? drawStepNs(random) : 0;
-    stepIntervalNs = random.nextLong(1_000_000_000L, 6_000_000_000L);
     isReportingBound = isDegrading || random.nextInt(stepNs == 0 ? 10 : 3) > 0;
+    // Without a reported bound, nothing is promised about a step that no probe shows.
+    double minIntervalNs = isReportingBound ? 3e7 : 1e9;
+    stepIntervalNs = (long) Math.exp(random.nextDouble(Math.log(minIntervalNs), Math.log(6e9)));
   }
 
   /** Returns a reading at the monotonic time {@code trueTimeNs}. */

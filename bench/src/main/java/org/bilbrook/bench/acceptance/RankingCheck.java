@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
@@ -143,6 +144,11 @@ final class RankingCheck {
   }
 
   private void checkPairs(BatchView batch, Model current, long[] keys) {
+    findings.addToTotal(
+        "orders.without_model_entry",
+        IntStream.range(0, keys.length)
+            .filter(index -> !current.getEntries().containsKey(batch.getGatewayId(index)))
+            .count());
     long[] prefixMaxKeys = new long[keys.length];
     prefixMaxKeys[0] = keys[0];
     for (int second = 1; second < keys.length; second++) {
