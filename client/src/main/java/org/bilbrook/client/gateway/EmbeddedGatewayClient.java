@@ -99,6 +99,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     if (!orders.appendOrder(stampNs, payload, offset, length)) {
       return BACKPRESSURE;
     }
+    if (state != GatewayState.LOGGED_ON) {
+      sender.recordBound(settings.clockSource().getBoundNs());
+    }
     if (isFirstUnsent) {
       sender.startLinger();
     }

@@ -33,6 +33,7 @@ final class FrameSender {
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final FrameEncoder frameEncoder = new FrameEncoder();
+  private final BoundHistory bounds = new BoundHistory();
   private final OrderBuffer orders;
   private final ProbeSampler sampler;
   private final NanoClock clock;
@@ -45,6 +46,9 @@ final class FrameSender {
   private long dueNs;
   private long lastSendTimeNs;
   private boolean isPhaseStale;
+
+  /** False while unsent orders may be older than the previous frame. */
+  private boolean isCaughtUp;
 
   FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
     this.orders = orders;
@@ -64,6 +68,7 @@ final class FrameSender {
 
   /** Makes a frame due now, for a new session. */
   void startSession(long nowNs) {
+    isCaughtUp = false;
     lastSendTimeNs = nowNs;
     periodicDueNs = nowNs + random.nextLong(intervalNs);
     dueNs = nowNs;
@@ -85,6 +90,11 @@ final class FrameSender {
     return lingerNs >= intervalNs;
   }
 
+  /** Records the clock's bound for an order that is submitted while no frames are sent. */
+  void recordBound(long boundNs) {
+    bounds.recordBound(boundNs);
+  }
+
   /** Starts the linger time of an order that has no unsent predecessor. */
   void startLinger() {
     if (lingerNs <= 0) {
@@ -100,6 +110,11 @@ final class FrameSender {
     supplier.submitPendingOrders();
     Probe probe = sampler.sampleProbe();
     supplier.submitPendingOrders();
+    bounds.recordBound(probe.getReportedBoundNs());
+    if (!isCaughtUp && orders.hasUnsentOrders()) {
+      probe.setReportedBoundNs(bounds.getMaxBoundNs());
+    }
+    bounds.discardConfirmed(confirmedSequence, orders.getNextSequence());
     int sentLength = 0;
     boolean isComplete = false;
     while (!isComplete && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
@@ -116,6 +131,7 @@ final class FrameSender {
       sentLength += runLength;
     }
     connection.flush();
+    isCaughtUp = isComplete;
     scheduleNextFrame(nowNs, sentLength, isComplete);
   }
 

@@ -91,6 +91,10 @@ public final class Probe {
     return reportedBoundNs;
   }
 
+  public void setReportedBoundNs(long reportedBoundNs) {
+    this.reportedBoundNs = reportedBoundNs;
+  }
+
   /** Returns a counter that changes whenever the clock is stepped. */
   public int getStepCount() {
     return stepCount;

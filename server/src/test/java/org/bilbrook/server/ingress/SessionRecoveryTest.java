@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
@@ -35,6 +36,26 @@ class SessionRecoveryTest {
 
     assertEquals(0, fixture.countRefusals());
     fixture.gateways.forEach(gateway -> assertEquals(1, gateway.stateChanges.size()));
+  }
+
+  /** The stamp is as far ahead as the reconnection is long, so it falls into an open window. */
+  @Test
+  void refusesResentOrderThatWasStampedUnderLargeBound() {
+    fixture.startTrading(1, 0);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    fixture.simulation.partitionHosts("gateway0", "ingress0");
+    gateway.reportedBoundNs = 1000 * MILLISECOND_NS;
+    for (int aheadMs = 0; aheadMs < 1000; aheadMs++) {
+      gateway.submitOrder(aheadMs * MILLISECOND_NS);
+    }
+    fixture.runMilliseconds(5);
+    gateway.reportedBoundNs = 50_000;
+    fixture.runMilliseconds(1200);
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(1000, gateway.refusals.size());
+    assertEquals(Set.of(1001L), gateway.sequencesByGatewaySequence.keySet());
   }
 
   @Test

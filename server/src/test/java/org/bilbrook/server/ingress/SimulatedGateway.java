@@ -35,6 +35,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   final SimulatedNetwork network;
   final EmbeddedGatewayClient client;
   long clockErrorNs;
+  long reportedBoundNs = 50_000;
   int payloadLength = 32;
   long firstGatewaySequence;
   long backpressureCount;
@@ -120,7 +121,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
 
   @Override
   public long getBoundNs() {
-    return 50_000;
+    return reportedBoundNs;
   }
 
   @Override
