@@ -55,7 +55,8 @@ on one file, so nodes that share a host need no configuration, and a killed node
 - A follower's idle threads hold no CPU, and a new leader has its CPUs within half a second.
 - A thread that waits for its own CPU gives it up. That covers containers which cannot see each other's
   locks.
-- A fifth of the CPUs stay shared, for compilers, collectors and disk writers.
+- A seventh of the CPUs stay shared, for compilers, collectors and disk writers. With a fifth, two of
+  `fanout.toml`'s 27 polling threads had no CPU: the window's p99 was 24 ms against 13, in one run each.
 - It is off below 16 CPUs, where it has not been measured.
-- A child process inherits its creator's affinity, and would size itself for seven CPUs. The local cluster
+- A child process inherits its creator's affinity, and would size itself for the shared CPUs. The local cluster
   therefore starts nodes through the pinner.

@@ -26,3 +26,15 @@ on the media driver instead of on the data channels, an MTU of 16 KiB or more ma
 
 **Class path.** `aeron-all` bundles an older Agrona, so it lies in `lib/peer` and only the peer's
 processes load it.
+
+## Pinning the peer's threads
+
+The service pins its polling threads (`cpu-pinning.md`), so the peer was given the same pinner for every busy thread of
+its members and its client. At 2 million orders a second, alternating runs of 6 s:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| **Not pinned** | 1.3, 1.3 | 3.4, 4.0 |
+| Pinned | 1,694, 1.3 | 2,150, 84 |
+
+The cause was not found. The comparison uses the setting that is better for the peer.

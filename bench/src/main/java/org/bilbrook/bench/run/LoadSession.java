@@ -106,6 +106,9 @@ public final class LoadSession {
         Thread.sleep(POLL_INTERVAL);
       }
     }
+    if (nodeControl != null) {
+      summaryLines.add(StageMonitor.describeIngressWorkers(nodeControl));
+    }
     drainClients(drainTarget);
     if (nodeControl != null) {
       summaryLines.add(StageMonitor.drainStages(nodeControl));

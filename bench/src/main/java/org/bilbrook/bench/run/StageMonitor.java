@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.bilbrook.bench.fault.NodeControl;
+import org.bilbrook.server.admin.NodeHealth;
 import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 
-/** Reads how long the leader's stages took for each batch. */
+/** Reads how long the leader's stages took for each batch, and why. */
 final class StageMonitor {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -35,5 +36,27 @@ final class StageMonitor {
       }
     }
     return lines.toString();
+  }
+
+  /** Describes each ingress worker's gateways and frame interval, which sets the window stage. */
+  static String describeIngressWorkers(NodeControl control) {
+    var line = new StringJoiner(", ", "Ingress workers, gateways at frame interval in us: ", "");
+    for (NodeConfig ingress : control.config().getNodes(NodeRole.INGRESS)) {
+      try {
+        JsonNode status =
+            control
+                .adminClient()
+                .callNode(ingress, NodeHealth.STATUS_COMMAND, Map.of(), CALL_TIMEOUT);
+        for (JsonNode worker : status.path("ingress")) {
+          line.add(
+              worker.get("gateway_count")
+                  + " at "
+                  + worker.path("frame_interval_ns").asLong() / 1000);
+        }
+      } catch (IOException e) {
+        line.add(ingress.name() + " is unknown");
+      }
+    }
+    return line.toString();
   }
 }

@@ -33,7 +33,7 @@ public final class ThreadPinner implements AutoCloseable {
   private static final int MIN_CPU_COUNT = 16;
 
   /** At least one CPU in this many stays unclaimed, for all other threads of the host. */
-  private static final int CPUS_PER_SHARED_CPU = 5;
+  private static final int CPUS_PER_SHARED_CPU = 7;
 
   /** Unlike the temporary directory, this is not private to a systemd unit. */
   private static final Path CLAIM_FILE =

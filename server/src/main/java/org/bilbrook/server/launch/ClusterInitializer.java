@@ -61,6 +61,8 @@ public final class ClusterInitializer {
           "Merging and model fitting on the leader.",
           "release",
           "Simultaneous release to participants.",
+          "host",
+          "Use of the host's processors.",
           "http",
           "Metrics, liveness and readiness at base_port + 1; loopback unless bind is set.");
 
