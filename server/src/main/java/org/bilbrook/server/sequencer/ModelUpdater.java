@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a model ready for the sequencer's thread, computing one at a time on an executor. A leader
  * builds models and the asymmetry prior from clock summaries. A follower prepares the logged model,
- * so that it can take over without waiting for a computation.
+ * so that little or no computation remains when it takes over.
  */
 final class ModelUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(ModelUpdater.class);
@@ -55,6 +55,21 @@ final class ModelUpdater {
     leadershipStartNs = nowNs;
     encodedPrior = null;
     Arrays.fill(summaries, null);
+  }
+
+  /**
+   * Makes {@code loggedModel} the current model, on the calling thread, and discards the pending
+   * computation. The prepared model lags the log after a replay, and the executor may be occupied
+   * by the warm-up for seconds. Call it before a leadership starts.
+   *
+   * @param loggedModel the committed model, or an empty array
+   */
+  void adoptLoggedModel(byte[] loggedModel) {
+    computation = null;
+    followedModel = loggedModel;
+    if (loggedModel.length > 0 && !Arrays.equals(loggedModel, model.encoded())) {
+      model = decodeModel(loggedModel, model.prepared());
+    }
   }
 
   void onSummary(ClockSummary summary) {
@@ -112,12 +127,12 @@ final class ModelUpdater {
     PreparedModel previous = model.prepared();
     computation =
         CompletableFuture.supplyAsync(
-            () -> {
-              Model decoded = Model.decode(new UnsafeBuffer(loggedModel), 0, loggedModel.length);
-              return new Result(
-                  new PublishableModel(previous.prepareNext(decoded), loggedModel), null);
-            },
-            executor);
+            () -> new Result(decodeModel(loggedModel, previous), null), executor);
+  }
+
+  private static PublishableModel decodeModel(byte[] encoded, PreparedModel previous) {
+    Model decoded = Model.decode(new UnsafeBuffer(encoded), 0, encoded.length);
+    return new PublishableModel(previous.prepareNext(decoded), encoded);
   }
 
   private void buildModel(boolean shouldFitPrior) {

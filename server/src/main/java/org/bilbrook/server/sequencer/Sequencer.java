@@ -136,6 +136,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   @Override
   public void onLeadershipGained(long term) {
     LOG.info("Leading term {} from sequence {}", term, state.getNextSequence());
+    models.adoptLoggedModel(state.getEncodedModel());
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);

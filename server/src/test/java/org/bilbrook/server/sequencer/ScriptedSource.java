@@ -9,10 +9,12 @@ import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
@@ -86,6 +88,16 @@ final class ScriptedSource implements ConnectionHandler {
             .handoverCause(HandoverCause.NONE)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);
     connection.send(message, 0, request.limit());
+  }
+
+  void reportClockSummary(ClockSummary summary) {
+    byte[] encoded = summary.encode();
+    var report =
+        new ClockSummaryReportEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(summary.gatewayId())
+            .putSummary(encoded, 0, encoded.length);
+    connection.send(message, 0, report.limit());
   }
 
   void confirmOutcomes(long gatewaySequence) {

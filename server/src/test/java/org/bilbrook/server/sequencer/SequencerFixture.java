@@ -9,6 +9,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.Model;
 import org.bilbrook.server.release.BatchDistributor;
 import org.bilbrook.server.sequencer.ScriptedSource.OrderId;
 import org.bilbrook.server.time.HostMarketClock;
@@ -119,6 +120,16 @@ final class SequencerFixture implements BatchDistributor {
       }
     }
     return feed;
+  }
+
+  /** Returns the models that the committed batches publish, in log order. */
+  List<Model> readModels() {
+    return log.committed.stream()
+        .map(bytes -> new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length))
+        .filter(entry -> entry.hasBatch() && entry.getBatch().hasModel())
+        .map(entry -> entry.getBatch().copyModelBytes())
+        .map(bytes -> Model.decode(new UnsafeBuffer(bytes), 0, bytes.length))
+        .toList();
   }
 
   List<OrderId> readOrderIds() {

@@ -6,10 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.PathEvidence;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.server.archive.BatchArchive;
@@ -111,6 +116,28 @@ class SequencerTest {
 
     assertEquals(List.of(committed, uncommitted), fixture.readOrderIds());
     assertEquals(Set.of(committed, uncommitted), first.outcomes.keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedLeaderOrdersUnderLoggedModel(boolean isFromSnapshot) {
+    int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
+    Arrays.setAll(knotsNs, index -> (index - 16) * 1000);
+    first.reportClockSummary(
+        new ClockSummary(0, ClockStatus.BACKDATING, knotsNs, 0, 0, 50_000, PathEvidence.NONE));
+    fixture.runMilliseconds(10);
+    first.addOrder(0, fixture.getTimeNs());
+    fixture.closeAllSlots();
+    Model loggedModel = fixture.readModels().getLast();
+    assertTrue(loggedModel.getEntry(0).getPenaltyNs() >= 50_000);
+
+    fixture.replaceLeader(isFromSnapshot);
+    fixture.awaitResumption();
+    first.addOrder(0, fixture.getTimeNs());
+    fixture.closeAllSlots();
+
+    assertEquals(2, fixture.readFeed().size());
+    assertEquals(loggedModel, fixture.readModels().getLast());
   }
 
   @Test
