@@ -195,7 +195,7 @@ final class GatewayAudit implements GatewayRecorder {
       Gateway gateway = gateways[gatewayId];
       OrderLedger ledger = gateway.ledger;
       ledger.checkRemainingOrders();
-      outages.recordWait(gatewayId, lastEventTimeNs);
+      outages.recordFinalWait(gatewayId, lastEventTimeNs);
       for (long i = ledger.getStart(); i < ledger.getEnd(); i++) {
         long trueTimeNs = ledger.getTrueTimeNs(i);
         if (!ledger.isResolved(i)) {

@@ -1,6 +1,7 @@
 package org.bilbrook.bench.check;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Measures how long connected gateways with outstanding orders go without an outcome. */
@@ -13,6 +14,7 @@ final class OutageTracker {
   private final long[] lastOutcomeNs;
   private final long[] availableSinceNs;
   private final long[] maxOutageByFaultNs;
+  private final BitSet unrecoveredFaults = new BitSet();
   private long maxOutageNs = NO_DATA;
   private long maxFullRestartNs = NO_DATA;
 
@@ -32,11 +34,11 @@ final class OutageTracker {
   }
 
   long getMaxFullRestartNs() {
-    return maxFullRestartNs;
+    return unrecoveredFaults.isEmpty() ? maxFullRestartNs : NO_DATA;
   }
 
   long getMaxOutageNs(int faultIndex) {
-    return maxOutageByFaultNs[faultIndex];
+    return unrecoveredFaults.get(faultIndex) ? NO_DATA : maxOutageByFaultNs[faultIndex];
   }
 
   /** Takes over the state of {@code gatewayIds}, which only {@code other} has recorded. */
@@ -68,10 +70,31 @@ final class OutageTracker {
     availableSinceNs[gatewayId] = isAvailable ? nowNs : RunFacts.NEVER;
   }
 
+  /**
+   * Records the wait at the end of the run, after every {@link #mergeTracker}. If the gateway is
+   * waiting and has had no outcome since a full restart, the duration of that outage is unknown.
+   */
+  void recordFinalWait(int gatewayId, long nowNs) {
+    recordWait(gatewayId, nowNs);
+    for (int i = 0; i < faults.size(); i++) {
+      RunFacts.Fault fault = faults.get(i);
+      if (fault.fullRestart()
+          && getWaitStartNs(gatewayId) < Math.max(fault.endNs(), fault.windowEndNs())
+          && lastOutcomeNs[gatewayId] < fault.endNs()) {
+        unrecoveredFaults.set(i);
+      }
+    }
+  }
+
+  /** Returns {@link RunFacts#NEVER} if the gateway is unavailable or has no outstanding order. */
+  private long getWaitStartNs(int gatewayId) {
+    return Math.max(
+        measurementStartNs, Math.max(waitStartNs[gatewayId], availableSinceNs[gatewayId]));
+  }
+
   /** Records the wait so far without ending it. */
-  void recordWait(int gatewayId, long nowNs) {
-    long startNs =
-        Math.max(measurementStartNs, Math.max(waitStartNs[gatewayId], availableSinceNs[gatewayId]));
+  private void recordWait(int gatewayId, long nowNs) {
+    long startNs = getWaitStartNs(gatewayId);
     if (nowNs <= startNs) {
       return;
     }

@@ -166,6 +166,19 @@ class ReportFiguresTest {
   }
 
   @Test
+  void reportsNoFullRestartDurationWithoutRecovery() {
+    history.faults.add(createFault(5 * SECOND, true));
+    history.releaseBatch(history.submitOrder(0, SECOND));
+    history.submitOrder(0, 5 * SECOND).outcome = History.Outcome.NONE;
+    history.submitOrder(0, 7 * SECOND).outcome = History.Outcome.NONE;
+
+    Report report = history.checkHistory();
+
+    assertEquals(2, report.orders().unresolved());
+    assertNull(report.fullRestartMs());
+  }
+
+  @Test
   void measuresCatchUpUntilLateDeliveriesEnd() {
     history.participants.set(0, new RunFacts.Participant(false, List.of(START_NS)));
     history.addRegularBatches(10, 0);

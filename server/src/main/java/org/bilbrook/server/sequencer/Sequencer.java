@@ -135,7 +135,8 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
 
   @Override
   public void onLeadershipGained(long term) {
-    LOG.info("Leading term {} from sequence {}", term, state.getNextSequence());
+    // The ingress warm-up also calls this method. The log reports each elected leader at INFO.
+    LOG.debug("Leading term {} from sequence {}", term, state.getNextSequence());
     models.adoptLoggedModel(state.getEncodedModel());
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
