@@ -26,3 +26,10 @@ purpose, because an underestimate of a few microseconds would still win most clo
 gateway was flagged, with the load generator up to 32 ms behind its schedule.
 
 A firm that backdates only some orders is not flagged. The floor at its previous frame limits the gain.
+
+## Frames without a watermark
+
+Detection first began at a session's first watermark, to exempt the backlog of a reconnect. A firm
+that never sent a watermark was thus never checked. Now only runs that start before the logon are
+exempt. Advancing the floor with every frame was rejected without a measurement: a client with a full
+socket queue sends frames without a watermark, and its honest orders would be moved.

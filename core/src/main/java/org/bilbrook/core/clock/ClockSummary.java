@@ -9,18 +9,22 @@ import org.agrona.DirectBuffer;
  * another ingress resumes from it. The residual {@code stamp - correction - true time} is the sum
  * of the jitter and an independent, slowly varying error of the correction.
  *
+ * @param underlyingStatus the status without the {@code max_window} checks, so that a status beyond
+ *     the window does not erase a degradation flag at the next logon
  * @param jitterKnotsNs {@link #KNOT_COUNT} strictly increasing quantiles of the zero-mean jitter,
  *     at probabilities i/32; callers must not modify the array
  * @param offsetDeviationNs standard deviation of the correction's error
  * @param ordersPerSecond recent order rate
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
- *     the status is {@link ClockStatus#BACKDATING}. The correction does not include it
+ *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
+ *     it
  * @param path the evidence about the path's asymmetry
  */
 @SuppressWarnings("ArrayRecordComponent") // Read in numeric loops; summaries are never compared.
 public record ClockSummary(
     int gatewayId,
     ClockStatus status,
+    ClockStatus underlyingStatus,
     int[] jitterKnotsNs,
     int offsetDeviationNs,
     double ordersPerSecond,
@@ -28,8 +32,8 @@ public record ClockSummary(
     PathEvidence path) {
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
-      22 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
-  private static final byte VERSION = 1;
+      23 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
+  private static final byte VERSION = 2;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -38,10 +42,31 @@ public record ClockSummary(
     }
   }
 
+  /** Creates a summary whose {@code underlyingStatus} equals {@code status}. */
+  public ClockSummary(
+      int gatewayId,
+      ClockStatus status,
+      int[] jitterKnotsNs,
+      int offsetDeviationNs,
+      double ordersPerSecond,
+      int backdatingExcessNs,
+      PathEvidence path) {
+    this(
+        gatewayId,
+        status,
+        status,
+        jitterKnotsNs,
+        offsetDeviationNs,
+        ordersPerSecond,
+        backdatingExcessNs,
+        path);
+  }
+
   /** Returns {@link #ENCODED_LENGTH} bytes. */
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
-    output.put(VERSION).put((byte) status.getCode()).putInt(gatewayId);
+    output.put(VERSION).put((byte) status.getCode()).put((byte) underlyingStatus.getCode());
+    output.putInt(gatewayId);
     output.putInt(offsetDeviationNs).putDouble(ordersPerSecond).putInt(backdatingExcessNs);
     for (int knotNs : jitterKnotsNs) {
       output.putInt(knotNs);
@@ -55,6 +80,7 @@ public record ClockSummary(
     ByteBuffer input =
         Encodings.readVersioned("clock summary", buffer, offset, length, ENCODED_LENGTH, VERSION);
     ClockStatus status = ClockStatus.fromCode(input.get());
+    ClockStatus underlyingStatus = ClockStatus.fromCode(input.get());
     int gatewayId = input.getInt();
     int offsetDeviationNs = input.getInt();
     double ordersPerSecond = input.getDouble();
@@ -66,6 +92,7 @@ public record ClockSummary(
     return new ClockSummary(
         gatewayId,
         status,
+        underlyingStatus,
         knotsNs,
         offsetDeviationNs,
         ordersPerSecond,

@@ -10,12 +10,14 @@ package org.bilbrook.core.clock;
  * one in doubt, it also covers the causal bracket and the jitter. See journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
+  /** The value at which {@link #getBoundNs()} saturates; the true bound may then be larger. */
+  public static final long MAX_BOUND_NS = 2_000_000_000;
+
   private static final int WARM_PROBE_COUNT = 16;
 
   /** A smaller jump between two readings is taken for noise. */
   private static final double MIN_STEP_NS = 10_000;
 
-  private static final double MAX_BOUND_NS = 2e9;
   private static final double ORDER_RATE_HORIZON_NS = 500e6;
 
   private final int gatewayId;
@@ -57,7 +59,7 @@ public final class GatewayClockEstimator {
       return;
     }
     estimator.jitter.restoreState(summary.jitterKnotsNs());
-    degradation.restoreState(summary.status());
+    degradation.restoreState(summary.underlyingStatus());
     backdating.restoreState(summary.backdatingExcessNs());
     inheritPath(summary.path());
     decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_HORIZON_NS / 1e9;
@@ -153,13 +155,15 @@ public final class GatewayClockEstimator {
         estimator.getProbeCount() == 0
             ? settings.maxClockDeviationNs() / 4.0
             : estimator.getDeviationNs();
+    ClockStatus underlyingStatus = status.isBeyondWindow() ? classifyDegradation() : status;
     return new ClockSummary(
         gatewayId,
         status,
+        underlyingStatus,
         createKnots(),
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_HORIZON_NS,
-        status == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
+        underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         estimator.createEvidence());
   }
 
@@ -195,7 +199,7 @@ public final class GatewayClockEstimator {
   private void applyProbeWithoutEcho(Probe probe) {
     status = ClockStatus.BOUND_BEYOND_WINDOW;
     correctionNs = estimator.getPrior().getMarketOffsetNs();
-    boundNs = (long) MAX_BOUND_NS;
+    boundNs = MAX_BOUND_NS;
     meanReadingNs = probe.getReadingNs();
   }
 
@@ -215,6 +219,10 @@ public final class GatewayClockEstimator {
         || Math.min(readingNs + roundTripNs, estimator.getMaxErrorNs()) < -maxErrorNs) {
       return ClockStatus.OFFSET_BEYOND_WINDOW;
     }
+    return classifyDegradation();
+  }
+
+  private ClockStatus classifyDegradation() {
     if (backdating.getExcessNs() > 0) {
       return ClockStatus.BACKDATING;
     }
@@ -294,7 +302,7 @@ public final class GatewayClockEstimator {
         (double)
             (transition.getOffsetChangeNs()
                 + (transition.isOffsetKnown() ? 0 : settings.maxWindowNs()));
-    return (long) Math.min(MAX_BOUND_NS, Math.ceil(radiusNs + transitionNs) + 1);
+    return (long) Math.min((double) MAX_BOUND_NS, Math.ceil(radiusNs + transitionNs) + 1);
   }
 
   /** Returns how far a stamp can be from the clock's estimated mean. */
@@ -306,6 +314,6 @@ public final class GatewayClockEstimator {
             : 0;
     double extentNs =
         estimator.jitter.getExtentNs() + 3 * Math.sqrt(estimator.readings.getOffsetVariance());
-    return Math.min(MAX_BOUND_NS, Math.max(coldExtentNs, extentNs));
+    return Math.min((double) MAX_BOUND_NS, Math.max(coldExtentNs, extentNs));
   }
 }

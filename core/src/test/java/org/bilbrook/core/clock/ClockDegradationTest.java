@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detection of clocks that misreport or degrade, their bounds once flagged, and recovery. */
@@ -245,6 +247,51 @@ class ClockDegradationTest {
     assertEquals(20_000, (double) gateway.estimator.getCorrectionNs(), 2_000);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"BOUND_REFUTED", "HIGH_DEVIATION", "BACKDATING"})
+  void flagSurvivesLogonAfterBoundBeyondWindow(ClockStatus expectedStatus) {
+    SimulatedGateway gateway = createGateway(2);
+    switch (expectedStatus) {
+      case BOUND_REFUTED -> gateway.offsetUs = createRamp(20, -200, 8, 1);
+      case BACKDATING -> gateway.backdatingUs = createRamp(0, -300, 8, 1);
+      default -> {
+        gateway.jitterUs = createRamp(3, 125, 8, 1);
+        gateway.reportedBoundUs = timeS -> 900;
+      }
+    }
+    gateway.uplinkUs = timeS -> 245;
+    gateway.downlinkUs = timeS -> 245;
+    gateway.runUntil(12);
+    assertEquals(expectedStatus, gateway.estimator.getStatus());
+    DoubleUnaryOperator reportedBoundUs = gateway.reportedBoundUs;
+    gateway.reportedBoundUs = timeS -> 380_000;
+    gateway.runUntil(12.005);
+    assertEquals(ClockStatus.BOUND_BEYOND_WINDOW, gateway.estimator.getStatus());
+
+    resumeFromEncodedSummary(gateway);
+    gateway.reportedBoundUs = reportedBoundUs;
+    gateway.runUntil(12.1);
+
+    assertEquals(Set.of(expectedStatus), gateway.statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {37e6, -37e6, -20_000})
+  void repairedClockRecoversAfterLogonFromOffsetBeyondWindow(double offsetUs) {
+    SimulatedGateway gateway = createGateway(3);
+    runWarmUp(gateway);
+    gateway.offsetUs = timeS -> offsetUs;
+    gateway.runUntil(8);
+
+    resumeFromEncodedSummary(gateway);
+    gateway.offsetUs = timeS -> 20;
+    gateway.runUntil(11);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, gateway.violationCount);
+    assertEquals(20_000, (double) gateway.estimator.getCorrectionNs(), 2_000);
+  }
+
   @Test
   void refusesClockThatStarts37SecondsOut() {
     SimulatedGateway gateway = new SimulatedGateway(4);
@@ -302,6 +349,15 @@ class ClockDegradationTest {
     gateway.runUntil(15);
 
     assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  private static void resumeFromEncodedSummary(SimulatedGateway gateway) {
+    byte[] bytes = gateway.estimator.createSummary().encode();
+    gateway.estimator = new GatewayClockEstimator(2, ClockSettings.DEFAULTS);
+    gateway.estimator.startSession();
+    gateway.estimator.restoreState(ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length));
+    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.clearStatistics();
   }
 
   private static double drawSoftDelayUs(SimulatedGateway gateway, double timeS) {

@@ -58,7 +58,7 @@ final class GatewaySession {
   long lastProbeMonotonicNs;
   long lastProbeReadingNs;
 
-  /** False while the frames still carry orders that were stamped before this session. */
+  /** False while the frames may still carry orders that were stamped before this session. */
   boolean hasWatermark;
 
   ClockStatus clockStatus = ClockStatus.COLD;

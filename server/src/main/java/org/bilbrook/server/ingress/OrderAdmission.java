@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.OrderRecord;
@@ -86,6 +87,12 @@ final class OrderAdmission {
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
     handoverBoundNs = session.isInHandover ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
+    // A saturated bound may exclude the true time. The leader's clamp can add the age once more.
+    if (session.estimator.getBoundNs() + 2 * handoverBoundNs
+        >= GatewayClockEstimator.MAX_BOUND_NS) {
+      refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
+      return;
+    }
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount
@@ -178,7 +185,11 @@ final class OrderAdmission {
       int length,
       int minOffsetNs,
       int maxOffsetNs) {
-    if (session.hasWatermark) {
+    long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
+    // Until the first watermark the floor is at the logon. Only a run that starts before it is a
+    // backlog, so frames with isWatermark = 0 do not exempt later orders from the checks.
+    boolean isLogonBacklog = !session.hasWatermark && minOffsetNs < floorOffsetNs;
+    if (!isLogonBacklog) {
       session.estimator.observeOrders(
           Math.min(count, frame.stampCount),
           frame.baseStampNs + minOffsetNs,
@@ -186,11 +197,10 @@ final class OrderAdmission {
     }
     long correctionNs = frame.baseStampNs - baseTimeNs;
     long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
-    long floorOffsetNs = session.window.watermarkNs - baseTimeNs;
     FragmentWriter writer = startRun(session, count);
     long jitterExtentNs = session.estimator.getJitterExtentNs();
     if ((minOffsetNs >= floorOffsetNs && frame.maxInversionNs <= jitterExtentNs)
-        || !session.hasWatermark) {
+        || isLogonBacklog) {
       writer.addOrders(
           count,
           frame.baseStampNs,
