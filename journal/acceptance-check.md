@@ -25,7 +25,27 @@ eight busy cores.
 
 The first was invisible on one host, where market time and the gateways' time are the same clock.
 
-## A wrong guess in the checker
+## Client and clock faults
+
+The first version failed only nodes. Adding restarts of gateways and participants, clock steps and
+faults that overlap a recovery found four more defects within about 40 runs of a minute. Before that
+addition, 15 runs of the same build had passed.
+
+| Finding | Evidence | Resolution |
+|---|---|---|
+| A participant that resumed while a wiped replica caught up got old batches again | Seed 281466384: batch 40 instead of 1514. Seed 588124709 with `--faults KILL_ALL_AND_WIPE,CLIENT,CLOCK`: 349 instead of 1380 | `d4df44d`: the search by sequence number allows for a growing log, and the client checks its first batch |
+| A declared bound saturated at 2.147 s | Seed 299347018: an ingress died during a 16 s outage of the replicas. The handed-over orders were acknowledged up to 15.8 s after their true time, 1,162 of them against true time | `b70f331`: resent orders older than 500 ms are refused |
+| A resent order was judged by the bound of the frame that resent it | Seed 945110875: one order, stamped while its clock was 37 s ahead and said so, was resent 37 s later and got a bound of 62 ms. Three runs with frequent steps of up to 3 ms did not show it | `20de9ef`: a frame reports the bound under which its orders were stamped |
+| After a restart of all replicas, the first model could be empty | 213,000 orders of the backlog were ordered under the default entry, so two flagged clocks had no penalty. Three of about 14 runs with such restarts failed `CLOCK_FLAG` | `47d8b2f`: a leader starts from the last logged model. A clock that degrades during the outage still has no penalty in the backlog (seed 571045191, 8 s of orders) |
+
+A gateway's record is one pair of files for each of its clients. The payload includes the client's
+index, so a discarded order cannot pass for its successor's order of the same number.
+
+## Wrong guesses in the checker
+
+`CLOCK_FLAG` first allowed 5 s of trading for a flag to clear, a figure that no document gave. Most runs
+failed it. In two records the penalty decayed steadily, and all 12 flags cleared after 2.4 to 8.4 s,
+because the jitter estimate forgets gradually. The limit is now 15 s, and the report gives the maximum.
 
 The checker needs market time to judge release times, and first inferred it from every order's
 corrected time and bound. Across hosts that gave 873 early releases and 25 missing late marks in one
