@@ -38,3 +38,10 @@ its members and its client. At 2 million orders a second, alternating runs of 6 
 | Pinned | 1,694, 1.3 | 2,150, 84 |
 
 The cause was not found. The comparison uses the setting that is better for the peer.
+
+## `compare` ran the load on the wrong collector
+
+The service was always slower under `compare` than under `bench`: a p99 of 23 to 38 ms at the peak rate against 7 to 12,
+and a highest rate of 1.8 million against 4. We blamed the host. The launcher gave `compare` the options of a command-line
+tool, so its load generator ran on the serial collector, and each pause stopped every gateway and participant. It now gets
+the options of `bench`. The peer's client always had its own JVM, with ZGC.
