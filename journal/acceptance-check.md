@@ -38,8 +38,24 @@ addition, 15 runs of the same build had passed.
 | A resent order was judged by the bound of the frame that resent it | Seed 945110875: one order, stamped while its clock was 37 s ahead and said so, was resent 37 s later and got a bound of 62 ms. Three runs with frequent steps of up to 3 ms did not show it | `20de9ef`: a frame reports the bound under which its orders were stamped |
 | After a restart of all replicas, the first model could be empty | 213,000 orders of the backlog were ordered under the default entry, so two flagged clocks had no penalty. Three of about 14 runs with such restarts failed `CLOCK_FLAG` | `47d8b2f`: a leader starts from the last logged model. A clock that degrades during the outage still has no penalty in the backlog (seed 571045191, 8 s of orders) |
 
+Of 18 runs of `9f89d77`, which has all four fixes, two failed `CLOCK_FLAG` in that remaining way (the
+other is seed 234101194, with three clocks). The check was left as it is, and the guarantees state the
+limit. The 17 runs of `79d16ef` had no violation, which does not mean that it is gone.
+
 A gateway's record is one pair of files for each of its clients. The payload includes the client's
 index, so a discarded order cannot pass for its successor's order of the same number.
+
+## The peak rate
+
+Seven gateway threads offer 2 million orders a second, and the checker needs no special mode: a run of
+70 s took 112 s in all, including set-up, replay, `verify` and the check. Earlier the replica faults waited
+until every replica was ready. At this rate a wiped replica backfills for about as long as the log is
+old, so the 20 s trial had three replica faults. Now only disk faults wait, which also lets the other
+faults hit a recovery.
+
+That has a cost: `--faults TERMINATE` is no longer a strict rolling restart. With the waits, three runs
+of 60 s at 20,000 orders a second on 6 cores refused 14, 18 and 40 orders. Without them, one run of 90 s
+on 8 cores refused 25,555.
 
 ## Wrong guesses in the checker
 
