@@ -45,3 +45,7 @@ The service was always slower under `compare` than under `bench`: a p99 of 23 to
 and a highest rate of 1.8 million against 4. We blamed the host. The launcher gave `compare` the options of a command-line
 tool, so its load generator ran on the serial collector, and each pause stopped every gateway and participant. It now gets
 the options of `bench`. The peer's client always had its own JVM, with ZGC.
+
+With that change, the service's p99 at the peak rate was 6.8, 5.0 and 4.2 ms. Its three searches ended at 7.4, 5.9 and 3.8
+million orders a second: the first held 7.4 million with a p99 of 7.1 ms, and the third failed at 4.2 million with 26 ms.
+The trials at 9.3 and 11.5 million were marked invalid; `bench` at 11.5 million was void, with no violation.
