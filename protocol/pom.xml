@@ -55,6 +55,9 @@
                 <argument>log.xml</argument>
                 <argument>time.xml</argument>
                 <argument>admin.xml</argument>
+                <argument>control-record.xml</argument>
+                <argument>registry.xml</argument>
+                <argument>delivery-record.xml</argument>
               </arguments>
               <classpathScope>compile</classpathScope>
             </configuration>

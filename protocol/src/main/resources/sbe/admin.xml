@@ -25,18 +25,4 @@
   </sbe:message>
 
   <sbe:message name="Heartbeat" id="5" description="Replica to subscriber"/>
-
-  <sbe:message name="RegistryDocument" id="6" description="The firm registry as stored in the log">
-    <group name="firms" id="1" description="In order of firm id">
-      <field name="maxOrdersPerSecond" id="1" type="int64"/>
-      <field name="pinnedDelayNs" id="2" type="int64"/>
-      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher"/>
-      <field name="isRevoked" id="4" type="uint8"/>
-      <group name="gateways" id="5">
-        <field name="gatewayId" id="1" type="uint16"/>
-      </group>
-      <data name="name" id="6" type="text"/>
-      <data name="tokenHash" id="7" type="text"/>
-    </group>
-  </sbe:message>
 </sbe:messageSchema>

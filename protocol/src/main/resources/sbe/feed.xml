@@ -114,28 +114,4 @@
     <field name="isDataRequested" id="6" type="uint8"/>
     <field name="roundCostNs" id="7" type="int64"/>
   </sbe:message>
-
-  <!-- Entries of a relay's delivery record, each stored after its 32-bit length. -->
-  <sbe:message name="ReleaseEntry" id="30">
-    <field name="batchNumber" id="1" type="int64"/>
-    <field name="releaseTimeNs" id="2" type="int64"/>
-    <group name="deliveries" id="3">
-      <field name="firmId" id="4" type="int32"/>
-      <field name="sendOffsetNs" id="5" type="int32" description="Send time minus release time, saturated"/>
-      <field name="pathCompensationNs" id="6" type="int32"/>
-      <field name="isLate" id="7" type="uint8"/>
-    </group>
-  </sbe:message>
-  <sbe:message name="ProgressEntry" id="31" description="What a participant reported">
-    <field name="timeNs" id="1" type="int64"/>
-    <field name="nextBatchNumber" id="2" type="int64"/>
-    <field name="maxLagNs" id="3" type="int64"/>
-    <field name="firmId" id="4" type="int32"/>
-  </sbe:message>
-  <sbe:message name="ReplayEntry" id="32">
-    <field name="timeNs" id="1" type="int64"/>
-    <field name="firstBatchNumber" id="2" type="int64"/>
-    <field name="batchCount" id="3" type="int64"/>
-    <field name="firmId" id="4" type="int32"/>
-  </sbe:message>
 </sbe:messageSchema>

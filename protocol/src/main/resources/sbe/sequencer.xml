@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
-  Messages between a source (an ingress worker) and the replicas, over mutual TLS, and the control
-  records of log entries. A message to a source is at most 1 MiB.
+  Messages between a source (an ingress worker) and the replicas, over mutual TLS. A message to a
+  source is at most 1 MiB.
 
   The log holds each gateway's session. The leader waits for exactly the sources that hold a
   session. Evicting a source closes its sessions in the log, after which its runs are ignored; it
@@ -110,22 +110,5 @@
   </sbe:message>
   <sbe:message name="AsymmetryPriorUpdate" id="25">
     <data name="prior" id="1" type="bytes"/>
-  </sbe:message>
-
-  <!-- Control records in log entries -->
-  <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
-    <field name="gatewayId" id="1" type="uint16"/>
-    <field name="sourceId" id="2" type="int32"/>
-    <field name="incarnation" id="3" type="int64"/>
-    <field name="sessionId" id="4" type="int64"/>
-    <field name="clientInstanceId" id="5" type="int64"/>
-    <field name="attempt" id="6" type="int64"/>
-  </sbe:message>
-  <sbe:message name="HaltRecord" id="41">
-    <field name="isHalted" id="1" type="Flag"/>
-  </sbe:message>
-  <sbe:message name="ConfigurationRecord" id="42">
-    <field name="version" id="1" type="int64"/>
-    <data name="document" id="2" type="bytes"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -21,7 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 40 the batch;
  *    for each of its orders, i32 stamp minus corrected time;
  *    {@link OutcomeBlock}s;
- *    control records, each an i32 length and a message of the sequencer schema
+ *    control records, each an i32 length and a message of control-record.xml
  * </pre>
  */
 public final class EntryView {

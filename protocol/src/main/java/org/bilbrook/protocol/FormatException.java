@@ -10,10 +10,21 @@ public final class FormatException extends IllegalArgumentException {
 
   /** Throws unless {@code actualVersion} is the {@code supportedVersion} of the named format. */
   public static void checkVersion(String formatName, int actualVersion, int supportedVersion) {
-    if (actualVersion != supportedVersion) {
+    checkVersion(formatName, actualVersion, supportedVersion, supportedVersion);
+  }
+
+  /** Throws unless {@code actualVersion} is from {@code oldestVersion} to {@code newestVersion}. */
+  public static void checkVersion(
+      String formatName, int actualVersion, int oldestVersion, int newestVersion) {
+    if (actualVersion < oldestVersion || actualVersion > newestVersion) {
       throw new FormatException(
-          "%s has format version %d, but this release reads version %d"
-              .formatted(formatName, actualVersion, supportedVersion));
+          "%s has format version %d, but this release reads %s"
+              .formatted(
+                  formatName,
+                  actualVersion,
+                  oldestVersion == newestVersion
+                      ? "version " + newestVersion
+                      : "versions " + oldestVersion + " to " + newestVersion));
     }
   }
 }

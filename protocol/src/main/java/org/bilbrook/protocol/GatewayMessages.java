@@ -1,18 +1,17 @@
 package org.bilbrook.protocol;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.bilbrook.protocol.MessageSchema.readUint16;
 
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.sbe.gateway.FrameDecoder;
-import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 
 /**
  * Limits and bounds checks of the gateway schema. Generated decoders trust the lengths in a
  * message, so both ends validate a message here before they decode it.
  */
 public final class GatewayMessages {
-  public static final int HEADER_LENGTH = MessageHeaderDecoder.ENCODED_LENGTH;
+  public static final int HEADER_LENGTH = MessageSchema.HEADER_LENGTH;
 
   /** Length of a frame without orders. */
   public static final int FRAME_HEADER_LENGTH = HEADER_LENGTH + FrameDecoder.BLOCK_LENGTH;
@@ -27,25 +26,12 @@ public final class GatewayMessages {
 
   /** Checks the schema and version of a message, and returns its template identifier. */
   public static int readTemplateId(DirectBuffer buffer, int offset, int length) {
-    if (length < HEADER_LENGTH) {
-      throw new FormatException(
-          "message length " + length + " is below the header length " + HEADER_LENGTH);
-    }
-    int schemaId = readUint16(buffer, offset + MessageHeaderDecoder.schemaIdEncodingOffset());
-    if (schemaId != MessageHeaderDecoder.SCHEMA_ID) {
-      throw new FormatException(
-          "schemaId is " + schemaId + ", expected " + MessageHeaderDecoder.SCHEMA_ID);
-    }
-    FormatException.checkVersion(
-        "gateway message",
-        readUint16(buffer, offset + MessageHeaderDecoder.versionEncodingOffset()),
-        MessageHeaderDecoder.SCHEMA_VERSION);
-    return readUint16(buffer, offset + MessageHeaderDecoder.templateIdEncodingOffset());
+    return MessageSchema.GATEWAY.readTemplateId(buffer, offset, length);
   }
 
   /** Checks that a message has its whole fixed block, and returns the offset of that block. */
   public static int checkBlock(DirectBuffer buffer, int offset, int length, int expectedLength) {
-    int blockLength = readUint16(buffer, offset + MessageHeaderDecoder.blockLengthEncodingOffset());
+    int blockLength = MessageSchema.readBlockLength(buffer, offset);
     if (blockLength != expectedLength || length < HEADER_LENGTH + blockLength) {
       throw new FormatException(
           "message of length %d has blockLength %d, expected a whole block of %d"
@@ -68,9 +54,5 @@ public final class GatewayMessages {
     byte[] bytes = new byte[skipText(buffer, offset, limit) - offset - Short.BYTES];
     buffer.getBytes(offset + Short.BYTES, bytes);
     return new String(bytes, StandardCharsets.UTF_8);
-  }
-
-  private static int readUint16(DirectBuffer buffer, int offset) {
-    return Short.toUnsignedInt(buffer.getShort(offset, LITTLE_ENDIAN));
   }
 }

@@ -6,6 +6,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.admin.CommandReplyEncoder;
 import org.bilbrook.protocol.sbe.admin.CommandRequestEncoder;
 import org.bilbrook.protocol.sbe.admin.HeartbeatEncoder;
@@ -26,14 +27,10 @@ final class AdminCodec {
 
   /** Checks the header of a message, and returns its template id. */
   int readHeader(DirectBuffer buffer, int offset, int length) {
+    int templateId = MessageSchema.ADMIN.readTemplateId(buffer, offset, length);
     input.wrap(buffer, offset, length);
-    if (length < MessageHeaderDecoder.ENCODED_LENGTH
-        || headerDecoder.wrap(input, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
-      throw new FormatException("the message does not belong to the admin protocol");
-    }
-    FormatException.checkVersion(
-        "the admin message", headerDecoder.version(), MessageHeaderDecoder.SCHEMA_VERSION);
-    return headerDecoder.templateId();
+    headerDecoder.wrap(input, 0);
+    return templateId;
   }
 
   /** Points {@code decoder} at the message of the last {@link #readHeader}. */

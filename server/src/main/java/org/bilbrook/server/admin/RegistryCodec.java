@@ -8,9 +8,11 @@ import java.util.Set;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.protocol.sbe.admin.MessageHeaderEncoder;
-import org.bilbrook.protocol.sbe.admin.RegistryDocumentDecoder;
-import org.bilbrook.protocol.sbe.admin.RegistryDocumentEncoder;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.registry.RegistryDocumentDecoder;
+import org.bilbrook.protocol.sbe.registry.RegistryDocumentEncoder;
 
 /** Converts between a {@link FirmRegistry} and its document in the log. */
 public final class RegistryCodec {
@@ -45,9 +47,14 @@ public final class RegistryCodec {
     List<Firm> firms = new ArrayList<>();
     try {
       if (content.length > 0) {
-        AdminCodec codec = new AdminCodec();
-        codec.readHeader(new UnsafeBuffer(content), 0, content.length);
-        for (var entry : codec.readBody(new RegistryDocumentDecoder()).firms()) {
+        var buffer = new UnsafeBuffer(content);
+        int templateId = MessageSchema.REGISTRY.readTemplateId(buffer, 0, content.length);
+        if (templateId != RegistryDocumentDecoder.TEMPLATE_ID) {
+          throw new FormatException("the firm registry has unknown templateId " + templateId);
+        }
+        var decoder =
+            new RegistryDocumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        for (var entry : decoder.firms()) {
           firms.add(decodeFirm(firms.size(), entry));
         }
       }

@@ -13,6 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -297,13 +298,8 @@ final class LeaderLink {
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       lastMessageTimeNs = receiveTimeNs;
+      int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       headerDecoder.wrap(buffer, offset);
-      if (headerDecoder.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
-        throw new FormatException("unexpected schemaId " + headerDecoder.schemaId());
-      }
-      FormatException.checkVersion(
-          "sequencer message", headerDecoder.version(), MessageHeaderDecoder.SCHEMA_VERSION);
-      int templateId = headerDecoder.templateId();
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
         selectLeader();

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.protocol.sbe.feed.ProgressEntryDecoder;
-import org.bilbrook.protocol.sbe.feed.ReleaseEntryDecoder;
-import org.bilbrook.protocol.sbe.feed.ReplayEntryDecoder;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.delivery.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.delivery.ProgressEntryDecoder;
+import org.bilbrook.protocol.sbe.delivery.ReleaseEntryDecoder;
+import org.bilbrook.protocol.sbe.delivery.ReplayEntryDecoder;
 
 /** Reads the delivery record of a relay, which may be running, in constant memory. */
 public final class DeliveryRecordReader {
@@ -61,11 +63,10 @@ public final class DeliveryRecordReader {
 
   /** Passes every event to {@code consumer}, oldest segment first. A torn last entry is skipped. */
   public static void readEvents(Path directory, Consumer<Event> consumer) throws IOException {
-    var codec = new FeedCodec();
     for (Path segment : listSegments(directory)) {
       try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
         for (byte[] entry = readEntry(input); entry.length > 0; entry = readEntry(input)) {
-          decodeEntry(codec, entry, consumer);
+          decodeEntry(new UnsafeBuffer(entry), consumer);
         }
       }
     }
@@ -100,11 +101,12 @@ public final class DeliveryRecordReader {
     return entry.length == length ? entry : new byte[0];
   }
 
-  private static void decodeEntry(FeedCodec codec, byte[] entry, Consumer<Event> consumer) {
-    switch (codec.readHeader(new UnsafeBuffer(entry), 0, entry.length)) {
+  private static void decodeEntry(UnsafeBuffer entry, Consumer<Event> consumer) {
+    var header = new MessageHeaderDecoder();
+    int templateId = MessageSchema.DELIVERY_RECORD.readTemplateId(entry, 0, entry.capacity());
+    switch (templateId) {
       case ReleaseEntryDecoder.TEMPLATE_ID -> {
-        var release = new ReleaseEntryDecoder();
-        codec.wrapDecoder(release);
+        var release = new ReleaseEntryDecoder().wrapAndApplyHeader(entry, 0, header);
         for (ReleaseEntryDecoder.DeliveriesDecoder delivery : release.deliveries()) {
           consumer.accept(
               new Event(
@@ -119,8 +121,7 @@ public final class DeliveryRecordReader {
         }
       }
       case ProgressEntryDecoder.TEMPLATE_ID -> {
-        var report = new ProgressEntryDecoder();
-        codec.wrapDecoder(report);
+        var report = new ProgressEntryDecoder().wrapAndApplyHeader(entry, 0, header);
         long last = report.nextBatchNumber() - 1;
         consumer.accept(
             new Event(
@@ -134,14 +135,13 @@ public final class DeliveryRecordReader {
                 0));
       }
       case ReplayEntryDecoder.TEMPLATE_ID -> {
-        var replay = new ReplayEntryDecoder();
-        codec.wrapDecoder(replay);
+        var replay = new ReplayEntryDecoder().wrapAndApplyHeader(entry, 0, header);
         long first = replay.firstBatchNumber();
         long last = first + replay.batchCount() - 1;
         consumer.accept(
             new Event(Kind.REPLAY, replay.firmId(), first, last, replay.timeNs(), 0, 0, 0));
       }
-      default -> throw codec.createUnexpectedMessageError();
+      default -> throw new FormatException("unknown delivery record entry " + templateId);
     }
   }
 }

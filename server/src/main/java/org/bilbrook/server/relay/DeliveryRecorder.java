@@ -2,15 +2,18 @@ package org.bilbrook.server.relay;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.MessageHandler;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.protocol.sbe.feed.ProgressEntryEncoder;
-import org.bilbrook.protocol.sbe.feed.ReleaseEntryEncoder;
-import org.bilbrook.protocol.sbe.feed.ReplayEntryEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.protocol.sbe.delivery.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.delivery.ProgressEntryEncoder;
+import org.bilbrook.protocol.sbe.delivery.ReleaseEntryEncoder;
+import org.bilbrook.protocol.sbe.delivery.ReplayEntryEncoder;
 
 /**
  * Passes one thread's entries of the delivery record to the thread that writes them to disk. When
@@ -24,8 +27,9 @@ public final class DeliveryRecorder {
       new OneToOneRingBuffer(
           new UnsafeBuffer(
               ByteBuffer.allocateDirect(CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)));
-  private final FeedCodec releaseCodec = new FeedCodec();
-  private final FeedCodec codec = new FeedCodec();
+  private final MutableDirectBuffer releaseBuffer = new ExpandableArrayBuffer();
+  private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final ReleaseEntryEncoder releaseEncoder = new ReleaseEntryEncoder();
   private final ProgressEntryEncoder progressEncoder = new ProgressEntryEncoder();
   private final ReplayEntryEncoder replayEncoder = new ReplayEntryEncoder();
@@ -68,40 +72,39 @@ public final class DeliveryRecorder {
   void finishBatch() {
     deliveries.resetCountToIndex();
     deliveryCount = 0;
-    publishEntry(releaseCodec, ReleaseEntryEncoder.TEMPLATE_ID, releaseEncoder.encodedLength());
+    publishEntry(releaseEncoder);
   }
 
   void recordProgress(int firmId, long nextBatchNumber, long maxLagNs, long timeNs) {
-    codec
-        .startMessage(progressEncoder)
+    progressEncoder
+        .wrapAndApplyHeader(buffer, 0, header)
         .timeNs(timeNs)
         .nextBatchNumber(nextBatchNumber)
         .maxLagNs(maxLagNs)
         .firmId(firmId);
-    publishEntry(codec, ProgressEntryEncoder.TEMPLATE_ID, progressEncoder.encodedLength());
+    publishEntry(progressEncoder);
   }
 
   void recordReplay(int firmId, long firstBatchNumber, long batchCount, long timeNs) {
-    codec
-        .startMessage(replayEncoder)
+    replayEncoder
+        .wrapAndApplyHeader(buffer, 0, header)
         .timeNs(timeNs)
         .firstBatchNumber(firstBatchNumber)
         .batchCount(batchCount)
         .firmId(firmId);
-    publishEntry(codec, ReplayEntryEncoder.TEMPLATE_ID, replayEncoder.encodedLength());
+    publishEntry(replayEncoder);
   }
 
   private ReleaseEntryEncoder.DeliveriesEncoder startEntry(long number, long timeNs) {
-    return releaseCodec
-        .startMessage(releaseEncoder)
+    return releaseEncoder
+        .wrapAndApplyHeader(releaseBuffer, 0, header)
         .batchNumber(number)
         .releaseTimeNs(timeNs)
         .deliveriesCount(MAX_DELIVERY_COUNT_PER_ENTRY);
   }
 
-  private void publishEntry(FeedCodec source, int templateId, int encodedLength) {
-    if (!ring.write(
-        templateId, source.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + encodedLength)) {
+  private void publishEntry(MessageEncoderFlyweight encoder) {
+    if (!ring.write(encoder.sbeTemplateId(), encoder.buffer(), 0, encoder.limit())) {
       droppedCount.incrementAndGet();
     }
   }

@@ -3,11 +3,10 @@ package org.bilbrook.server.sequencer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.MutableDirectBuffer;
-import org.bilbrook.protocol.sbe.sequencer.ConfigurationRecordEncoder;
-import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HaltRecordEncoder;
-import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
-import org.bilbrook.protocol.sbe.sequencer.SessionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
+import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.server.admin.ConfigurationStore.Document;
 
 /** Appends control records to a log entry or a snapshot. */
@@ -37,7 +36,7 @@ final class ControlWriter {
 
   void writeHalt(boolean isHalted) {
     var encoder = new HaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    finishRecord(encoder.isHalted(isHalted ? Flag.YES : Flag.NO).limit());
+    finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
   }
 
   void writeConfiguration(Document document) {

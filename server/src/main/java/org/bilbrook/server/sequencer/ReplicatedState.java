@@ -10,11 +10,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.sbe.sequencer.ConfigurationRecordDecoder;
-import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HaltRecordDecoder;
-import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
-import org.bilbrook.protocol.sbe.sequencer.SessionRecordDecoder;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.server.admin.ConfigurationStore.Document;
 
 /**
@@ -147,31 +147,29 @@ final class ReplicatedState {
     int controlOffset = entry.getControlOffset();
     int offset = controlOffset;
     while (offset < controlOffset + entry.getControlLength()) {
-      applyControlRecord(buffer, offset + Integer.BYTES);
-      offset += Integer.BYTES + buffer.getInt(offset, LITTLE_ENDIAN);
+      int length = buffer.getInt(offset, LITTLE_ENDIAN);
+      applyControlRecord(buffer, offset + Integer.BYTES, length);
+      offset += Integer.BYTES + length;
     }
   }
 
-  private void applyControlRecord(DirectBuffer buffer, int offset) {
-    header.wrap(buffer, offset);
-    FormatException.checkVersion(
-        "control record", header.version(), MessageHeaderDecoder.SCHEMA_VERSION);
-    switch (header.templateId()) {
+  private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
+    int templateId = MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length);
+    switch (templateId) {
       case SessionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new SessionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         sessions[decoder.gatewayId()] = Session.decode(decoder);
       }
       case HaltRecordDecoder.TEMPLATE_ID ->
           isHalted =
-              new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted()
-                  == Flag.YES;
+              new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         byte[] content = new byte[decoder.documentLength()];
         decoder.getDocument(content, 0, content.length);
         document = new Document(decoder.version(), content);
       }
-      default -> throw new FormatException("unknown control record " + header.templateId());
+      default -> throw new FormatException("unknown control record " + templateId);
     }
   }
 }

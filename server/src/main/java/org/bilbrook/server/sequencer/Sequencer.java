@@ -16,6 +16,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -261,14 +262,9 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       idleNs = 0;
+      int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       header.wrap(buffer, offset);
-      if (length < header.encodedLength() + header.blockLength()
-          || header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
-        throw new FormatException("the message is truncated or not of the sequencer schema");
-      }
-      FormatException.checkVersion(
-          "sequencer message", header.version(), MessageHeaderDecoder.SCHEMA_VERSION);
-      if (header.templateId() == SourceHeartbeatDecoder.TEMPLATE_ID) {
+      if (templateId == SourceHeartbeatDecoder.TEMPLATE_ID) {
         var heartbeat = new SourceHeartbeatDecoder().wrapAndApplyHeader(buffer, offset, header);
         link.setSourceId(heartbeat.sourceId());
         link.setDraining(heartbeat.isDraining() == Flag.YES);

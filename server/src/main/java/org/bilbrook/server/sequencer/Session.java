@@ -1,7 +1,7 @@
 package org.bilbrook.server.sequencer;
 
-import org.bilbrook.protocol.sbe.sequencer.SessionRecordDecoder;
-import org.bilbrook.protocol.sbe.sequencer.SessionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 
 /**
  * A gateway's latest logon. A closed session has {@code sessionId} 0 and keeps the client instance,

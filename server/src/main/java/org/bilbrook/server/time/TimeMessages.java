@@ -2,6 +2,7 @@ package org.bilbrook.server.time;
 
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.time.MessageHeaderDecoder;
 
 /** Header validation for the time protocol. */
@@ -19,26 +20,13 @@ final class TimeMessages {
       int length,
       int templateId,
       int blockLength) {
-    if (length != MessageHeaderDecoder.ENCODED_LENGTH + blockLength) {
+    int actualTemplateId = MessageSchema.TIME.readTemplateId(buffer, offset, length);
+    int expectedLength = MessageSchema.HEADER_LENGTH + blockLength;
+    if (actualTemplateId != templateId || length != expectedLength) {
       throw new FormatException(
-          "time message has length "
-              + length
-              + ", expected "
-              + (MessageHeaderDecoder.ENCODED_LENGTH + blockLength));
+          "time message has templateId %d and length %d, expected %d and %d"
+              .formatted(actualTemplateId, length, templateId, expectedLength));
     }
     header.wrap(buffer, offset);
-    if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID
-        || header.version() != MessageHeaderDecoder.SCHEMA_VERSION
-        || header.templateId() != templateId) {
-      throw new FormatException(
-          "time message has schema %d, version %d, template %d; expected %d, %d, %d"
-              .formatted(
-                  header.schemaId(),
-                  header.version(),
-                  header.templateId(),
-                  MessageHeaderDecoder.SCHEMA_ID,
-                  MessageHeaderDecoder.SCHEMA_VERSION,
-                  templateId));
-    }
   }
 }

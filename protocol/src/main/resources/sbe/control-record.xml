@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!--
+  The control records of log entries and snapshots.
+
+  Stored messages of every version must decode: add only new messages, or trailing fields with
+  sinceVersion, and raise the version. The id equals that of sequencer.xml, but the versions are independent.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+    package="org.bilbrook.protocol.sbe.control" id="1" version="1" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+
+  <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sourceId" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="sessionId" id="4" type="int64"/>
+    <field name="clientInstanceId" id="5" type="int64"/>
+    <field name="attempt" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="HaltRecord" id="41">
+    <field name="isHalted" id="1" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="ConfigurationRecord" id="42">
+    <field name="version" id="1" type="int64"/>
+    <data name="document" id="2" type="bytes"/>
+  </sbe:message>
+</sbe:messageSchema>
