@@ -12,7 +12,7 @@ import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodePorts;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.launch.ClusterInitializer;
-import org.bilbrook.server.launch.Retention;
+import org.bilbrook.server.launch.RetentionLimits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -99,7 +99,7 @@ final class InitCommand implements Callable<Integer> {
     nodes.addAll(createNodes(NodeRole.RELAY, relayHosts, relayThreadCount));
     ClusterConfig cluster =
         ClusterInitializer.initializeCluster(
-            directory, name, nodes, Retention.parse(retention), Map.of());
+            directory, name, nodes, RetentionLimits.parse(retention), Map.of());
 
     printNextSteps(cluster);
     return 0;

@@ -16,7 +16,7 @@ import org.bilbrook.server.launch.ClusterInitializer;
 import org.bilbrook.server.launch.LocalCluster;
 import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.LocalTopology;
-import org.bilbrook.server.launch.Retention;
+import org.bilbrook.server.launch.RetentionLimits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -76,7 +76,7 @@ final class LocalCommand implements Callable<Integer> {
   }
 
   private LocalTopology createTopology() {
-    Retention limits = Retention.parse(retention);
+    RetentionLimits limits = RetentionLimits.parse(retention);
     return LocalTopology.createDefault()
         .withReplicas(replicaCount)
         .withIngresses(ingressCount, 1)

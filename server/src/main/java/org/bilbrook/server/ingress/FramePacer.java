@@ -1,114 +1,27 @@
 package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.util.List;
+import static org.bilbrook.server.ingress.FrameIntervalSelector.IDLE_FRAME_INTERVAL_NS;
 
 /**
- * Chooses when gateways send frames and get replies, so that slots close as early as a {@link
- * FrameBudget} allows.
- *
- * <p>A <em>periodic</em> gateway sends a frame in each interval, and a slot waits for its
- * watermark. A gateway <em>on demand</em> sends within a linger time of each order and rarely
- * otherwise, and a slot waits that time and a margin. This can refuse an order after a stall, so it
- * is used only where it saves most of a gateway's frames. See journal/frame-interval.md.
+ * Derives when one session sends frames and gets replies, from its mode and the interval of a
+ * {@link FrameIntervalSelector}. See journal/frame-interval.md.
  */
 final class FramePacer {
-  /** Interval of the frames that keep the clock model of a gateway without orders current. */
-  static final long IDLE_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(20);
-
-  /** Time after its logon for which a gateway is periodic, so that its clock is learned. */
-  static final long LEARNING_PERIOD_NS = MILLISECONDS.toNanos(1000);
-
   static final long PUBLISHER_LINGER_NS = MICROSECONDS.toNanos(100);
 
   private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
-
-  /** Odd, because Linux acknowledges every second short segment unless a reply does. */
-  private static final int FRAMES_PER_REPLY = 5;
-
-  /** A shared stall is noticed after one slack, and the second covers the time until then. */
-  private static final int MARGIN_IN_SLACKS = 2;
-
-  private static final int MIN_LINGERS_PER_INTERVAL = 4;
-
-  /** A frame on demand costs this many periodic ones, because it is more often answered. */
-  private static final double ON_DEMAND_COST = 1.4;
-
-  /** The most frames that a gateway's orders may cause on demand, as a share of periodic ones. */
-  private static final double MAX_ORDER_FRAME_SHARE = 0.35;
-
-  /** A gateway with this share of the orders is periodic, since its clock matters the most. */
-  private static final double BUSY_GATEWAY_SHARE = 1.0 / 150;
-
-  /** In a quiet market a single order has that share, but does not make a gateway busy. */
-  private static final double MIN_BUSY_ARRIVALS_PER_SECOND = 8;
-
-  /** Outcomes do not wait for a frame if the replies take at most this share of the budget. */
-  private static final double MAX_IMMEDIATE_REPLY_SHARE = 0.05;
-
-  private static final double RATE_SMOOTHING = 0.3;
 
   // A gateway on demand is periodic again once it has this many more arrivals than expected.
   private static final int BURST_ARRIVAL_COUNT = 4;
   private static final int BURST_FACTOR = 3;
 
-  private static final int BISECTION_STEP_COUNT = 10;
+  private final FrameIntervalSelector selector;
+  private final long slackNs;
 
-  private final IngressSettings settings;
-  private final long marginNs;
-  private final long minLingerNs;
-  private long frameIntervalNs;
-  private long framesPerReply;
-  private long meanTransitNs;
-  private double busyArrivalsPerSecond;
-  private boolean isSparse;
-  private long periodStartNs;
-  private double periodSeconds;
-
-  FramePacer(IngressSettings settings, long nowNs) {
-    this.settings = settings;
-    marginNs = MARGIN_IN_SLACKS * settings.slackNs();
-    minLingerNs = settings.frameIntervalNs() / MIN_LINGERS_PER_INTERVAL;
-    frameIntervalNs = settings.frameIntervalNs();
-    periodStartNs = nowNs;
-  }
-
-  /** Chooses the shortest interval that fits {@code budget}, and the mode of each session. */
-  void updateIntervals(List<SessionPace> paces, FrameBudget budget, long nowNs) {
-    double arrivalsPerSecond = updateRates(paces, nowNs);
-    busyArrivalsPerSecond =
-        Math.max(MIN_BUSY_ARRIVALS_PER_SECOND, BUSY_GATEWAY_SHARE * arrivalsPerSecond);
-    double framesPerSecond = budget.getFramesPerSecond();
-    long periodicIntervalNs = (long) (paces.size() * 1e9 / framesPerSecond);
-    long intervalNs = Math.max(settings.frameIntervalNs(), periodicIntervalNs);
-    long lowNs = Math.max(settings.frameIntervalNs(), marginNs + minLingerNs);
-    boolean isCrowded = lowNs < intervalNs;
-    for (int step = 0; isCrowded && step < BISECTION_STEP_COUNT; step++) {
-      long middleNs = (lowNs + intervalNs) / 2;
-      if (estimateFramesPerSecond(paces, middleNs, nowNs) <= framesPerSecond) {
-        intervalNs = middleNs;
-      } else {
-        lowNs = middleNs;
-      }
-    }
-    frameIntervalNs = Math.min(IDLE_FRAME_INTERVAL_NS, intervalNs + budget.getCongestionNs());
-    framesPerReply =
-        Math.min(
-            IDLE_FRAME_INTERVAL_NS / frameIntervalNs,
-            Math.min(FRAMES_PER_REPLY, FRAMES_PER_REPLY * periodicIntervalNs / intervalNs));
-    isSparse = arrivalsPerSecond <= MAX_IMMEDIATE_REPLY_SHARE * framesPerSecond;
-    boolean canLinger = frameIntervalNs >= marginNs + minLingerNs;
-    for (int index = 0; index < paces.size(); index++) {
-      SessionPace pace = paces.get(index);
-      pace.isNextOnDemand = canLinger && isOnDemandAt(pace, frameIntervalNs, nowNs);
-    }
-  }
-
-  /** Returns the time between the frames of a periodic gateway. */
-  long getFrameIntervalNs() {
-    return frameIntervalNs;
+  FramePacer(FrameIntervalSelector selector, IngressSettings settings) {
+    this.selector = selector;
+    slackNs = settings.slackNs();
   }
 
   /**
@@ -116,16 +29,17 @@ final class FramePacer {
    * transit time, so a distant or noisy gateway sends up to twice as often to make up for it.
    */
   long selectFrameIntervalNs(SessionPace pace) {
+    long intervalNs = selector.getFrameIntervalNs();
     return pace.isOnDemand
         ? IDLE_FRAME_INTERVAL_NS
-        : Math.clamp(
-            frameIntervalNs + meanTransitNs - pace.transitNs, frameIntervalNs / 2, frameIntervalNs);
+        : Math.clamp(computeCompensatedIntervalNs(pace), intervalNs / 2, intervalNs);
   }
 
   /** Returns the longest time for which an order of a gateway may wait for a frame. */
   long selectLingerNs(SessionPace pace) {
     return pace.isOnDemand
-        ? Math.max(minLingerNs, frameIntervalNs - marginNs + meanTransitNs - pace.transitNs)
+        ? Math.max(
+            selector.getMinLingerNs(), computeCompensatedIntervalNs(pace) - selector.getMarginNs())
         : selectFrameIntervalNs(pace);
   }
 
@@ -136,8 +50,8 @@ final class FramePacer {
     }
     // Until it is told, a gateway still sends periodically. That frame needs no more than a slack.
     long announcedNs =
-        pace.announcedLingerNs + (pace.isAnnouncedOnDemand() ? marginNs : settings.slackNs());
-    return Math.max(selectLingerNs(pace) + marginNs, announcedNs) + pace.transitNs;
+        pace.announcedLingerNs + (pace.isAnnouncedOnDemand() ? selector.getMarginNs() : slackNs);
+    return Math.max(selectLingerNs(pace) + selector.getMarginNs(), announcedNs) + pace.transitNs;
   }
 
   /** Returns whether a gateway must be told its pace at once, instead of in the next reply. */
@@ -154,17 +68,13 @@ final class FramePacer {
     return pace.isOnDemand ? intervalNs : intervalNs + intervalNs / 4;
   }
 
-  /** Returns whether there are so few gateways or orders that outcomes need not await a frame. */
-  boolean isForwardingImmediately() {
-    return framesPerReply == 0 || isSparse;
-  }
-
   /** Counts the distinct stamps of a frame, and applies a pending change of mode. */
   void recordArrivals(SessionPace pace, int arrivalCount) {
     pace.arrivalCount += arrivalCount;
     pace.isNextOnDemand &=
         pace.arrivalCount
-            <= BURST_ARRIVAL_COUNT + BURST_FACTOR * pace.arrivalsPerSecond * periodSeconds;
+            <= BURST_ARRIVAL_COUNT
+                + BURST_FACTOR * pace.arrivalsPerSecond * selector.getPeriodSeconds();
     pace.isOnDemand = pace.isNextOnDemand;
   }
 
@@ -178,7 +88,8 @@ final class FramePacer {
     if (pace.isOnDemand) {
       return timeSinceReplyNs >= IDLE_FRAME_INTERVAL_NS / 2;
     }
-    long frameCount = Math.max(framesPerReply, hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP);
+    long frameCount =
+        Math.max(selector.getFramesPerReply(), hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP);
     return ++pace.frameCount % frameCount == 0;
   }
 
@@ -186,53 +97,7 @@ final class FramePacer {
     return selectFrameIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
   }
 
-  /** Updates each session's arrival rate and the mean transit time; returns the total rate. */
-  private double updateRates(List<SessionPace> paces, long nowNs) {
-    periodSeconds = Math.max(1, nowNs - periodStartNs) / 1e9;
-    periodStartNs = nowNs;
-    double totalRate = 0;
-    long totalTransitNs = 0;
-    for (int index = 0; index < paces.size(); index++) {
-      SessionPace pace = paces.get(index);
-      pace.arrivalsPerSecond +=
-          RATE_SMOOTHING * (pace.arrivalCount / periodSeconds - pace.arrivalsPerSecond);
-      pace.arrivalCount = 0;
-      totalRate += pace.arrivalsPerSecond;
-      totalTransitNs += pace.transitNs;
-    }
-    meanTransitNs = totalTransitNs / Math.max(1, paces.size());
-    return totalRate;
-  }
-
-  private double estimateFramesPerSecond(List<SessionPace> paces, long intervalNs, long nowNs) {
-    double totalRate = 0;
-    for (int index = 0; index < paces.size(); index++) {
-      SessionPace pace = paces.get(index);
-      totalRate +=
-          isOnDemandAt(pace, intervalNs, nowNs)
-              ? estimateOnDemandCost(pace, intervalNs)
-              : 1e9 / intervalNs;
-    }
-    return totalRate;
-  }
-
-  private boolean isOnDemandAt(SessionPace pace, long intervalNs, long nowNs) {
-    double periodicRate = 1e9 / intervalNs;
-    return nowNs - pace.learningEndNs >= 0
-        && pace.arrivalsPerSecond <= busyArrivalsPerSecond
-        && estimateOrderFrameRate(pace, intervalNs) <= MAX_ORDER_FRAME_SHARE * periodicRate
-        && estimateOnDemandCost(pace, intervalNs) < periodicRate;
-  }
-
-  /** Returns the cost of a gateway on demand, in periodic frames a second. */
-  private double estimateOnDemandCost(SessionPace pace, long intervalNs) {
-    // Each frame with orders postpones the next idle frame, so the two rates overlap.
-    return ON_DEMAND_COST
-        * Math.hypot(estimateOrderFrameRate(pace, intervalNs), 1e9 / IDLE_FRAME_INTERVAL_NS);
-  }
-
-  private double estimateOrderFrameRate(SessionPace pace, long intervalNs) {
-    double lingerSeconds = (intervalNs - marginNs) / 1e9;
-    return pace.arrivalsPerSecond / (1 + pace.arrivalsPerSecond * lingerSeconds);
+  private long computeCompensatedIntervalNs(SessionPace pace) {
+    return selector.getFrameIntervalNs() + selector.getMeanTransitNs() - pace.transitNs;
   }
 }

@@ -54,7 +54,7 @@ public final class IngressWorker implements Agent {
   private final SlotCloser closer;
   private final LoadShedder shedder;
   private final FrameBudget budget;
-  private final FramePacer pacer;
+  private final FrameIntervalSelector intervals;
   private final List<SessionPace> paces = new ArrayList<>();
   private final ReplyWriter replies;
   private final LeaderLink leader;
@@ -90,7 +90,8 @@ public final class IngressWorker implements Agent {
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
     budget = new FrameBudget(config.settings(), nowNs);
-    pacer = new FramePacer(config.settings(), nowNs);
+    intervals = new FrameIntervalSelector(config.settings(), nowNs);
+    var pacer = new FramePacer(intervals, config.settings());
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
@@ -107,7 +108,7 @@ public final class IngressWorker implements Agent {
     fragmentDueNs = nowNs;
     maintenanceDueNs = nowNs;
     statusDueNs = nowNs;
-    status = monitor.createStatus(false, List.of(), pacer.getFrameIntervalNs(), 0, nowNs);
+    status = monitor.createStatus(false, List.of(), intervals.getFrameIntervalNs(), 0, nowNs);
   }
 
   /** Returns the address at which the worker accepts gateways. */
@@ -211,7 +212,7 @@ public final class IngressWorker implements Agent {
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,
               openSessions,
-              pacer.getFrameIntervalNs(),
+              intervals.getFrameIntervalNs(),
               fragments.getRetainedBytes(),
               nowNs);
     }
@@ -246,7 +247,7 @@ public final class IngressWorker implements Agent {
     budget.endPeriod(fragments.getBacklogAgeNs(nowNs), closer.takeSharedLatenessNs(), nowNs);
     paces.clear();
     openSessions.forEach(session -> paces.add(session.pace));
-    pacer.updateIntervals(paces, budget, nowNs);
+    intervals.updateIntervals(paces, budget, nowNs);
   }
 
   private void maintainSession(GatewaySession session, long nowNs) {
@@ -329,7 +330,7 @@ public final class IngressWorker implements Agent {
         return;
       }
       if (session.unsentOutcomesLength == 0
-          && (session.isPublisher() || pacer.isForwardingImmediately())) {
+          && (session.isPublisher() || intervals.isForwardingImmediately())) {
         dueSessions.add(session);
       }
       session.nextOutcomeSequence = block.getNextGatewaySequence();

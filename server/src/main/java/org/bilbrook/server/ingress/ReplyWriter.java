@@ -113,7 +113,7 @@ final class ReplyWriter {
   private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {
     SessionPace pace = session.pace;
     if (session.isPublisher()) {
-      pace.announcedIntervalNs = FramePacer.IDLE_FRAME_INTERVAL_NS;
+      pace.announcedIntervalNs = FrameIntervalSelector.IDLE_FRAME_INTERVAL_NS;
       pace.announcedLingerNs = FramePacer.PUBLISHER_LINGER_NS;
     } else {
       pace.announcedIntervalNs = pacer.selectFrameIntervalNs(pace);

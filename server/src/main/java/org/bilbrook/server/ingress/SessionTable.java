@@ -83,7 +83,7 @@ final class SessionTable {
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
     session.isInvited = isInvited;
-    session.pace.learningEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
+    session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
     limits.applyFirmLimit(firm);
     sessions.add(session);
     sessionsById.put(session.sessionId, session);
@@ -117,7 +117,7 @@ final class SessionTable {
         Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
-    session.pace.learningEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
+    session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
     session.summaryDueTimeNs = nowNs + config.random().nextLong(FrameProcessor.SUMMARY_INTERVAL_NS);
     session.estimator.startSession();
     var summary = new UnsafeBuffer();

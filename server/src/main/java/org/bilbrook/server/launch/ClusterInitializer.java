@@ -80,7 +80,7 @@ public final class ClusterInitializer {
       Path directory,
       String name,
       List<NodeConfig> nodes,
-      Retention retention,
+      RetentionLimits retention,
       Map<String, String> settings)
       throws IOException {
     Path file = directory.resolve(CLUSTER_FILE_NAME);

@@ -26,7 +26,7 @@ public final class LocalTopology {
   private int relayCount = 2;
   private int relayThreadCount = 1;
   private int rootRelayCount;
-  private Retention retention = Retention.KEEP_ALL;
+  private RetentionLimits retention = RetentionLimits.KEEP_ALL;
   private Class<?> mainClass = NodeMain.class;
   private final Map<String, String> settings = new HashMap<>();
 
@@ -61,9 +61,9 @@ public final class LocalTopology {
     return this;
   }
 
-  /** Sets the limits of {@link Retention}. */
+  /** Sets the limits of {@link RetentionLimits}. */
   public LocalTopology withRetention(long ageNs, long sizeBytes) {
-    retention = new Retention(ageNs, sizeBytes);
+    retention = new RetentionLimits(ageNs, sizeBytes);
     return this;
   }
 

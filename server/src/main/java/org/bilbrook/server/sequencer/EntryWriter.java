@@ -14,7 +14,7 @@ final class EntryWriter {
   private final MutableDirectBuffer entry;
   private final ControlWriter control;
   private final OrderMerger merger;
-  private final SessionTable sessions;
+  private final LeaderSessions sessions;
   private long nextBatchNumber;
   private long nextSequence;
   private boolean isHalted;
@@ -24,7 +24,10 @@ final class EntryWriter {
   private int limit;
 
   EntryWriter(
-      MutableDirectBuffer entry, ReplicatedState state, OrderMerger merger, SessionTable sessions) {
+      MutableDirectBuffer entry,
+      ReplicatedState state,
+      OrderMerger merger,
+      LeaderSessions sessions) {
     this.entry = entry;
     this.merger = merger;
     this.sessions = sessions;

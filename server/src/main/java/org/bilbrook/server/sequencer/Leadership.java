@@ -32,7 +32,7 @@ final class Leadership {
   private final ModelUpdater models;
   private final MutableDirectBuffer entry;
   private final EntryWriter writer;
-  private final SessionTable sessions;
+  private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final SourceManager sources;
@@ -67,7 +67,7 @@ final class Leadership {
     distributor = services.distributor();
     entry = entryBuffer;
     model = models.getModel();
-    sessions = new SessionTable(state.copySessions());
+    sessions = new LeaderSessions(state.copySessions());
     merger =
         new OrderMerger(
             state.getHorizonNs(),

@@ -15,14 +15,14 @@ import org.bilbrook.server.sequencer.OutcomeQueue.BlockConsumer;
  */
 final class OutcomeDispatcher {
   private final OutcomeStore store;
-  private final SessionTable sessions;
+  private final LeaderSessions sessions;
   private final long inheritedBatchNumber;
   private final OutcomeQueue unsent = new OutcomeQueue();
   private final BitSet rewoundGatewayIds = new BitSet();
   private final Map<Integer, LongConsumer> preambles = new HashMap<>();
   private final BlockConsumer liveSender = this::sendLiveBlock;
 
-  OutcomeDispatcher(ReplicatedState state, SessionTable sessions) {
+  OutcomeDispatcher(ReplicatedState state, LeaderSessions sessions) {
     this.store = state.getOutcomes();
     this.sessions = sessions;
     inheritedBatchNumber = state.getNextBatchNumber() - 1;

@@ -16,7 +16,7 @@ final class OutcomeQueue {
     void acceptBlock(OutcomeBlock block, long gateBatchNumber);
   }
 
-  private final ByteQueue bytes = new ByteQueue();
+  private final PositionedByteQueue bytes = new PositionedByteQueue();
   private final OutcomeBlock block = new OutcomeBlock();
 
   int getLength() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RunBuffer {
   private static final int INITIAL_CAPACITY = 2048;
 
-  private final ByteQueue records = new ByteQueue();
+  private final PositionedByteQueue records = new PositionedByteQueue();
   private Run[] runs = new Run[0];
   private int headIndex;
   private int count;

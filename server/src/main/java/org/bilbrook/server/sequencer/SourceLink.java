@@ -66,7 +66,7 @@ final class SourceLink {
     sendMessage(message, encoder.leaderTerm(leaderTerm).limit());
   }
 
-  void sendSourceAccepted(long term, List<Integer> gatewayIds, SessionTable sessions) {
+  void sendSourceAccepted(long term, List<Integer> gatewayIds, LeaderSessions sessions) {
     var encoder = new SourceAcceptedEncoder().wrapAndApplyHeader(message, 0, header).term(term);
     var group = encoder.sessionsCount(gatewayIds.size());
     for (int gatewayId : gatewayIds) {

@@ -39,7 +39,7 @@ final class SourceManager {
    */
   private static final long MIN_LOOKAHEAD_NS = 3_000_000;
 
-  private final SessionTable sessions;
+  private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final ModelUpdater models;
@@ -55,7 +55,7 @@ final class SourceManager {
    * @param releaseActions runs an action once the next log entry is committed and released
    */
   SourceManager(
-      SessionTable sessions,
+      LeaderSessions sessions,
       OrderMerger merger,
       OutcomeDispatcher dispatcher,
       ModelUpdater models,

@@ -102,15 +102,11 @@ class AdmissionLimitsTest {
     assertFalse(heavy.refusals.containsKey(order));
   }
 
-  /** A socket buffer of 256 KiB and a delay of 20 ms limit the path to the leader to 13 MB/s. */
   @Test
   void boundsDelayAtTwiceTheSustainableLoad() {
-    var overloaded = new OrderEntryFixture(1);
-    overloaded.startTrading(2, 500);
-    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    OrderEntryFixture overloaded = startWithSlowLeaderPath();
     SimulatedGateway heavy = overloaded.gateways.get(0);
     SimulatedGateway light = overloaded.gateways.get(1);
-    heavy.payloadLength = 1000;
     heavy.setOrderRate(26_000);
     overloaded.runMilliseconds(3000);
     assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
@@ -125,15 +121,11 @@ class AdmissionLimitsTest {
     assertEquals(Map.of(), light.refusals);
   }
 
-  /** The same path, under 130 MB/s. */
   @Test
   void boundsDelayAtTenTimesTheSustainableLoad() {
-    var overloaded = new OrderEntryFixture(1);
-    overloaded.startTrading(2, 500);
-    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    OrderEntryFixture overloaded = startWithSlowLeaderPath();
     SimulatedGateway heavy = overloaded.gateways.get(0);
     SimulatedGateway light = overloaded.gateways.get(1);
-    heavy.payloadLength = 1000;
     heavy.setOrderRate(6500);
     overloaded.runMilliseconds(1000);
     heavy.setOrderRate(130_000);
@@ -152,7 +144,7 @@ class AdmissionLimitsTest {
     assertEquals(Map.of(), light.refusals);
   }
 
-  /** 60 gateways offer 62 MB/s over the same path, each in one frame for each shedding period. */
+  /** 60 gateways offer 62 MB/s over a 13 MB/s path, each in one frame for each shedding period. */
   @Test
   void boundsDelayWhenManyGatewaysOverloadTheService() {
     var overloaded =
@@ -220,5 +212,17 @@ class AdmissionLimitsTest {
     fixture.runUntil(() -> gateway.client.getState() == GatewayState.REJECTED);
     String actual = gateway.stateChanges.getLast();
     assertTrue(actual.contains(expectedText), actual);
+  }
+
+  /**
+   * Starts two gateways, the first with 1,000-byte payloads. A socket buffer of 256 KiB and a delay
+   * of 20 ms limit the path to the leader to 13 MB/s.
+   */
+  private static OrderEntryFixture startWithSlowLeaderPath() {
+    var overloaded = new OrderEntryFixture(1);
+    overloaded.startTrading(2, 500);
+    overloaded.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    overloaded.gateways.get(0).payloadLength = 1000;
+    return overloaded;
   }
 }

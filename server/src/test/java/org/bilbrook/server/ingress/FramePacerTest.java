@@ -18,7 +18,8 @@ class FramePacerTest {
           MILLISECOND_NS / 2, MILLISECOND_NS, 100_000, MILLISECOND_NS, 0, PERIOD_NS, 1 << 20);
 
   private final FrameBudget budget = new FrameBudget(SETTINGS, 0);
-  private final FramePacer pacer = new FramePacer(SETTINGS, 0);
+  private final FrameIntervalSelector intervals = new FrameIntervalSelector(SETTINGS, 0);
+  private final FramePacer pacer = new FramePacer(intervals, SETTINGS);
   private List<SessionPace> paces = List.of();
   private long nowNs;
 
@@ -43,16 +44,16 @@ class FramePacerTest {
   void lengthensIntervalOnlyDuringBacklog() {
     settleInterval(100, 1000, _ -> 1000);
     runPeriod(1000, _ -> 1000, PERIOD_NS, 0);
-    assertEquals(5 * MILLISECOND_NS, pacer.getFrameIntervalNs());
+    assertEquals(5 * MILLISECOND_NS, intervals.getFrameIntervalNs());
     runPeriod(1000, _ -> 1000, 0, 0);
-    assertEquals(MILLISECOND_NS, pacer.getFrameIntervalNs());
+    assertEquals(MILLISECOND_NS, intervals.getFrameIntervalNs());
   }
 
   @Test
   void lengthensIntervalWhileManyFirmsAreLate() {
     settleInterval(10, 1000, _ -> 1000);
     IntStream.range(0, 20).forEach(_ -> runPeriod(1000, _ -> 1000, 0, PERIOD_NS / 2));
-    assertEquals(7 * MILLISECOND_NS, pacer.getFrameIntervalNs());
+    assertEquals(7 * MILLISECOND_NS, intervals.getFrameIntervalNs());
     assertEquals(1e6, settleInterval(10, 1000, _ -> 1000), 5e4);
   }
 
@@ -96,7 +97,7 @@ class FramePacerTest {
 
     IntStream.range(0, 20).forEach(_ -> runPeriod(1000, _ -> 0, 0, PERIOD_NS / 2));
 
-    assertTrue(pacer.getFrameIntervalNs() > 8 * MILLISECOND_NS);
+    assertTrue(intervals.getFrameIntervalNs() > 8 * MILLISECOND_NS);
     assertTrue(paces.getFirst().isNextOnDemand);
   }
 
@@ -125,12 +126,12 @@ class FramePacerTest {
   private double settleInterval(int gatewayCount, long frameCostNs, IntUnaryOperator arrivals) {
     paces = IntStream.range(0, gatewayCount).mapToObj(SessionPace::new).toList();
     IntStream.range(0, 50).forEach(_ -> runPeriod(frameCostNs, arrivals, 0, 0));
-    return (double) pacer.getFrameIntervalNs();
+    return (double) intervals.getFrameIntervalNs();
   }
 
   private void runPeriod(
       long frameCostNs, IntUnaryOperator arrivals, long backlogAgeNs, long sharedLatenessNs) {
-    long frameCount = paces.size() * PERIOD_NS / pacer.getFrameIntervalNs();
+    long frameCount = paces.size() * PERIOD_NS / intervals.getFrameIntervalNs();
     budget.recordMessage(nowNs);
     budget.recordCycleEnd(nowNs + Math.min(PERIOD_NS, frameCount * frameCostNs));
     for (int rank = 0; rank < paces.size(); rank++) {
@@ -138,6 +139,6 @@ class FramePacerTest {
     }
     nowNs += PERIOD_NS;
     budget.endPeriod(backlogAgeNs, sharedLatenessNs, nowNs);
-    pacer.updateIntervals(paces, budget, nowNs);
+    intervals.updateIntervals(paces, budget, nowNs);
   }
 }

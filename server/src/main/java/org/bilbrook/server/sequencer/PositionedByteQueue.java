@@ -7,7 +7,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A first-in, first-out queue of bytes whose content is contiguous. A position counts the bytes
  * ever appended, so it stays valid when the content moves. The owner bounds the size.
  */
-final class ByteQueue {
+final class PositionedByteQueue {
   private static final int MIN_CAPACITY = 256;
 
   /** Compacting at this multiple of the content keeps both copying and the pages in use low. */

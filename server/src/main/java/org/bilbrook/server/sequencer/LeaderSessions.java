@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's sessions, including changes that have not committed, and the sources they are on.
  */
-final class SessionTable {
+final class LeaderSessions {
   private final Session[] sessions;
   private final @Nullable Source[] sourcesByGateway;
   private final long[] sessionIds = new long[Limits.MAX_GATEWAY_COUNT];
   private final List<Source> sources = new ArrayList<>();
   private final BitSet changedGatewayIds = new BitSet();
 
-  SessionTable(Session[] committedSessions) {
+  LeaderSessions(Session[] committedSessions) {
     sessions = committedSessions;
     sourcesByGateway = new Source[sessions.length];
     for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {

@@ -8,11 +8,11 @@ import org.bilbrook.server.config.Units;
  * @param ageNs age above which history is deleted; 0 for no limit
  * @param sizeBytes size of each replica's log above which history is deleted; 0 for no limit
  */
-public record Retention(long ageNs, long sizeBytes) {
-  public static final Retention KEEP_ALL = new Retention(0, 0);
+public record RetentionLimits(long ageNs, long sizeBytes) {
+  public static final RetentionLimits KEEP_ALL = new RetentionLimits(0, 0);
 
   /** Parses {@code keep}, an age such as {@code 30d}, a size, or both with a comma between. */
-  public static Retention parse(String text) {
+  public static RetentionLimits parse(String text) {
     if (text.equals("keep")) {
       return KEEP_ALL;
     }
@@ -30,6 +30,6 @@ public record Retention(long ageNs, long sizeBytes) {
       throw new IllegalArgumentException(
           "expected keep, an age (30d), a size (2TiB) or both (30d,2TiB), but got " + text, e);
     }
-    return new Retention(ageNs, sizeBytes);
+    return new RetentionLimits(ageNs, sizeBytes);
   }
 }
