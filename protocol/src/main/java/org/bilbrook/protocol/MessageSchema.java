@@ -74,7 +74,7 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
     int blockLength = readBlockLength(buffer, offset);
     if (length < HEADER_LENGTH + blockLength) {
       throw new FormatException(
-          name + " length " + length + " cannot hold blockLength " + blockLength);
+          name + " has length " + length + ", expected a whole block of " + blockLength + " bytes");
     }
     return readUint16(buffer, offset + MessageHeaderDecoder.templateIdEncodingOffset());
   }

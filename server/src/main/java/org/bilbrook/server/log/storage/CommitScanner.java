@@ -46,9 +46,10 @@ final class CommitScanner {
   private void acceptRecords(long segmentNumber) {
     for (int offset = 0; offset < segmentLength; ) {
       RecordView view = buffer.moveToRecord(offset);
-      if (!view.hasValidHeader(segmentNumber * segmentLength + offset)
-          || !view.isSuccessorOf(lastRecord.endPosition(), lastRecord.checksum())
-          || !view.hasValidPayload()) {
+      if (!view.isValidSuccessor(
+          segmentNumber * segmentLength + offset,
+          lastRecord.endPosition(),
+          lastRecord.checksum())) {
         return;
       }
       lastRecord =

@@ -128,9 +128,7 @@ public final class LogTail {
   /** Makes the bytes that are already at {@code position} the last record, if they are valid. */
   synchronized boolean acceptRecordAt(long position) {
     view.moveTo(getOffset(position));
-    if (view.hasValidHeader(position)
-        && view.isSuccessorOf(endPosition, lastChecksum)
-        && view.hasValidPayload()) {
+    if (view.isValidSuccessor(position, endPosition, lastChecksum)) {
       publishRecord();
       return true;
     }

@@ -6,6 +6,7 @@ import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.log.CorruptLogException;
 
 /**
  * A flyweight over the records in one buffer. A record has the same bytes at the same position on
@@ -94,6 +95,30 @@ public final class RecordView {
   public boolean isSuccessorOf(long previousEndPosition, int previousChecksum) {
     return getPreviousEndPosition() == previousEndPosition
         && getPreviousChecksum() == previousChecksum;
+  }
+
+  /** Combines {@link #isSuccessorOf} and {@link #isValidRecord}. */
+  boolean isValidSuccessor(long position, long previousEndPosition, int previousChecksum) {
+    return isSuccessorOf(previousEndPosition, previousChecksum) && isValidRecord(position);
+  }
+
+  /**
+   * Returns whether an undamaged record for {@code position} is here. The view must be at a record
+   * boundary, since a payload can imitate a header.
+   *
+   * @throws CorruptLogException if the header is intact but has another format version. Treating
+   *     that as the end of the log would let an older release overwrite a newer one's records
+   */
+  boolean isValidRecord(long position) {
+    int version = Byte.toUnsignedInt(buffer.getByte(offset + VERSION_OFFSET));
+    if (version != FORMAT_VERSION
+        && getPosition() == position
+        && getChecksum() == computeHeaderChecksum()) {
+      throw new CorruptLogException(
+          "the record at log position %d has format version %d; expected %d"
+              .formatted(position, version, FORMAT_VERSION));
+    }
+    return hasValidHeader(position) && hasValidPayload();
   }
 
   /** Returns the header checksum, which covers the payload and all earlier records indirectly. */

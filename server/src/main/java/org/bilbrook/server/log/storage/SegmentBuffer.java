@@ -83,9 +83,8 @@ public final class SegmentBuffer {
     int lastOffset = 0;
     int checksum = 0;
     while (offset < content.capacity() && !view.moveTo(offset).isGap()) {
-      if (!view.hasValidHeader(startPosition + offset)
-          || (offset > 0 && !view.isSuccessorOf(startPosition + offset, checksum))
-          || !view.hasValidPayload()) {
+      if ((offset > 0 && !view.isSuccessorOf(startPosition + offset, checksum))
+          || !view.isValidRecord(startPosition + offset)) {
         return null;
       }
       checksum = view.getChecksum();
