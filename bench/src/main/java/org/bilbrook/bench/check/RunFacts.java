@@ -64,7 +64,7 @@ public record RunFacts(
   public record Participant(boolean healthy, List<Long> returnTimesNs) {}
 
   /**
-   * One scheduled fault.
+   * One fault.
    *
    * @param description kind and target, for reports
    * @param endNs time of the restart, resumption, healing or reconnection
@@ -73,5 +73,24 @@ public record RunFacts(
    * @param fullRestart whether the target is {@code all_replicas}
    */
   public record Fault(
-      String description, long startNs, long endNs, long windowEndNs, boolean fullRestart) {}
+      String description, long startNs, long endNs, long windowEndNs, boolean fullRestart) {
+    boolean hasWindow() {
+      return windowEndNs > startNs;
+    }
+  }
+
+  /** Returns these facts with {@code newFaults} in place of the scheduled faults. */
+  public RunFacts withFaults(List<Fault> newFaults) {
+    return new RunFacts(
+        scenarioName,
+        loadStartNs,
+        measurementStartNs,
+        measurementEndNs,
+        gateways,
+        participants,
+        newFaults,
+        spreadTargetNs,
+        marketTimeOffsetNs,
+        timeUncertaintyNs);
+  }
 }

@@ -1,20 +1,19 @@
 package org.bilbrook.bench.check;
 
+import java.util.List;
+
 /** Classifies true times by the measurement period and the fault windows. */
 final class RunPeriods {
   static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private final long startNs;
   private final long endNs;
-  private final RunFacts.Fault[] windowedFaults;
+  private final List<RunFacts.Fault> faults;
 
   RunPeriods(RunFacts facts) {
     startNs = facts.measurementStartNs();
     endNs = facts.measurementEndNs();
-    windowedFaults =
-        facts.faults().stream()
-            .filter(fault -> fault.windowEndNs() > fault.startNs())
-            .toArray(RunFacts.Fault[]::new);
+    faults = facts.faults();
   }
 
   boolean isMeasured(long timeNs) {
@@ -23,8 +22,9 @@ final class RunPeriods {
 
   /** An order or batch that is in flight when a fault begins belongs to that fault's window. */
   boolean overlapsFaultWindow(long fromNs, long toNs) {
-    for (RunFacts.Fault fault : windowedFaults) {
-      if (toNs >= fault.startNs() && fromNs < fault.windowEndNs()) {
+    for (int index = 0; index < faults.size(); index++) {
+      RunFacts.Fault fault = faults.get(index);
+      if (toNs >= fault.startNs() && fromNs < fault.windowEndNs() && fault.hasWindow()) {
         return true;
       }
     }

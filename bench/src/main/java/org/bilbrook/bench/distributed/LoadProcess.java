@@ -136,7 +136,8 @@ public final class LoadProcess {
                   mapNodeNames(status.participants()),
                   assignment.hostedNodeNames()));
       try (load) {
-        session.runLoad(plan, link);
+        // Recordings are checked against the scheduled times.
+        session.runLoad(plan, link, (_, _) -> {});
       }
       output.println("Sending the recordings");
       link.uploadRecordings(recordings.finish(), session.getSummaryLines());

@@ -1,120 +1,102 @@
 package org.bilbrook.bench.fault;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.bilbrook.server.log.storage.LogFiles;
 
 /**
- * A copy of a running node's data directory. Each update copies only the files that have changed,
- * so the last update is short and the image is close to the state at one instant.
+ * The state of a running node's data directory at one instant. A copy of the log would stall the
+ * replicas, which share the disk, so its files are hard links. That suffices because a replica
+ * never changes a segment below the commit position, and replaces every other file by renaming. See
+ * journal/fault-injection.md.
  */
 final class DiskImage {
-  private record SourceFile(Path relativePath, long size, FileTime modificationTime) {}
+  /** Reads a replica's commit position. */
+  @FunctionalInterface
+  interface CommitPositionSource {
+    long getCommitPosition() throws IOException;
+  }
 
-  private final Path sourceDirectory;
+  private final Path dataDirectory;
+  private final Path logDirectory;
   private final Path imageDirectory;
-  private final Map<Path, SourceFile> copiedFiles = new HashMap<>();
+  private long commitPosition;
 
-  DiskImage(Path sourceDirectory, Path imageDirectory) {
-    this.sourceDirectory = sourceDirectory;
+  /** {@code logDirectory} lies in {@code dataDirectory}, and exists only on a replica. */
+  DiskImage(Path dataDirectory, Path logDirectory, Path imageDirectory) {
+    this.dataDirectory = dataDirectory;
+    this.logDirectory = logDirectory;
     this.imageDirectory = imageDirectory;
   }
 
-  /**
-   * Brings the image up to date. Small files go first, so that no metadata refers to log contents
-   * that the image lacks. The copies are forced to disk now, or their write-back would delay the
-   * replicas during the measurement.
-   */
-  void updateImage() throws IOException {
+  /** Takes the image. Segments come last, so that no snapshot refers to records that it lacks. */
+  void captureImage(CommitPositionSource source) throws IOException {
     Files.createDirectories(imageDirectory);
-    while (!tryUpdate()) {
-      Thread.onSpinWait();
+    transferFiles(dataDirectory, imageDirectory, name -> LogFiles.parseSegmentNumber(name) < 0);
+    if (Files.isDirectory(logDirectory)) {
+      commitPosition = source.getCommitPosition();
+      long lastNumber = commitPosition / LogFiles.SEGMENT_LENGTH;
+      transferFiles(
+          dataDirectory,
+          imageDirectory,
+          name -> {
+            long number = LogFiles.parseSegmentNumber(name);
+            return number >= 0 && number <= lastNumber;
+          });
     }
-    for (Path relativePath : copiedFiles.keySet()) {
-      try (var channel =
-          FileChannel.open(imageDirectory.resolve(relativePath), StandardOpenOption.READ)) {
-        channel.force(false);
+  }
+
+  /** Recreates the absent data directory of the stopped node. It can be repeated. */
+  void restoreDisk() throws IOException {
+    Files.createDirectories(dataDirectory);
+    transferFiles(imageDirectory, dataDirectory, _ -> true);
+    Path lastSegment =
+        logDirectory.resolve(LogFiles.getSegmentName(commitPosition / LogFiles.SEGMENT_LENGTH));
+    if (Files.exists(lastSegment)) {
+      try (var file = new RandomAccessFile(lastSegment.toFile(), "rw")) {
+        file.setLength(commitPosition % LogFiles.SEGMENT_LENGTH);
+        file.setLength(LogFiles.SEGMENT_LENGTH);
       }
     }
   }
 
-  /** Recreates the absent data directory; without {@code keepsImage}, by moving the image. */
-  void restoreDisk(boolean keepsImage) throws IOException {
-    if (keepsImage) {
-      new DiskImage(imageDirectory, sourceDirectory).updateImage();
-    } else {
-      Files.move(imageDirectory, sourceDirectory);
+  private void transferFiles(Path sourceRoot, Path targetRoot, Predicate<String> nameFilter)
+      throws IOException {
+    if (!Files.isDirectory(sourceRoot)) {
+      return;
+    }
+    for (Path source : listDirectory(sourceRoot)) {
+      String name = source.getFileName().toString();
+      Path target = targetRoot.resolve(name);
+      if (Files.isDirectory(source)) {
+        transferFiles(source, Files.createDirectories(target), nameFilter);
+      } else if (nameFilter.test(name) && !name.endsWith(LogFiles.TEMPORARY_SUFFIX)) {
+        transferFile(source, target);
+      }
     }
   }
 
-  /** Returns false if the node deleted or renamed a file meanwhile. */
-  private boolean tryUpdate() throws IOException {
+  private void transferFile(Path source, Path target) throws IOException {
     try {
-      List<SourceFile> files = listFiles();
-      for (SourceFile file : files) {
-        if (!file.equals(copiedFiles.get(file.relativePath()))) {
-          copyFile(file);
-        }
+      if (source.startsWith(logDirectory) || target.startsWith(logDirectory)) {
+        Files.createLink(target, source);
+      } else {
+        Files.copy(source, target);
       }
-      List<Path> presentPaths = files.stream().map(SourceFile::relativePath).toList();
-      for (Path relativePath : List.copyOf(copiedFiles.keySet())) {
-        if (!presentPaths.contains(relativePath)) {
-          Files.deleteIfExists(imageDirectory.resolve(relativePath));
-          copiedFiles.remove(relativePath);
-        }
-      }
-      return true;
     } catch (NoSuchFileException e) {
-      return false;
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof NoSuchFileException) {
-        return false;
-      }
-      throw e;
+      // Retention has deleted the file since the listing, so it is not part of the image.
     }
   }
 
-  private void copyFile(SourceFile file) throws IOException {
-    Path target = imageDirectory.resolve(file.relativePath());
-    Files.createDirectories(target.getParent());
-    Files.copy(
-        sourceDirectory.resolve(file.relativePath()), target, StandardCopyOption.REPLACE_EXISTING);
-    copiedFiles.put(file.relativePath(), file);
-  }
-
-  private List<SourceFile> listFiles() throws IOException {
-    if (!Files.isDirectory(sourceDirectory)) {
-      return List.of();
-    }
-    try (Stream<Path> paths = Files.walk(sourceDirectory)) {
-      return paths
-          .filter(Files::isRegularFile)
-          .map(this::describeFile)
-          .sorted(
-              Comparator.comparingLong(SourceFile::size).thenComparing(SourceFile::relativePath))
-          .toList();
-    }
-  }
-
-  private SourceFile describeFile(Path path) {
-    try {
-      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      return new SourceFile(
-          sourceDirectory.relativize(path), attributes.size(), attributes.lastModifiedTime());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
     }
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,20 +19,25 @@ public final class FaultInjector implements AutoCloseable {
   /** The leader is looked up this long before a fault, so that the fault itself is on time. */
   private static final long LEADER_LOOKUP_LEAD_NS = 150_000_000;
 
-  /** Scenario times at which disk images are updated; the last update copies little. */
-  private static final long[] IMAGE_UPDATE_TIMES_NS = {
-    -3_000_000_000L, -1_200_000_000L, -400_000_000L
-  };
+  /** Disk images are taken before a fault at time 0 looks up the leader. */
+  private static final long IMAGE_TIME_NS = -2 * LEADER_LOOKUP_LEAD_NS;
+
+  /** Learns the true time at which a fault on nodes starts, before it has any effect. */
+  @FunctionalInterface
+  public interface StartListener {
+    void onFaultStart(int faultIndex, long startNs);
+  }
 
   private final FaultPlan plan;
   private final TrueClock clock;
   private final long measurementStartNs;
   private final LoadGenerator load;
   private final @Nullable NodeFaults nodeFaults;
+  private final StartListener startListener;
   private final Consumer<String> eventLog;
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("fault-", 0).daemon().factory());
-  private final List<Future<?>> imageTasks = new ArrayList<>();
+  private final Future<?> preparation;
   private final List<Future<?>> tasks = new ArrayList<>();
 
   /**
@@ -46,17 +52,20 @@ public final class FaultInjector implements AutoCloseable {
       long measurementStartNs,
       LoadGenerator load,
       @Nullable NodeFaults nodeFaults,
+      StartListener startListener,
       Consumer<String> eventLog) {
     this.plan = plan;
     this.clock = clock;
     this.measurementStartNs = measurementStartNs;
     this.load = load;
     this.nodeFaults = nodeFaults;
+    this.startListener = startListener;
     this.eventLog = eventLog;
-    if (nodeFaults != null) {
-      nodeFaults.selectNodesToImage(plan).forEach(node -> imageTasks.add(submitImaging(node)));
-    }
-    tasks.addAll(imageTasks);
+    preparation =
+        nodeFaults == null
+            ? CompletableFuture.completedFuture(null)
+            : submitPreparation(nodeFaults);
+    tasks.add(preparation);
     for (int index = 0; index < plan.entries().size(); index++) {
       int faultIndex = index;
       Callable<Void> task =
@@ -90,13 +99,12 @@ public final class FaultInjector implements AutoCloseable {
     executor.close();
   }
 
-  private Future<?> submitImaging(FaultableNode node) {
+  private Future<?> submitPreparation(NodeFaults faults) {
     return executor.submit(
         () -> {
-          for (long timeNs : IMAGE_UPDATE_TIMES_NS) {
-            sleepUntil(timeNs);
-            node.updateDiskImage();
-          }
+          faults.connectToReplicas();
+          sleepUntil(IMAGE_TIME_NS);
+          faults.captureDiskImages(plan);
           return null;
         });
   }
@@ -131,32 +139,23 @@ public final class FaultInjector implements AutoCloseable {
       return;
     }
     String description = entry.getDescription() + " (" + String.join(", ", victimNames) + ")";
+    preparation.get();
+    sleepUntil(fault.startNs());
     // After waiting for an election the fault starts late, and still lasts its full duration.
-    long startNs = Math.max(fault.startNs(), clock.nanoTime() - measurementStartNs);
-    sleepUntil(startNs);
+    long startNs = clock.nanoTime() - measurementStartNs;
+    startListener.onFaultStart(faultIndex, measurementStartNs + startNs);
     for (FaultableNode victim : victims) {
       victim.startFault(fault.kind());
     }
     eventLog.accept("fault: " + description);
-    if (fault.kind().killsProcess()) {
-      for (Future<?> imageTask : imageTasks) {
-        imageTask.get();
-      }
-    }
     for (FaultableNode victim : victims) {
-      victim.damageDisk(fault.kind(), countRestores() > 1);
+      victim.damageDisk(fault.kind());
     }
     sleepUntil(startNs + fault.durationNs());
     for (FaultableNode victim : victims) {
       victim.endFault(fault.kind());
     }
     eventLog.accept("fault ends: " + description);
-  }
-
-  private long countRestores() {
-    return plan.entries().stream()
-        .filter(entry -> entry.fault().kind() == Fault.Kind.RESTORE_OLD_DISK)
-        .count();
   }
 
   private void sleepUntil(long scenarioTimeNs) throws InterruptedException {

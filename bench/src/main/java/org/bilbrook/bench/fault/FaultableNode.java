@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.bilbrook.bench.network.Impairment;
 import org.bilbrook.bench.scenario.Scenario.Fault;
+import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.launch.LocalNode;
+import org.bilbrook.server.log.replica.LogDirectory;
 
 /** A node process on this machine and the faults that apply to it. Faults may overlap. */
 final class FaultableNode {
@@ -25,11 +27,19 @@ final class FaultableNode {
     flag = new ImpairmentFlag(clusterFile, node.getName());
     flag.setImpairment(Impairment.NONE);
     scratchDirectory = node.getDataDirectory().resolveSibling(node.getName() + ".faults");
-    diskImage = new DiskImage(node.getDataDirectory(), scratchDirectory.resolve("image"));
+    diskImage =
+        new DiskImage(
+            node.getDataDirectory(),
+            LogDirectory.getPath(node.getConfig()),
+            scratchDirectory.resolve("image"));
   }
 
-  void updateDiskImage() throws IOException {
-    diskImage.updateImage();
+  NodeConfig getConfig() {
+    return node.getConfig();
+  }
+
+  void captureDiskImage(DiskImage.CommitPositionSource source) throws IOException {
+    diskImage.captureImage(source);
   }
 
   /** Starts a fault without waiting for its effect, so that several nodes fail together. */
@@ -39,7 +49,7 @@ final class FaultableNode {
   }
 
   /** Applies the disk part of a fault that has started, once the process has ended. */
-  synchronized void damageDisk(Fault.Kind kind, boolean keepsImage) throws IOException {
+  synchronized void damageDisk(Fault.Kind kind) throws IOException {
     if (kind != Fault.Kind.WIPE_DISK && kind != Fault.Kind.RESTORE_OLD_DISK) {
       return;
     }
@@ -52,7 +62,7 @@ final class FaultableNode {
           Files.createTempDirectory(scratchDirectory, "discarded").resolve("data"));
     }
     if (kind == Fault.Kind.RESTORE_OLD_DISK) {
-      diskImage.restoreDisk(keepsImage);
+      diskImage.restoreDisk();
     } else {
       Files.createDirectories(node.getDataDirectory());
     }

@@ -17,6 +17,7 @@ import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.launch.LocalNode;
 import org.bilbrook.server.launch.NodeMain;
+import org.bilbrook.server.log.replica.LogOperations;
 
 /** Resolves the targets of faults to nodes, and applies faults to the nodes of this process. */
 public final class NodeFaults {
@@ -24,12 +25,14 @@ public final class NodeFaults {
 
   private final Workload workload;
   private final NodeControl control;
+  private final LogOperations log;
   private final Map<String, FaultableNode> nodes = new HashMap<>();
   private final List<String> earlierFollowerVictims = new ArrayList<>();
 
   public NodeFaults(Workload workload, NodeControl control) throws IOException {
     this.workload = workload;
     this.control = control;
+    log = new LogOperations(control.adminClient());
     for (LocalNode node : control.nodes()) {
       nodes.put(node.getName(), new FaultableNode(node, control.config().getFile()));
     }
@@ -67,8 +70,19 @@ public final class NodeFaults {
     return nodeNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
   }
 
-  /** Returns the nodes of this process that a {@code restore_old_disk} fault can hit. */
-  List<FaultableNode> selectNodesToImage(FaultPlan plan) {
+  /** Opens the admin connections, so that no later call waits for a handshake or cold code. */
+  void connectToReplicas() throws IOException {
+    log.collectStatus();
+  }
+
+  /** Takes an image of each node of this process that a {@code restore_old_disk} fault can hit. */
+  void captureDiskImages(FaultPlan plan) throws IOException {
+    for (FaultableNode node : selectNodesToImage(plan)) {
+      node.captureDiskImage(() -> log.getStatus(node.getConfig()).commitIndex());
+    }
+  }
+
+  private List<FaultableNode> selectNodesToImage(FaultPlan plan) {
     return selectOwnNodes(
         plan.entries().stream()
             .filter(entry -> entry.fault().kind() == Fault.Kind.RESTORE_OLD_DISK)

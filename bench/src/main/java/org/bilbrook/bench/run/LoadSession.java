@@ -88,7 +88,8 @@ public final class LoadSession {
   }
 
   /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
-  public void runLoad(RunPlan plan, DrainTarget drainTarget)
+  public void runLoad(
+      RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();
     NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
@@ -100,6 +101,7 @@ public final class LoadSession {
             measurementStartNs,
             load,
             nodeFaults,
+            faultListener,
             this::printEvent)) {
       reportProgress(injector);
       while (!injector.isFinished()) {

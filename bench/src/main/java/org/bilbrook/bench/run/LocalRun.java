@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.bench.check.FaultTimeline;
 import org.bilbrook.bench.check.PromiseChecker;
 import org.bilbrook.bench.check.RunFacts;
 import org.bilbrook.bench.fault.FaultPlan;
@@ -124,10 +125,11 @@ public final class LocalRun {
       long spreadTargetNs =
           cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
       RunFacts facts = new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, 0);
-      try (var checker = new PromiseChecker(facts, options.sampleFile())) {
+      var faults = new FaultTimeline(facts.faults());
+      try (var checker = new PromiseChecker(facts.withFaults(faults), options.sampleFile())) {
         try (load) {
           load.startRecording(checker);
-          session.runLoad(plan, LocalRun::isDrained);
+          session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
         }
         return new RunResult(scenario, checker.finish(), createSummaryLines(session));
       }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -156,6 +157,11 @@ public final class MemoryDisk implements Disk {
   @Override
   public boolean hasFile(String name) {
     return files.containsKey(name);
+  }
+
+  @Override
+  public boolean hasOtherLinks(String name) {
+    return Collections.frequency(files.values(), requireFile(name)) > 1;
   }
 
   @Override

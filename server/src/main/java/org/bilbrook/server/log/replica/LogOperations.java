@@ -34,11 +34,16 @@ public final class LogOperations {
     for (var reply : callReplicas(LogNodeService.STATUS_COMMAND).entrySet()) {
       JsonNode result = reply.getValue().result();
       if (result != null) {
-        statusByName.put(
-            reply.getKey().name(), AdminJson.MAPPER.treeToValue(result, LogStatus.class));
+        statusByName.put(reply.getKey().name(), parseStatus(result));
       }
     }
     return statusByName;
+  }
+
+  /** Returns the status of one replica, or throws if it does not answer. */
+  public LogStatus getStatus(NodeConfig replica) throws IOException {
+    return parseStatus(
+        client.callNode(replica, LogNodeService.STATUS_COMMAND, Map.of(), CALL_TIMEOUT));
   }
 
   /**
@@ -152,6 +157,10 @@ public final class LogOperations {
 
   private Map<NodeConfig, AdminClient.Reply> callReplicas(String command) throws IOException {
     return client.callNodes(replicas, command, Map.of(), CALL_TIMEOUT);
+  }
+
+  private static LogStatus parseStatus(JsonNode result) throws IOException {
+    return AdminJson.MAPPER.treeToValue(result, LogStatus.class);
   }
 
   private static String describeLog(@Nullable LogStatus status) {

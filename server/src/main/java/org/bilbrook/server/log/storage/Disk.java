@@ -55,6 +55,9 @@ public interface Disk {
 
   boolean hasFile(String name);
 
+  /** Returns whether the existing file has a second name, such as a hard link in a backup. */
+  boolean hasOtherLinks(String name);
+
   /** Passes each file's name to {@code visitor}, in memory that does not depend on their count. */
   void visitNames(Consumer<String> visitor);
 

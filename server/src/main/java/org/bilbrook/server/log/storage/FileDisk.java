@@ -162,6 +162,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(String name) {
+    return call("inspect", name, path -> (int) Files.getAttribute(path, "unix:nlink") > 1);
+  }
+
+  @Override
   public void visitNames(Consumer<String> visitor) {
     call(
         "list",

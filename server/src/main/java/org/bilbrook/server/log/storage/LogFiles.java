@@ -42,7 +42,7 @@ public final class LogFiles {
   }
 
   /** Returns -1 unless {@code name} is that of a segment. */
-  private static long parseSegmentNumber(String name) {
+  public static long parseSegmentNumber(String name) {
     return SEGMENT_NAME.matcher(name).matches() ? Long.parseLong(name, 0, DIGIT_COUNT, 10) : -1;
   }
 

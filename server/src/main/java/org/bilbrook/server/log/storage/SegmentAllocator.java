@@ -69,10 +69,14 @@ public final class SegmentAllocator implements Agent {
     disk.allocateFile(name, segmentLength);
   }
 
-  /** Removes an expired segment, and keeps its file for reuse if none is waiting. */
+  /**
+   * Removes an expired segment, and keeps its file for reuse if none is waiting. A file with other
+   * links is not reused, because that would overwrite them.
+   */
   public static void recycleSegment(Disk disk, long segmentNumber) {
     String name = LogFiles.getSegmentName(segmentNumber);
-    if (disk.hasFile(name) && !disk.renameIfAbsent(name, RECYCLED_NAME)) {
+    if (disk.hasFile(name)
+        && (disk.hasOtherLinks(name) || !disk.renameIfAbsent(name, RECYCLED_NAME))) {
       disk.deleteFile(name);
     }
   }

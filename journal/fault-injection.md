@@ -1,0 +1,34 @@
+# Injecting faults without distorting the run
+
+## Problem
+
+`restore_old_disk` needs each replica's state at the end of warm-up. The first version copied the three data directories
+three times during warm-up, about 1.5 GB at the peak rate, and forced the copies to the disk that the replicas share.
+In one run of `faults.toml` that stalled commits for long enough to refuse 281,000 orders.
+
+In the same run a pause that was due at 26.0 s started at 26.9 s, because the leader's name arrived late. Fault windows
+counted from the scheduled time, so the end of such a fault was charged to normal operation.
+
+## Disk images
+
+| Option | Result |
+|---|---|
+| Copy and force | The stall above |
+| Reflinks | The test machine has ext4, which lacks them |
+| A throttled copy | Not built: it must keep pace with three logs, so it adds half to the disk's load until warm-up ends |
+| **Hard links and the commit position** | No data is read or written. 96 orders were refused in the warm-up of the first run |
+
+A replica never changes a byte below its commit position, and replaces snapshots and metadata by renaming. So the image
+is a link to each file, plus the commit position from the admin port. Restoring links the files back, and truncates the
+last segment at that position, which can be repeated. The image lacks the records that were written but not committed
+at that instant.
+
+Retention reused the files of expired segments, which would have overwritten the image, and equally an operator's
+`cp -al`. It now deletes a file that has other links.
+
+## Late faults
+
+The admin connections are opened when the load starts, and a lookup of the leader then took 0.7 to 40 ms of the 150 ms
+allowed for it. The 0.9 s did not recur, and its cause is unknown; a node was starting at the time, and the admin threads
+share their CPUs with its compilers (recovery-load.md). A fault can also be late because there is no leader. The checker
+therefore opens a window only when the injector reports the real start. Runs on several machines still use the schedule.
