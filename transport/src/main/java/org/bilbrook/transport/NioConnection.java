@@ -1,7 +1,5 @@
 package org.bilbrook.transport;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -36,14 +34,11 @@ final class NioConnection extends FramedConnection {
   private final SelectionKey key;
   private final Security security;
   private final @Nullable Acceptor acceptor;
-
-  /** TLS records that the socket did not accept. */
-  private final ByteQueue unsentRecords;
+  private final SocketWriter writer;
 
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
   private boolean isHandshakeStepRunning;
-  private boolean isWriteBlocked;
   private boolean isAcknowledgementDelayed;
   private boolean isOutputShutDown;
   private boolean hasDeadline = true;
@@ -59,7 +54,13 @@ final class NioConnection extends FramedConnection {
     super(network.getScheduler(), remoteAddress);
     this.network = network;
     this.buffers = network.getBuffers();
-    this.unsentRecords = new ByteQueue(network.getScheduler().getQueuePool());
+    this.writer =
+        new SocketWriter(
+            channel,
+            buffers,
+            outbound,
+            network.getScheduler().getQueuePool(),
+            this::updateInterest);
     this.channel = channel;
     this.security = security;
     this.acceptor = acceptor;
@@ -127,7 +128,7 @@ final class NioConnection extends FramedConnection {
         readSocket();
       }
       if ((readyOperations & SelectionKey.OP_WRITE) != 0 && key.isValid()) {
-        isWriteBlocked = false;
+        writer.resumeWrites();
         writeQueues();
         updateInterest();
       }
@@ -176,7 +177,7 @@ final class NioConnection extends FramedConnection {
 
   @Override
   public int getQueuedBytes() {
-    return outbound.getSize() + unsentRecords.getSize();
+    return outbound.getSize() + writer.getUnsentRecordBytes();
   }
 
   @Override
@@ -191,7 +192,7 @@ final class NioConnection extends FramedConnection {
   @Override
   void closeStream() {
     hasDeadline = false;
-    unsentRecords.clear();
+    writer.discardUnsentRecords();
     if (handshake != null) {
       handshake.cancelHandshake();
     }
@@ -272,9 +273,9 @@ final class NioConnection extends FramedConnection {
     String failure = current.getFailure();
     SSLEngine engine = current.getFinishedEngine();
     try {
-      unsentRecords.append(current.output.getContent());
+      writer.appendRecords(current.output.getContent());
       current.output.clear();
-      writeQueue(unsentRecords);
+      writer.writeUnsentRecords();
       if (failure != null) {
         close(failure);
       } else if (engine != null) {
@@ -293,16 +294,16 @@ final class NioConnection extends FramedConnection {
   }
 
   private void writeQueues() throws IOException {
-    writeQueue(unsentRecords);
+    writer.writeUnsentRecords();
     if (handshake != null) {
       return;
     }
     if (codec == null) {
-      writeQueue(outbound);
+      writer.writePlaintext();
     } else {
-      writeRecords(codec);
+      writer.writeRecords(codec);
     }
-    if (isDraining() && !isWriteBlocked && !isOutputShutDown) {
+    if (isDraining() && !writer.isBlocked() && !isOutputShutDown) {
       shutDownOutput();
     }
   }
@@ -310,52 +311,19 @@ final class NioConnection extends FramedConnection {
   private void shutDownOutput() throws IOException {
     if (codec != null) {
       codec.closeOutbound();
-      writeRecords(codec);
+      writer.writeRecords(codec);
     }
-    if (!isWriteBlocked) {
+    if (!writer.isBlocked()) {
       isOutputShutDown = true;
       channel.shutdownOutput();
     }
-  }
-
-  private void writeRecords(TlsRecordCodec codec) throws IOException {
-    while (!isWriteBlocked && (!outbound.isEmpty() || codec.hasControlOutput())) {
-      ByteBuffer output = buffers.socketOutput.clear().put(codec.encryptRecords(outbound)).flip();
-      channel.write(output);
-      if (output.hasRemaining()) {
-        unsentRecords.append(output);
-        blockWrites();
-      }
-    }
-  }
-
-  private void writeQueue(ByteQueue queue) throws IOException {
-    while (!isWriteBlocked && !queue.isEmpty()) {
-      queue.remove(writeCopy(0, queue.getBuffer(), queue.getHead(), queue.getSize()));
-    }
-  }
-
-  /**
-   * Writes the first {@code prefixLength} bytes of the shared output buffer and as much of {@code
-   * source} as fits behind them. Returns the number of bytes written.
-   */
-  private int writeCopy(int prefixLength, DirectBuffer source, int offset, int length)
-      throws IOException {
-    int copyLength = Math.min(length, IoBuffers.CAPACITY - prefixLength);
-    buffers.socketOutputView.putBytes(prefixLength, source, offset, copyLength);
-    int writtenLength =
-        channel.write(buffers.socketOutput.clear().limit(prefixLength + copyLength));
-    if (writtenLength < prefixLength + copyLength) {
-      blockWrites();
-    }
-    return writtenLength;
   }
 
   private boolean canWriteThrough(int length) {
     return length >= MIN_WRITE_THROUGH_LENGTH
         && codec == null
         && isConnected()
-        && !isWriteBlocked
+        && !writer.isBlocked()
         && outbound.isEmpty();
   }
 
@@ -367,41 +335,15 @@ final class NioConnection extends FramedConnection {
       DirectBuffer body,
       int bodyOffset,
       int bodyLength) {
-    body.boundsCheck(bodyOffset, bodyLength);
-    int prefixLength = FRAME_HEADER_LENGTH + headerLength;
-    buffers.socketOutputView.putInt(0, headerLength + bodyLength, LITTLE_ENDIAN);
-    buffers.socketOutputView.putBytes(FRAME_HEADER_LENGTH, header, headerOffset, headerLength);
-    int writtenLength;
     try {
-      ByteBuffer backing = body.byteBuffer();
-      if (backing != null && backing.isDirect()) {
-        int position = body.wrapAdjustment() + bodyOffset;
-        buffers.socketOutput.clear().limit(prefixLength);
-        buffers.gatheredOutput[1] =
-            backing.duplicate().clear().position(position).limit(position + bodyLength);
-        writtenLength = (int) channel.write(buffers.gatheredOutput);
-        buffers.gatheredOutput[1] = buffers.socketOutput;
-      } else {
-        writtenLength = writeCopy(prefixLength, body, bodyOffset, bodyLength);
+      if (!writer.writeMessage(header, headerOffset, headerLength, body, bodyOffset, bodyLength)) {
+        scheduleFlush();
       }
+      return true;
     } catch (IOException e) {
       closeOnError(e);
       return false;
     }
-    if (writtenLength < prefixLength) {
-      outbound.append(buffers.socketOutputView, writtenLength, prefixLength - writtenLength);
-    }
-    int writtenBodyLength = Math.max(0, writtenLength - prefixLength);
-    if (writtenBodyLength < bodyLength) {
-      outbound.append(body, bodyOffset + writtenBodyLength, bodyLength - writtenBodyLength);
-      scheduleFlush();
-    }
-    return true;
-  }
-
-  private void blockWrites() {
-    isWriteBlocked = true;
-    updateInterest();
   }
 
   private boolean shouldRead() {
@@ -411,7 +353,8 @@ final class NioConnection extends FramedConnection {
   private void updateInterest() {
     if (key.isValid()) {
       key.interestOps(
-          (shouldRead() ? SelectionKey.OP_READ : 0) | (isWriteBlocked ? SelectionKey.OP_WRITE : 0));
+          (shouldRead() ? SelectionKey.OP_READ : 0)
+              | (writer.isBlocked() ? SelectionKey.OP_WRITE : 0));
     }
   }
 
