@@ -347,7 +347,7 @@ final class OrderMerger {
     DirectBuffer buffer = header.buffer();
     int gatewayId = header.gatewayId();
     int limit = recordsOffset + header.recordsLength();
-    int longestLength = validateRecords(header, recordsOffset);
+    int longestLength = OrderRecord.validateRun(header, recordsOffset);
     int offset = recordsOffset;
     for (int i = 0; i < knownCount; i++) {
       offset += OrderRecord.getRecordLength(buffer, offset);
@@ -375,27 +375,5 @@ final class OrderMerger {
     }
     run.maxTimeNs = maxTimeNs;
     return run;
-  }
-
-  /** Checks a run's records, and returns the length of the longest payload. */
-  private static int validateRecords(RunHeaderDecoder header, int recordsOffset) {
-    DirectBuffer buffer = header.buffer();
-    int limit = recordsOffset + header.recordsLength();
-    int offset = recordsOffset;
-    int maxPayloadLength = 0;
-    int count = 0;
-    for (; offset <= limit - OrderRecord.HEADER_LENGTH; count++) {
-      int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
-      maxPayloadLength = Math.max(maxPayloadLength, payloadLength);
-      offset += OrderRecord.HEADER_LENGTH + payloadLength;
-    }
-    if (offset != limit
-        || count != header.count()
-        || maxPayloadLength > Limits.MAX_PAYLOAD_LENGTH) {
-      throw new FormatException(
-          "run of gateway %d does not hold %d valid records in %d bytes"
-              .formatted(header.gatewayId(), header.count(), header.recordsLength()));
-    }
-    return maxPayloadLength;
   }
 }
