@@ -96,6 +96,12 @@ final class IngressMonitor {
     }
   }
 
+  void recordExpiredHandover(GatewaySession session, long nowNs) {
+    if (tryLog(nowNs)) {
+      LOG.warn("Ending the handover of {}: it did not resend its orders in time", session);
+    }
+  }
+
   /** Records a connection that the worker closes; {@code peer} is a session or an address. */
   void recordDisconnect(Object peer, DisconnectCode code, String reason, long nowNs) {
     disconnectCount++;

@@ -52,6 +52,7 @@ public final class IngressWorker implements Agent {
   private final FragmentQueue fragments = new FragmentQueue();
   private final IngressMonitor monitor;
   private final SlotCloser closer;
+  private final CatchUpTracker catchUp;
   private final LoadShedder shedder;
   private final FrameBudget budget;
   private final FrameIntervalSelector intervals;
@@ -88,7 +89,8 @@ public final class IngressWorker implements Agent {
     monitor = new IngressMonitor(config.sourceId(), clock);
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
-    shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
+    catchUp = new CatchUpTracker(nowNs);
+    shedder = new LoadShedder(fragments, catchUp, maxRetainedBytes, nowNs);
     budget = new FrameBudget(config.settings(), nowNs);
     intervals = new FrameIntervalSelector(config.settings(), nowNs);
     var pacer = new FramePacer(intervals, config.settings());
@@ -96,7 +98,7 @@ public final class IngressWorker implements Agent {
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
     processor = new FrameProcessor(config, admission, budget, pacer, replies, leader, monitor);
-    sessions = new SessionTable(config, closer, admission, replies, leader, monitor);
+    sessions = new SessionTable(config, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
     acceptor =
         new GatewayAcceptor(
@@ -159,7 +161,8 @@ public final class IngressWorker implements Agent {
     }
     long marketTimeNs = marketClock.toMarketTimeNs(nowNs);
     long previousNs = closer.getClosedThroughNs();
-    boolean hasClosed = closer.closeSlots(marketTimeNs - (nowNs - drainTimeNs), marketTimeNs);
+    long deadlineNs = marketTimeNs - (nowNs - drainTimeNs) - catchUp.getExtraSlackNs(nowNs);
+    boolean hasClosed = closer.closeSlots(deadlineNs, marketTimeNs);
     long closedThroughNs = closer.getClosedThroughNs();
     Connection connection = leader.getConnection();
     if (nowNs - fragmentDueNs >= 0 || (hasClosed && connection != null)) {
@@ -198,6 +201,7 @@ public final class IngressWorker implements Agent {
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
     List<GatewaySession> openSessions = sessions.getSessions();
+    catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
     shedder.startPeriod(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
       leader.sendConfirmations(openSessions);
@@ -280,7 +284,9 @@ public final class IngressWorker implements Agent {
     @Override
     public void onSourceAccepted(LongHashSet sessionIds) {
       fragments.rewindFragments();
-      shedder.recordLeaderChange(clock.nanoTime());
+      if (fragments.getRetainedBytes() > 0) {
+        catchUp.recordOutage(clock.nanoTime());
+      }
       sessions.resumeSessions(sessionIds, clock.nanoTime());
     }
 
@@ -299,7 +305,7 @@ public final class IngressWorker implements Agent {
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs) {
       budget.recordMessage(nowNs);
       if (fragments.resolveThrough(resolvedFragmentNumber)) {
-        shedder.recordProgress(nowNs);
+        catchUp.recordProgress(nowNs);
       }
       for (int position = offset; position < limit; position += block.getLength()) {
         GatewaySession session =

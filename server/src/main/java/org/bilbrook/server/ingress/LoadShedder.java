@@ -17,13 +17,9 @@ import java.util.List;
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
 
-  /** Below the shedding age, so that an outage is recognized before it would shed. */
-  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
-
   /** A leader so overloaded that it looks like a series of outages must still get relief. */
   private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
 
-  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
 
   /**
    * Below this, a backlog may be a burst in a quiet market, whose rate is not the leader's limit.
@@ -36,33 +32,18 @@ final class LoadShedder {
   private static final long RATE_TIME_CONSTANT_NS = MILLISECONDS.toNanos(250);
 
   private final FragmentQueue fragments;
+  private final CatchUpTracker catchUp;
   private final long maxRetainedBytes;
-  private long lastProgressTimeNs;
-  private long lastOutageTimeNs;
   private long byteLimit = Long.MAX_VALUE;
   private double resolvedBytesPerNs;
   private long rateResolvedLength;
   private long rateTimeNs;
 
-  LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
+  LoadShedder(FragmentQueue fragments, CatchUpTracker catchUp, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
+    this.catchUp = catchUp;
     this.maxRetainedBytes = maxRetainedBytes;
     rateTimeNs = nowNs;
-    lastProgressTimeNs = nowNs;
-    lastOutageTimeNs = nowNs - CATCH_UP_NS;
-  }
-
-  /** Records that the leader resolved a fragment. */
-  void recordProgress(long nowNs) {
-
-    lastProgressTimeNs = nowNs;
-  }
-
-  /** Starts the catch-up period, since even a short failover leaves a backlog and a cold leader. */
-  void recordLeaderChange(long nowNs) {
-    if (fragments.getRetainedBytes() > 0) {
-      lastOutageTimeNs = nowNs;
-    }
   }
 
   /** Returns whether nothing more may be retained, not even refusals. */
@@ -134,15 +115,11 @@ final class LoadShedder {
 
   private double computeAdmittedShare(long nowNs) {
     long ageNs = fragments.getBacklogAgeNs(nowNs);
-    if (Math.min(ageNs, nowNs - lastProgressTimeNs) >= PROGRESS_TIMEOUT_NS) {
-      lastOutageTimeNs = nowNs;
-    }
     double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
-    boolean isCatchingUp = nowNs - lastOutageTimeNs < CATCH_UP_NS;
-    long permittedAgeNs = isCatchingUp ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
+    long permittedAgeNs = catchUp.isCatchingUp(nowNs) ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
     double delayNs = estimateDelayNs(ageNs);
     if (Math.max((double) ageNs, delayNs) <= permittedAgeNs
-        || nowNs - lastProgressTimeNs > CATCH_UP_AGE_NS / 2) {
+        || catchUp.getTimeSinceProgressNs(nowNs) > CATCH_UP_AGE_NS / 2) {
       return memoryShare;
     }
     // The age responds late and overshoots, so its share falls slowly and light senders pass.

@@ -21,7 +21,7 @@ final class OrderAdmission {
    * Older resent orders are refused. Their age enters the declared bound here, and again if the
    * leader clamps them, and that bound must fit an int.
    */
-  private static final long MAX_RESENT_AGE_NS = 500_000_000;
+  private static final long MAX_RESENT_AGE_NS = 800_000_000;
 
   private final UnsafeBuffer flooredRecords =
       new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);

@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,9 +29,13 @@ final class SessionTable {
   /** For the log's answer to a logon. Longer than a restart of all replicas. */
   private static final long PENDING_TIMEOUT_NS = SECONDS.toNanos(15);
 
+  /** The most time that a handover gets for the length of its backlog. */
+  private static final long MAX_RESEND_TIME_NS = MILLISECONDS.toNanos(100);
+
   private final IngressConfig config;
   private final SlotCloser closer;
   private final OrderAdmission admission;
+  private final CatchUpTracker catchUp;
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final IngressMonitor monitor;
@@ -43,12 +48,14 @@ final class SessionTable {
       IngressConfig config,
       SlotCloser closer,
       OrderAdmission admission,
+      CatchUpTracker catchUp,
       ReplyWriter replies,
       LeaderLink leader,
       IngressMonitor monitor) {
     this.config = config;
     this.closer = closer;
     this.admission = admission;
+    this.catchUp = catchUp;
     this.replies = replies;
     this.leader = leader;
     this.monitor = monitor;
@@ -112,9 +119,9 @@ final class SessionTable {
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
-    session.isInHandover = message.isHandover() == Flag.YES;
-    session.handoverAllowanceNs =
-        Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
+    if (message.isHandover() == Flag.YES) {
+      startHandover(session, nowNs);
+    }
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
     session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
@@ -179,6 +186,7 @@ final class SessionTable {
       if (session.isInHandover) {
         session.handoverAllowanceNs -= checkIntervalNs;
         if (session.handoverAllowanceNs < 0) {
+          monitor.recordExpiredHandover(session, drainTimeNs);
           endHandover(session, drainTimeNs);
         }
       }
@@ -246,6 +254,18 @@ final class SessionTable {
       long slackNs = config.settings().slackNs();
       long watermarkNs = config.marketClock().toMarketTimeNs(nowNs) - slackNs / 2;
       session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0, watermarkNs);
+    }
+  }
+
+  /** A gateway that left a failed or stopping worker has more to resend than an invited one. */
+  private void startHandover(GatewaySession session, long nowNs) {
+    session.isInHandover = true;
+    session.handoverAllowanceNs =
+        Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
+    if (!session.isInvited) {
+      long backlogNs = config.marketClock().toMarketTimeNs(nowNs) - session.closedThroughNs;
+      session.handoverAllowanceNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);
+      catchUp.recordOutage(nowNs);
     }
   }
 

@@ -85,10 +85,12 @@ final class SlotCloser {
   /**
    * Closes the slots that no gateway holds open, and returns whether there were any.
    *
-   * @param drainTimeNs every frame that arrived before this time has been processed. Lateness is
-   *     judged by it, so that a stall of this thread is not blamed on a gateway
+   * @param deadlineNs lateness is judged at this time, or at an earlier call's if that is later.
+   *     Every frame that arrived before it must have been processed, so that a stall of this thread
+   *     is not blamed on a gateway
    */
-  boolean closeSlots(long drainTimeNs, long nowNs) {
+  boolean closeSlots(long deadlineNs, long nowNs) {
+    long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);
     long horizonNs = nowNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {

@@ -14,7 +14,7 @@ import static org.bilbrook.server.config.SettingRanges.checkMinimum;
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
   public static final SequencerSettings DEFAULTS =
-      new SequencerSettings(200_000_000, 400_000_000, 8);
+      new SequencerSettings(250_000_000, 400_000_000, 8);
 
   public SequencerSettings {
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");

@@ -1,5 +1,6 @@
 package org.bilbrook.server.sequencer;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -9,7 +10,6 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
-import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
@@ -27,11 +27,8 @@ import org.slf4j.LoggerFactory;
 final class SourceManager {
   private static final Logger LOG = LoggerFactory.getLogger(SourceManager.class);
 
-  /** A closed connection is evidence of a failure, so it shortens the eviction timeout. */
-  private static final int CLOSED_LINK_TIMEOUT_DIVISOR = 4;
-
-  /** A replica that has just started needs longer to complete its TLS handshakes. */
-  private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
+  /** A source that closes slots this far beyond a gateway's departure has not failed. */
+  private static final long LIVENESS_MARGIN_NS = 5_000_000;
 
   /**
    * A source is read this far beyond the horizon whatever the backlog. Otherwise sources that are
@@ -47,6 +44,7 @@ final class SourceManager {
   private final SequencerCounters counters;
   private final RunHeaderDecoder run = new RunHeaderDecoder();
   private final Handovers handovers = new Handovers();
+  private final ArrayDeque<LogonRequest> deferredLogons = new ArrayDeque<>();
   private boolean isAnySourceSuspected;
 
   /**
@@ -82,7 +80,7 @@ final class SourceManager {
       source.closedThroughNs = Long.MIN_VALUE;
     }
     source.link = link;
-    source.stalledNs = 0;
+    source.recordProgress();
     for (int gatewayId : sessions.findGatewayIds(source)) {
       handovers.remove(gatewayId);
       Session session = sessions.getSession(gatewayId);
@@ -99,7 +97,13 @@ final class SourceManager {
     }
   }
 
-  void onLogonRequest(SourceLink link, LogonRequestDecoder request) {
+  void onLogonRequest(SourceLink link, LogonRequestDecoder message) {
+    long sourceTimeNs = sessions.getSource(link.getSourceId()).closedThroughNs;
+    processLogon(LogonRequest.decode(link, message, sourceTimeNs));
+  }
+
+  private void processLogon(LogonRequest request) {
+    SourceLink link = request.link();
     Source source = findResumedSource(link);
     if (source == null) {
       return;
@@ -108,17 +112,19 @@ final class SourceManager {
     long sessionId = request.sessionId();
     Session previous = sessions.getSession(gatewayId);
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
-    if (isSameInstance
-        ? request.attempt() < previous.attempt()
-        : request.isReconnect() == Flag.YES) {
+    if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect()) {
       CloseReason reason = isSameInstance ? CloseReason.STALE : CloseReason.REPLACED;
       releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
       return;
     }
-    boolean isHandover = isSameInstance && previous.isOpen() && isHandoverDue(request, previous);
-    Source previousSource = sessions.getSourceOf(gatewayId);
+    Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
+    if (previousSource != null && isCauseUnknown(request, previousSource)) {
+      deferredLogons.add(request);
+      return;
+    }
+    boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
     if (previousSource != null) {
-      previousSource.disconnectedNs = 0;
+      previousSource.recordDeparture();
     }
     if (previous.sessionId() != sessionId) {
       closeSession(gatewayId, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
@@ -191,7 +197,7 @@ final class SourceManager {
     source.progress.onFragmentReceived(fragmentNumber);
     if (fragment.closedThroughNs() > source.closedThroughNs) {
       source.closedThroughNs = fragment.closedThroughNs();
-      source.stalledNs = 0;
+      source.recordProgress();
     }
     updateFlowControl(source);
   }
@@ -230,7 +236,8 @@ final class SourceManager {
   }
 
   /**
-   * Evicts the sources that have closed no slot for too long, and ends overdue handovers.
+   * Evicts the sources that have closed no slot for too long, ends overdue handovers, and retries
+   * the deferred logons.
    *
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica
@@ -242,23 +249,19 @@ final class SourceManager {
     }
     isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
-      source.stalledNs =
-          source.sessionCount == 0 || source.isPaused ? 0 : source.stalledNs + waitedNs;
-      source.disconnectedNs =
-          source.isLinkClosed() ? Math.min(source.stalledNs, source.disconnectedNs + waitedNs) : 0;
-      source.isSuspected = source.disconnectedNs > 0 || source.stalledNs > timeoutNs / 2;
-      isAnySourceSuspected |= source.isSuspected;
-      long sourceTimeoutNs =
-          hasConnected.test(source.sourceId)
-              ? timeoutNs
-              : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
-      long closedLinkTimeoutNs = source.isDraining() ? 0 : timeoutNs / CLOSED_LINK_TIMEOUT_DIVISOR;
-      if (source.stalledNs > sourceTimeoutNs || source.disconnectedNs > closedLinkTimeoutNs) {
+      source.recordWait(waitedNs, timeoutNs);
+      isAnySourceSuspected |= source.isSuspected();
+    }
+    for (int count = deferredLogons.size(); count > 0; count--) {
+      processLogon(deferredLogons.remove());
+    }
+    for (Source source : sessions.getSources()) {
+      if (source.isEvictionDue(timeoutNs, hasConnected.test(source.sourceId))) {
         LOG.warn(
             "Evicting ingress worker {} with {} sessions: it closed no slot for {} ms",
             source.sourceId,
             source.sessionCount,
-            source.stalledNs / 1_000_000);
+            source.getStalledNs() / 1_000_000);
         counters.evictionCount.incrementAndGet();
         sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
       }
@@ -268,13 +271,20 @@ final class SourceManager {
   /**
    * A handover stalls the market, so only the service can be its cause, never the gateway alone.
    */
-  private boolean isHandoverDue(LogonRequestDecoder request, Session previous) {
-    Source previousSource = sessions.getSource(previous.sourceId());
+  private static boolean isHandoverDue(LogonRequest request, Source previousSource) {
     return request.handoverCause() == HandoverCause.INVITATION
-        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
-            && (previousSource.isSuspected
-                || previousSource.isLinkClosed()
-                || previousSource.isDraining()));
+        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE && previousSource.isLeaving());
+  }
+
+  /**
+   * A gateway can notice the failure of its source before the leader does. Its logon then waits
+   * until that source has either closed later slots or failed.
+   */
+  private static boolean isCauseUnknown(LogonRequest request, Source previousSource) {
+    return request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+        && previousSource.sourceId != request.link().getSourceId()
+        && !previousSource.isLeaving()
+        && previousSource.closedThroughNs <= request.sourceTimeNs() + LIVENESS_MARGIN_NS;
   }
 
   private void updateFlowControl(Source source) {

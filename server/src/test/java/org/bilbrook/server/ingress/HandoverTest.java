@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -48,6 +49,62 @@ class HandoverTest {
   }
 
   @Test
+  void refusesNothingWhenGatewaysNoticeFailureBeforeLeader() {
+    startTrading(fixture, 4);
+
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.resetConnections("gateway0", "ingress0");
+    fixture.simulation.resetConnections("gateway2", "ingress0");
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 200, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void refusesNothingWhenLeaderAndIngressFailTogether() {
+    startTrading(fixture, 4);
+
+    fixture.leader.crash();
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(400);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 700, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void postponesEvictionWhileGatewaysAreLeaving() {
+    startTrading(fixture, 6);
+
+    // The logons reach the leader about 160, 215 and 270 ms after the failure.
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.partitionOneWay("gateway2", "ingress1");
+    fixture.simulation.partitionOneWay("gateway4", "ingress1");
+    fixture.runMilliseconds(215);
+    fixture.simulation.healPartitions();
+    fixture.simulation.partitionOneWay("gateway4", "ingress1");
+    fixture.runMilliseconds(55);
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(100);
+
+    assertNoRefusal(fixture, 300, nCopies(6, "ingress1").toArray(String[]::new));
+  }
+
+  @Test
+  void givesGatewayWithLongBacklogMoreTimeToResend() {
+    startTrading(fixture, 2);
+
+    fixture.simulation.setDelay("ingress1", "gateway0", 90 * MILLISECOND_NS, 0);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(200);
+    fixture.simulation.setDelay("ingress1", "gateway0", MILLISECOND_NS / 10, 0);
+    fixture.runMilliseconds(200);
+
+    assertNoRefusal(fixture, 300, "ingress1", "ingress1");
+  }
+
+  @Test
   void sequencesResentOrdersInTimeOrderWithBoundThatCoversTheirAge() {
     startTrading(fixture, 2);
     long pauseTimeNs = fixture.marketClock.getTimeNs();
@@ -86,7 +143,7 @@ class HandoverTest {
 
     int maxBoundNs =
         fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
-    assertEquals(500 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
+    assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
   }
 

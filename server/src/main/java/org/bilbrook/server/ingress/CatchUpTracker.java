@@ -1,0 +1,55 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Detects the outages of the service as a worker sees them, and times the catch-up after each. In
+ * the catch-up the backlog and the bursts of outcomes are the service's doing, so the worker
+ * refuses less readily. A firm cannot start one. See journal/failover-refusals.md.
+ */
+final class CatchUpTracker {
+  /** Below the age at which load is shed, so that an outage is recognized first. */
+  private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
+
+  private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
+  private static final long MAX_EXTRA_SLACK_NS = MILLISECONDS.toNanos(50);
+
+  private long lastProgressTimeNs;
+  private long lastOutageTimeNs;
+
+  CatchUpTracker(long nowNs) {
+    lastProgressTimeNs = nowNs;
+    lastOutageTimeNs = nowNs - CATCH_UP_NS;
+  }
+
+  /** Records that the leader resolved a fragment. */
+  void recordProgress(long nowNs) {
+    lastProgressTimeNs = nowNs;
+  }
+
+  /** Starts a catch-up, for a failover that may have been too short to be detected otherwise. */
+  void recordOutage(long nowNs) {
+    lastOutageTimeNs = nowNs;
+  }
+
+  /** Starts a catch-up if fragments are waiting and the leader has resolved none for too long. */
+  void checkProgress(long backlogAgeNs, long nowNs) {
+    if (Math.min(backlogAgeNs, getTimeSinceProgressNs(nowNs)) >= PROGRESS_TIMEOUT_NS) {
+      recordOutage(nowNs);
+    }
+  }
+
+  long getTimeSinceProgressNs(long nowNs) {
+    return nowNs - lastProgressTimeNs;
+  }
+
+  boolean isCatchingUp(long nowNs) {
+    return nowNs - lastOutageTimeNs < CATCH_UP_NS;
+  }
+
+  /** Returns how much later than usual a frame may arrive. It falls to 0 during the catch-up. */
+  long getExtraSlackNs(long nowNs) {
+    long remainingNs = Math.clamp(CATCH_UP_NS - (nowNs - lastOutageTimeNs), 0, CATCH_UP_NS);
+    return MAX_EXTRA_SLACK_NS * remainingNs / CATCH_UP_NS;
+  }
+}
