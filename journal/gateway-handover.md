@@ -73,7 +73,7 @@ In the 1,190 ms case the election was prompt. The only ingress with gateways the
   50 ms in its seconds, against 12 to 20 ms after them.
 - **The bound of a resent order could overflow.** With an ingress killed during a 16 s outage of all
   replicas, the acceptance check found 1,162 orders against true time, with their declared bound
-  saturated at 2.147 s. Resent orders older than 500 ms are now refused.
+  saturated at 2.147 s. Resent orders older than 500 ms are now refused; later 800 ms, to cover a zone's failure.
 
 ## What remains
 

@@ -20,7 +20,6 @@ final class LoadShedder {
   /** A leader so overloaded that it looks like a series of outages must still get relief. */
   private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
 
-
   /**
    * Below this, a backlog may be a burst in a quiet market, whose rate is not the leader's limit.
    */

@@ -1,0 +1,35 @@
+# Why failovers refused orders
+
+## Problem
+
+The design says that a leader failover costs time, but no refusal. In nine runs of `faults.toml` a leader's
+pause refused 27 to 11,892 orders in four, and a partition up to 25 in two. An ingress's kill refused 29,000
+to 74,000 in six. The simulation refused none, because its hosts never stall and its processes die at once.
+
+## Causes
+
+Timestamps on each step of a handover at the peak rate, and the ingresses' logs, showed four.
+
+| Cause | Evidence | Change | Refused in its simulated test: before, after |
+|---|---|---|---|
+| The eviction raced the gateways' logons | A killed process's sockets were still open after 166 ms, so the gateways left on silence. Their logons arrived 145 to 166 ms into the stall, and the eviction was due at 200 | The eviction waits while gateways are leaving, and its timeout is 250 ms | 971, 0 |
+| A long backlog needs more than 50 ms to resend | One busy gateway took 51 ms for 21,892 orders. The refused counts were about the backlogs of the busiest gateways | After a failure the limit grows by the backlog's age, up to 100 ms | 515, 0 |
+| A gateway can know of a failure before the leader | Found by reading: a new leader has no evidence about any source, so a zone's failure allowed no handover | The logon waits until the previous source has closed later slots or failed | Zone: 1,946, 0. Reset connections: 4, 0 |
+| The catch-up delays the gateways | Their frames were 5 to 28 ms late in the seconds after a failover, while they read its outcomes | Lateness is judged 50 ms later, falling to 0 in 3 s | Some, 0 |
+
+The first guess was that the leader's pause overlapped the return of gateways to a restarted ingress. That
+return starts 3 s after the restart, and the pause came after 2.
+
+## Options for the catch-up
+
+- **Extra slack whenever the backlog is old.** Not built: a firm without a rate limit could create the
+  backlog, and then backdate by the slack. Only an outage or a handover after a failure starts the catch-up.
+- **A constant 50 ms for 3 s.** Not built: a slot then waits for the idle frames of light gateways, which adds
+  up to 20 ms to every order, and the latency would fall in one step.
+- **A falling slack** was chosen. Its cost is that latency for the first 2 s, and a gain for a dishonest firm
+  that docs/fairness.md states.
+
+## An option for the resend limit
+
+A limit that grows with the gateway's progress through its backlog would keep a dishonest firm's gain at 60 ms
+beyond the failure's detection. It was not built, because such a firm can already delay its logon until the eviction.
