@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Reads a layout file, whose lines are "ROLE HOST [THREADS [PARTICIPANT_THREADS]]"; see
-# docs/multi-host.md. Sourced by create-cluster and run-host, so that both derive the same node names.
+# docs/multi-host.md. Sourced by the other scripts, so that all derive the same node names.
 
 exit_with_error() {
   echo "$(basename "$0"): $*" >&2

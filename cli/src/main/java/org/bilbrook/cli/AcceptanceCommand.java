@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -68,11 +67,12 @@ final class AcceptanceCommand {
         paramLabel = "KIND",
         split = ",",
         description =
-            "Faults to inject, of ${COMPLETION-CANDIDATES} (default: all). record injects only"
-                + " CLIENT and CLOCK.")
+            "Faults to inject, of ${COMPLETION-CANDIDATES} (default: all but FULL_DISK)."
+                + " record injects only CLIENT, CLOCK, TAMPERING and, with --config, REVOCATION.")
     private @Nullable Set<FaultKind> faultKinds;
 
-    RecordOptions createOptions(long spreadTargetUs, boolean isOnClusterHost) {
+    RecordOptions createOptions(
+        long spreadTargetUs, boolean isOnClusterHost, boolean isOneAtATime) {
       return new RecordOptions(
           Objects.requireNonNull(outputDirectory),
           seed,
@@ -82,7 +82,7 @@ final class AcceptanceCommand {
           Duration.ofNanos(1000 * spreadTargetUs),
           isOnClusterHost,
           Duration.ofNanos(1000 * commonOffsetUs),
-          Objects.requireNonNullElse(faultKinds, EnumSet.allOf(FaultKind.class)));
+          Objects.requireNonNullElse(faultKinds, FaultKind.listDefaults(isOneAtATime)));
     }
   }
 
@@ -104,9 +104,17 @@ final class AcceptanceCommand {
               paramLabel = "N",
               defaultValue = DEFAULT_SPREAD_TARGET_US,
               description = "The cluster's spread_target (default: ${DEFAULT-VALUE}).")
-          long spreadTargetUs)
+          long spreadTargetUs,
+      @Option(
+              names = "--config",
+              paramLabel = "FILE",
+              description =
+                  "The cluster file, with which the firm of revoked.credentials is revoked.")
+          @Nullable Path clusterFile)
       throws IOException, InterruptedException, ExecutionException {
-    new Recorder(load.createOptions(spreadTargetUs, false), credentialsDirectory).recordRun();
+    new Recorder(
+            load.createOptions(spreadTargetUs, false, false), credentialsDirectory, clusterFile)
+        .recordRun();
     return 0;
   }
 
@@ -150,11 +158,19 @@ final class AcceptanceCommand {
               defaultValue = "1",
               description = "Threads of each ingress and relay (default: 1).")
           int workerCount,
+      @Option(
+              names = "--one-at-a-time",
+              description =
+                  "Fail one node at a time, each after recovery, and count the refusals of each"
+                      + " fault (default faults: KILL, TERMINATE, PAUSE).")
+          boolean isOneAtATime,
       @Option(names = "--record-only", description = "Do not check the record.")
           boolean isRecordOnly)
       throws IOException, InterruptedException, ExecutionException {
-    RecordOptions options = load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), true);
-    new LocalFaultRun(replicaCount, gatewayCount, participantCount, workerCount).recordRun(options);
+    RecordOptions options =
+        load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), true, isOneAtATime);
+    new LocalFaultRun(replicaCount, gatewayCount, participantCount, workerCount, isOneAtATime)
+        .recordRun(options);
     return isRecordOnly ? 0 : checkRecord(options.outputDirectory());
   }
 }

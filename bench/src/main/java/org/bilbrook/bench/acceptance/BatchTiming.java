@@ -35,6 +35,11 @@ final class BatchTiming {
     return firstTrueTimeNs <= lastTrueTimeNs;
   }
 
+  /** Returns the true time of the last order, or {@link Long#MIN_VALUE}. */
+  long getLastTrueTimeNs() {
+    return lastTrueTimeNs;
+  }
+
   /** Returns the time of the first acknowledgement, or {@link Long#MAX_VALUE}. */
   long getFirstAcknowledgementNs() {
     return firstAcknowledgementNs;

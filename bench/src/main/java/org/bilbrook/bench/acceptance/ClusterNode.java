@@ -62,6 +62,10 @@ final class ClusterNode {
     return name;
   }
 
+  String getRole() {
+    return name.split("-", 2)[0];
+  }
+
   void startProcess(boolean isCreatingCluster) throws IOException {
     process =
         createCommand(

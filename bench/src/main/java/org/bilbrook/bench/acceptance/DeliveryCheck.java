@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class DeliveryCheck implements Closeable {
   private final long spreadTargetNs;
   private final Findings findings;
+  private final FirstDeliveryCheck firstDeliveries;
   private final List<RowReader> readers = new ArrayList<>();
   private final List<@Nullable DeliveryRow> nextRows = new ArrayList<>();
 
   DeliveryCheck(Path directory, Manifest manifest, Findings findings) throws IOException {
     spreadTargetNs = manifest.spreadTargetNs();
     this.findings = findings;
+    firstDeliveries = new FirstDeliveryCheck(manifest.participantCount(), spreadTargetNs, findings);
     for (int index = 0; index < manifest.participantCount(); index++) {
       readers.add(
           new RowReader(Manifest.getDeliveryFile(directory, index), DeliveryRow.COLUMN_COUNT));
@@ -31,8 +33,10 @@ final class DeliveryCheck implements Closeable {
   void checkBatch(BatchView batch, long fingerprint, long probabilityPpb, BatchTiming timing)
       throws IOException {
     List<DeliveryRow> rows = new ArrayList<>();
+    List<@Nullable DeliveryRow> rowsByIndex = new ArrayList<>();
     for (int index = 0; index < readers.size(); index++) {
       DeliveryRow row = nextRows.get(index);
+      rowsByIndex.add(null);
       if (row != null
           && row.isResumed()
           && row.batchNumber() > batch.getBatchNumber()
@@ -45,6 +49,7 @@ final class DeliveryCheck implements Closeable {
           && row.batchNumber() == batch.getBatchNumber()
           && row.fingerprint() == fingerprint) {
         rows.add(row);
+        rowsByIndex.set(index, row);
         if (Math.abs(row.probabilityPpb() - probabilityPpb) > 1) {
           findings.reportViolation(
               Violation.PUBLISHED_PROBABILITY,
@@ -58,6 +63,7 @@ final class DeliveryCheck implements Closeable {
                 .formatted(index, row, batch.getBatchNumber()));
       }
     }
+    firstDeliveries.addBatch(rowsByIndex);
     if (!rows.isEmpty()) {
       checkLateMarks(rows, timing);
       if (timing.hasOrders()) {
@@ -67,6 +73,7 @@ final class DeliveryCheck implements Closeable {
   }
 
   void finishCheck() throws IOException {
+    firstDeliveries.finishCheck();
     for (int index = 0; index < readers.size(); index++) {
       DeliveryRow row = nextRows.get(index);
       if (row != null) {

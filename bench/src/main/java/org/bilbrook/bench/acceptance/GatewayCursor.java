@@ -18,6 +18,7 @@ import org.bilbrook.protocol.RefusalReason;
 final class GatewayCursor implements Closeable {
   private final int gatewayId;
   private final boolean isPublisher;
+  private final RefusalCheck refusalCheck;
   private final Findings findings;
   private final long[] firstSequences;
   private final RowReader[] orders;
@@ -33,9 +34,15 @@ final class GatewayCursor implements Closeable {
   private long repeatedOutcomeCount;
   private long maxLatencyNs;
 
-  GatewayCursor(Path directory, Manifest manifest, int gatewayId, Findings findings)
+  GatewayCursor(
+      Path directory,
+      Manifest manifest,
+      int gatewayId,
+      RefusalCheck refusalCheck,
+      Findings findings)
       throws IOException {
     this.gatewayId = gatewayId;
+    this.refusalCheck = refusalCheck;
     this.findings = findings;
     isPublisher = gatewayId == manifest.publisherId();
     firstSequences = manifest.listFirstSequences(gatewayId);
@@ -151,6 +158,13 @@ final class GatewayCursor implements Closeable {
         acceptOutcome(reader);
         hasOutcomeRow[index] = reader.readRow();
       }
+    }
+    if (result != 0 && !isPublisher) {
+      refusalCheck.checkOutcome(
+          gatewayId,
+          getTrueTimeNs(),
+          outcomeTimeNs,
+          result > 0 ? null : RefusalReason.fromCode((int) -result));
     }
     if (result > 0) {
       acknowledgedCount++;

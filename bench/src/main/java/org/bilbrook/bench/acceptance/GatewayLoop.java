@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One thread's gateways, which submit Poisson orders, exchange their rates and restart at random.
  */
 final class GatewayLoop implements Callable<Long> {
-  /** One gateway and its mean order rate. */
-  record Source(GatewaySettings settings, double ordersPerSecond) {}
+  /** One gateway, its mean order rate, and its share of its firm's rate limit or 0. */
+  record Source(GatewaySettings settings, double ordersPerSecond, int rateLimit) {}
 
   private static final int MAX_ORDERS_PER_CYCLE = 256;
   private static final long IDLE_TIMEOUT_NS = 50_000;
@@ -59,7 +59,8 @@ final class GatewayLoop implements Callable<Long> {
     try (var network = new NioNetwork()) {
       try {
         for (Source source : sources) {
-          gateways.add(new RecordingGateway(context, source.settings(), network));
+          gateways.add(
+              new RecordingGateway(context, source.settings(), source.rateLimit(), network));
         }
         while (context.getPhase() != RecordingContext.Phase.STOPPED) {
           runCycle(network);
@@ -99,7 +100,7 @@ final class GatewayLoop implements Callable<Long> {
       nextRateExchangeNs = nowNs + RATE_EXCHANGE_INTERVAL_NS;
       int first = drawIndexByRate();
       int second = random.nextInt(gateways.size());
-      if (!gateways.get(first).isPublisher() && !gateways.get(second).isPublisher()) {
+      if (!gateways.get(first).hasFixedRate() && !gateways.get(second).hasFixedRate()) {
         Collections.swap(gateways, first, second);
       }
     }

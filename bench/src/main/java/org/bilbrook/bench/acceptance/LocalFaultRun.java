@@ -6,6 +6,8 @@ import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,9 +21,14 @@ import java.util.stream.IntStream;
  * faults.
  *
  * @param workerCount threads of each of the two ingresses and two relays
+ * @param isOneAtATime whether each fault hits one node, and waits for the recovery from the last
  */
 public record LocalFaultRun(
-    int replicaCount, int gatewayCount, int participantCount, int workerCount) {
+    int replicaCount,
+    int gatewayCount,
+    int participantCount,
+    int workerCount,
+    boolean isOneAtATime) {
   private static final int EDGE_NODES_PER_ROLE = 2;
 
   /** The distance between the base ports that {@code init} assigns on one host. */
@@ -30,6 +37,13 @@ public record LocalFaultRun(
   /** Leaves the record and {@code cluster/} with the nodes' logs in the output directory. */
   public void recordRun(RecordOptions options)
       throws IOException, InterruptedException, ExecutionException {
+    if (isOneAtATime
+        && !Collections.disjoint(
+            options.faultKinds(), EnumSet.range(FaultKind.KILL_ALL, FaultKind.FULL_DISK))) {
+      throw new IllegalArgumentException(
+          "expected only faults of single nodes, clients and clocks with --one-at-a-time, but got "
+              + options.faultKinds());
+    }
     Path directory =
         Files.createDirectory(Files.createDirectories(options.outputDirectory()).resolve("cluster"))
             .toAbsolutePath();
@@ -44,6 +58,10 @@ public record LocalFaultRun(
                 listHosts(EDGE_NODES_PER_ROLE),
                 workerCount,
                 workerCount));
+    var diskFiller = new DiskFiller(directory);
+    if (options.faultKinds().contains(FaultKind.FULL_DISK)) {
+      diskFiller.configureReserve();
+    }
     List<ClusterNode> nodes = new CopyOnWriteArrayList<>();
     Runnable killNodes =
         () ->
@@ -60,18 +78,22 @@ public record LocalFaultRun(
         }
       }
       runCommand(directory, "status --wait 120s");
-      runCommand(
-          directory,
-          "firm add gateway --roles gateway --output-directory firms --count " + gatewayCount);
-      runCommand(
-          directory,
-          "firm add participant --roles participant --output-directory firms --count "
-              + participantCount);
-      runCommand(directory, "firm add publisher --roles publisher --output-directory firms");
+      for (String firm :
+          List.of(
+              "gateway --roles gateway --count " + gatewayCount,
+              "participant --roles participant --count " + participantCount,
+              "publisher --roles publisher",
+              "limited --roles gateway --gateways 2 --rate " + Recorder.LIMITED_FIRM_RATE,
+              "revoked")) {
+        runCommand(directory, "firm add " + firm + " --output-directory firms");
+      }
       List<ClusterNode> replicas = nodes.subList(0, replicaCount);
-      new Recorder(options, directory.resolve("firms"))
+      new Recorder(options, directory.resolve("firms"), directory.resolve("cluster.toml"))
           .recordRun(
-              new RandomFaults(replicas, nodes.subList(replicaCount, nodes.size())),
+              isOneAtATime
+                  ? new SingleFaults(nodes)
+                  : new RandomFaults(
+                      replicas, nodes.subList(replicaCount, nodes.size()), diskFiller),
               (context, lastSequence) ->
                   ReplicaAudit.verifyDisks(context, directory, replicas, lastSequence));
     } finally {

@@ -47,7 +47,7 @@ record Manifest(
   static final int OUTCOME_COLUMN_COUNT = 4;
 
   private static final String FILE_NAME = "manifest.json";
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   static Manifest readManifest(Path directory) throws IOException {
@@ -58,9 +58,12 @@ record Manifest(
   }
 
   static void checkVersion(Path file, long version) throws IOException {
-    if (version != FORMAT_VERSION) {
-      throw new IOException(
-          file + " has format version " + version + ", expected " + FORMAT_VERSION);
+    checkVersion(file, version, FORMAT_VERSION);
+  }
+
+  static void checkVersion(Path file, long version, int expected) throws IOException {
+    if (version != expected) {
+      throw new IOException(file + " has format version " + version + ", expected " + expected);
     }
   }
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderCheck implements Closeable {
   private final Manifest manifest;
   private final Findings findings;
+  private final RefusalCheck refusalCheck;
+  private final @Nullable RevocationCheck revocationCheck;
   private final @Nullable GatewayCursor[] cursors = new GatewayCursor[Character.MAX_VALUE + 1];
   private final @Nullable ClockFlagCheck[] clockChecks = new ClockFlagCheck[cursors.length];
   private final Map<Long, Long> orderCountsBySecond = new TreeMap<>();
@@ -34,9 +36,13 @@ final class OrderCheck implements Closeable {
   OrderCheck(Path directory, Manifest manifest, Findings findings) throws IOException {
     this.manifest = manifest;
     this.findings = findings;
+    Timeline timeline = Timeline.readTimeline(directory);
+    refusalCheck = new RefusalCheck(timeline, findings);
+    Timeline.Revocation revocation = timeline.revocation();
+    revocationCheck = revocation == null ? null : new RevocationCheck(revocation, findings);
     manifest.referenceGatewayIds().forEach(referenceGatewayIds::set);
     for (int id : manifest.gatewayIds()) {
-      cursors[id] = new GatewayCursor(directory, manifest, id, findings);
+      cursors[id] = new GatewayCursor(directory, manifest, id, refusalCheck, findings);
     }
     for (Manifest.Degradation degradation : manifest.degradations()) {
       clockChecks[degradation.gatewayId()] = new ClockFlagCheck(degradation, findings);
@@ -50,7 +56,11 @@ final class OrderCheck implements Closeable {
     int offset = batch.getFirstPayloadOffset();
     for (int index = 0; index < batch.getRecordCount(); index++) {
       GatewayCursor cursor = cursors[batch.getGatewayId(index)];
-      if (cursor == null) {
+      if (revocationCheck != null && revocationCheck.isRevokedGateway(batch.getGatewayId(index))) {
+        revocationCheck.checkOrder(
+            batch.getFirstSequence() + index,
+            batch.getBuffer().getLong(offset, ByteOrder.LITTLE_ENDIAN));
+      } else if (cursor == null) {
         findings.addToTotal("records_of_other_gateways", 1);
       } else if (findOrder(cursor, batch, index, bytes, offset)) {
         checkOutcome(cursor, batch, index, timing);
@@ -87,6 +97,9 @@ final class OrderCheck implements Closeable {
                   allOrders.describeConflict(),
                   allOrders.getBoundConflictNs()));
     }
+    if (revocationCheck != null) {
+      revocationCheck.checkBatch(batch.getBatchNumber(), allOrders.getLastTrueTimeNs());
+    }
     if (batch.getOrderCount() > 0) {
       orderCountsBySecond.merge(
           batch.getCorrectedTimeNs(0) / 1_000_000_000, (long) batch.getOrderCount(), Long::sum);
@@ -99,6 +112,10 @@ final class OrderCheck implements Closeable {
       if (cursor != null) {
         cursor.finishCheck();
       }
+    }
+    refusalCheck.finishCheck();
+    if (revocationCheck != null) {
+      revocationCheck.finishCheck();
     }
     List<Long> counts = orderCountsBySecond.values().stream().sorted().toList();
     if (!counts.isEmpty()) {

@@ -2,8 +2,11 @@ package org.bilbrook.bench.acceptance;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One thread's participants, which read the feed from sequence number 1 and record each batch. */
 final class ParticipantLoop implements Callable<Long> {
   private static final long IDLE_TIMEOUT_NS = 1_000_000;
+  private static final int PARTICIPANTS_PER_THREAD = 4;
 
   private final RecordingContext context;
   private final Map<Integer, Credentials> credentialsByIndex;
@@ -34,7 +38,9 @@ final class ParticipantLoop implements Callable<Long> {
   private long lastBatchNumber;
   private volatile boolean isStopped;
 
-  /** With {@code faultRandom}, the participants pause or restart every few seconds. */
+  /**
+   * With {@code faultRandom}, the participants pause or restart, and their ciphertexts are altered.
+   */
   ParticipantLoop(
       RecordingContext context,
       Map<Integer, Credentials> credentialsByIndex,
@@ -42,6 +48,11 @@ final class ParticipantLoop implements Callable<Long> {
     this.context = context;
     this.credentialsByIndex = credentialsByIndex;
     this.faultRandom = faultRandom;
+  }
+
+  /** Participant 0 has faults, so it has a thread of its own. */
+  static int getThreadIndex(int participantIndex) {
+    return Math.ceilDiv(participantIndex, PARTICIPANTS_PER_THREAD);
   }
 
   /** Returns whether every participant is live and has every record through {@code sequence}. */
@@ -61,7 +72,7 @@ final class ParticipantLoop implements Callable<Long> {
   /** Runs until stopped, and returns the highest delivered batch number. */
   @Override
   public Long call() throws IOException, InterruptedException {
-    try (var network = new NioNetwork()) {
+    try (Network network = createNetwork()) {
       try {
         var decryptor = new BatchDecryptor();
         for (var entry : credentialsByIndex.entrySet()) {
@@ -76,12 +87,23 @@ final class ParticipantLoop implements Callable<Long> {
     return lastBatchNumber;
   }
 
+  private Network createNetwork() {
+    return faultRandom != null && context.getOptions().faultKinds().contains(FaultKind.TAMPERING)
+        ? new TamperingProxy(
+            context, new NioNetwork(), credentialsByIndex.values().iterator().next())
+        : new NioNetwork();
+  }
+
   private void pollUntilStopped(Network network) throws InterruptedException {
     long nextFaultNs = System.nanoTime();
+    List<RecordingParticipant> pollOrder = new ArrayList<>(participants);
+    var pollRandom = new SplittableRandom();
     while (!isStopped) {
+      // A fixed order would make the first participant of this thread reliably first.
+      Collections.shuffle(pollOrder, pollRandom);
       int workCount = 0;
       long nowNs = System.nanoTime();
-      for (RecordingParticipant participant : participants) {
+      for (RecordingParticipant participant : pollOrder) {
         workCount += participant.client.doWork(nowNs);
       }
       network.awaitAndPoll(workCount == 0 ? IDLE_TIMEOUT_NS : 0);

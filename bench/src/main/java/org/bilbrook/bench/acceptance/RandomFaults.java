@@ -10,12 +10,10 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.bilbrook.transport.Poller;
@@ -27,21 +25,21 @@ import org.bilbrook.transport.Poller;
  */
 final class RandomFaults implements Recorder.FaultSource {
   private static final Set<FaultKind> REPLICA_FAULTS =
-      EnumSet.range(FaultKind.KILL, FaultKind.KILL_CLUSTER);
-  private static final Set<FaultKind> RELAY_FAULTS = EnumSet.range(FaultKind.KILL, FaultKind.WIPE);
-  private static final Set<FaultKind> INGRESS_FAULTS =
-      EnumSet.range(FaultKind.KILL, FaultKind.PAUSE);
+      EnumSet.range(FaultKind.KILL, FaultKind.FULL_DISK);
   private static final Set<FaultKind> DISK_FAULTS =
-      EnumSet.of(FaultKind.WIPE, FaultKind.OLD_DISK, FaultKind.KILL_ALL_AND_WIPE);
+      EnumSet.of(
+          FaultKind.WIPE, FaultKind.OLD_DISK, FaultKind.KILL_ALL_AND_WIPE, FaultKind.FULL_DISK);
   private static final long MAX_RECOVERY_WAIT_MS = 12_000;
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final List<ClusterNode> replicas;
 
   /** The ingresses and relays; also the lock for a fault on them. */
   private final List<ClusterNode> edgeNodes;
 
-  RandomFaults(List<ClusterNode> replicas, List<ClusterNode> edgeNodes) {
+  private final DiskFiller diskFiller;
+
+  RandomFaults(List<ClusterNode> replicas, List<ClusterNode> edgeNodes, DiskFiller diskFiller) {
+    this.diskFiller = diskFiller;
     this.replicas = replicas;
     this.edgeNodes = edgeNodes;
   }
@@ -87,14 +85,12 @@ final class RandomFaults implements Recorder.FaultSource {
   private static boolean waitForNextFault(
       RecordingContext context, List<ClusterNode> nodes, RandomGenerator random)
       throws InterruptedException {
-    BooleanSupplier isLoadOver = () -> context.getPhase() != RecordingContext.Phase.LOADING;
     Poller.waitUntil(
-        () -> isLoadOver.getAsBoolean() || nodes.stream().allMatch(ClusterNode::isReady),
+        () -> context.isLoadOver() || nodes.stream().allMatch(ClusterNode::isReady),
         Duration.ofMillis(random.nextLong(MAX_RECOVERY_WAIT_MS)));
-    boolean isOver = Poller.waitUntil(isLoadOver, Duration.ofMillis(random.nextLong(500, 4000)));
-    List<ClusterNode> exited = nodes.stream().filter(ClusterNode::hasExited).toList();
-    exited.forEach(node -> context.reportError(node.getName() + " exited without a fault"));
-    return !isOver && exited.isEmpty();
+    boolean isOver =
+        Poller.waitUntil(context::isLoadOver, Duration.ofMillis(random.nextLong(500, 4000)));
+    return NodeFaults.checkProcesses(context, nodes) && !isOver;
   }
 
   private static List<FaultKind> selectFaults(RecordingContext context, Set<FaultKind> kinds) {
@@ -104,14 +100,13 @@ final class RandomFaults implements Recorder.FaultSource {
   private void injectEdgeFault(RecordingContext context, RandomGenerator random)
       throws IOException, InterruptedException {
     ClusterNode node = edgeNodes.get(random.nextInt(edgeNodes.size()));
-    String role = node.getName().split("-", 2)[0];
-    List<FaultKind> kinds =
-        selectFaults(context, role.equals("relay") ? RELAY_FAULTS : INGRESS_FAULTS);
+    String role = node.getRole();
+    List<FaultKind> kinds = selectFaults(context, FaultKind.listNodeFaults(role));
     if (kinds.isEmpty()) {
       return;
     }
     FaultKind kind = kinds.get(random.nextInt(kinds.size()));
-    long durationMs = drawDurationMs(random);
+    long durationMs = NodeFaults.drawDurationMs(random);
     synchronized (edgeNodes) {
       context.reportFault(
           kind.name().toLowerCase(Locale.ROOT)
@@ -122,21 +117,18 @@ final class RandomFaults implements Recorder.FaultSource {
               + " for "
               + durationMs
               + " ms");
-      if (kind == FaultKind.PAUSE) {
-        pauseNodes(List.of(node), durationMs);
-      } else if (kind == FaultKind.TERMINATE) {
-        terminateAndRestartNodes(context, List.of(node), durationMs);
-      } else {
-        restartNodes(List.of(node), durationMs, kind == FaultKind.WIPE ? List.of(node) : List.of());
-      }
+      NodeFaults.injectFault(context, kind, List.of(node), durationMs);
     }
   }
 
   private void injectReplicaFault(RecordingContext context, FaultKind fault, RandomGenerator random)
       throws IOException, InterruptedException {
     List<ClusterNode> minority = drawMinority(random);
-    long durationMs = drawDurationMs(random);
-    boolean isWholeRole = fault == FaultKind.KILL_ALL || fault == FaultKind.KILL_CLUSTER;
+    long durationMs = NodeFaults.drawDurationMs(random);
+    boolean isWholeRole =
+        fault == FaultKind.KILL_ALL
+            || fault == FaultKind.KILL_CLUSTER
+            || fault == FaultKind.FULL_DISK;
     context.reportFault(
         "%s_replicas %s for %d ms"
             .formatted(
@@ -144,20 +136,16 @@ final class RandomFaults implements Recorder.FaultSource {
                 (isWholeRole ? replicas : minority).stream().map(ClusterNode::getName).toList(),
                 durationMs));
     switch (fault) {
-      case PAUSE -> pauseNodes(minority, durationMs);
-      case KILL -> restartNodes(minority, durationMs, List.of());
-      case TERMINATE -> terminateAndRestartNodes(context, minority, durationMs);
-      case WIPE -> restartNodes(minority, durationMs, minority);
-      case KILL_ALL -> restartNodes(replicas, durationMs, List.of());
-      case KILL_ALL_AND_WIPE -> restartNodes(replicas, durationMs, minority);
-      case OLD_DISK -> restoreOldDisks(minority, durationMs);
-      case CLIENT, CLOCK -> throw new IllegalArgumentException(fault + " is no fault of replicas");
+      case KILL_ALL -> NodeFaults.restartNodes(replicas, durationMs, List.of());
+      case KILL_ALL_AND_WIPE -> NodeFaults.restartNodes(replicas, durationMs, minority);
+      case FULL_DISK -> diskFiller.fillDisk(context, durationMs);
       case KILL_CLUSTER -> {
         synchronized (edgeNodes) {
-          restartNodes(
+          NodeFaults.restartNodes(
               Stream.concat(replicas.stream(), edgeNodes.stream()).toList(), durationMs, List.of());
         }
       }
+      default -> NodeFaults.injectFault(context, fault, minority, durationMs);
     }
   }
 
@@ -172,69 +160,5 @@ final class RandomFaults implements Recorder.FaultSource {
           .ifPresent(leader -> Collections.swap(nodes, 0, nodes.indexOf(leader)));
     }
     return nodes.subList(0, random.nextInt(1, replicas.size() / 2 + 1));
-  }
-
-  /** Log-uniform from 30 ms to 6 s, which lies on both sides of the service's timeouts. */
-  private static long drawDurationMs(RandomGenerator random) {
-    return (long) Math.exp(random.nextDouble(Math.log(30), Math.log(6000)));
-  }
-
-  private static void restoreOldDisks(List<ClusterNode> nodes, long durationMs)
-      throws IOException, InterruptedException {
-    for (ClusterNode node : nodes) {
-      node.setPaused(true);
-      node.saveDisk();
-      node.setPaused(false);
-    }
-    Thread.sleep(1000 + durationMs);
-    killNodes(nodes, 0);
-    for (ClusterNode node : nodes) {
-      node.restoreDisk();
-    }
-    startNodes(nodes);
-  }
-
-  private static void pauseNodes(List<ClusterNode> nodes, long durationMs)
-      throws IOException, InterruptedException {
-    for (ClusterNode node : nodes) {
-      node.setPaused(true);
-    }
-    Thread.sleep(durationMs);
-    for (ClusterNode node : nodes) {
-      node.setPaused(false);
-    }
-  }
-
-  private static void restartNodes(
-      List<ClusterNode> nodes, long durationMs, List<ClusterNode> wiped)
-      throws IOException, InterruptedException {
-    killNodes(nodes, durationMs);
-    wiped.forEach(ClusterNode::wipeDisk);
-    startNodes(nodes);
-  }
-
-  private static void terminateAndRestartNodes(
-      RecordingContext context, List<ClusterNode> nodes, long durationMs)
-      throws IOException, InterruptedException {
-    for (ClusterNode node : nodes) {
-      if (!node.terminateProcess(TERMINATION_TIMEOUT)) {
-        context.reportError(
-            node.getName() + " still ran " + TERMINATION_TIMEOUT.toSeconds() + " s after SIGTERM");
-      }
-    }
-    Thread.sleep(durationMs);
-    startNodes(nodes);
-  }
-
-  private static void killNodes(List<ClusterNode> nodes, long durationMs)
-      throws InterruptedException {
-    nodes.stream().map(ClusterNode::killProcess).toList().forEach(CompletableFuture::join);
-    Thread.sleep(durationMs);
-  }
-
-  private static void startNodes(List<ClusterNode> nodes) throws IOException {
-    for (ClusterNode node : nodes) {
-      node.startProcess(false);
-    }
   }
 }

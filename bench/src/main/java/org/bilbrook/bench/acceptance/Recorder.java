@@ -21,11 +21,14 @@ import java.util.stream.Stream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.transport.Poller;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives gateways, a publisher and participants against a cluster, and records what they send and
  * receive. The credentials directory holds {@code gateway*.credentials}, {@code
- * participant*.credentials} and {@code publisher.credentials}, of firms that have never traded.
+ * participant*.credentials} and {@code publisher.credentials}, of firms that have never traded. It
+ * may also hold {@code limited.credentials}, of a firm with two gateways and the rate limit {@link
+ * #LIMITED_FIRM_RATE}, and {@code revoked.credentials}.
  */
 public final class Recorder {
   /** Runs during the load, and returns once the load has ended and every node has been started. */
@@ -40,17 +43,25 @@ public final class Recorder {
         throws IOException, InterruptedException;
   }
 
+  static final int LIMITED_FIRM_RATE = 1000;
+
   private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(60);
   private static final int RESULTS_PER_SECOND = 1000;
-  private static final int PARTICIPANTS_PER_THREAD = 4;
 
   private final RecordOptions options;
+  private final Path credentialsDirectory;
+  private final @Nullable Path clusterFile;
   private final SplittableRandom random;
   private final List<Credentials> participantFirms;
   private final List<GatewaySettings> gateways = new ArrayList<>();
+  private final List<GatewayLoop.Source> fixedRateSources = new ArrayList<>();
   private final GatewaySettings publisher;
 
-  public Recorder(RecordOptions options, Path credentialsDirectory) throws IOException {
+  /** Revoking a firm needs {@code clusterFile}, with the admin certificate beside it. */
+  public Recorder(RecordOptions options, Path credentialsDirectory, @Nullable Path clusterFile)
+      throws IOException {
+    this.credentialsDirectory = credentialsDirectory;
+    this.clusterFile = clusterFile;
     this.options = options;
     random = new SplittableRandom(options.seed());
     participantFirms = loadCredentials(credentialsDirectory, "participant*.credentials");
@@ -61,6 +72,20 @@ public final class Recorder {
         GatewaySettings.create(
                 Credentials.load(credentialsDirectory.resolve("publisher.credentials")))
             .asPublisher();
+    Path limitedFile = credentialsDirectory.resolve("limited.credentials");
+    if (Files.exists(limitedFile)) {
+      addLimitedFirm(Credentials.load(limitedFile));
+    }
+    fixedRateSources.add(new GatewayLoop.Source(publisher, RESULTS_PER_SECOND, 0));
+  }
+
+  /** The firm's first gateway sends three times its share of the limit, and any other half. */
+  private void addLimitedFirm(Credentials firm) {
+    int share = LIMITED_FIRM_RATE / firm.gatewayIds().size();
+    for (int id : firm.gatewayIds()) {
+      double rate = id == firm.gatewayIds().getFirst() ? 3.0 * share : 0.5 * share;
+      fixedRateSources.add(new GatewayLoop.Source(GatewaySettings.create(firm, id), rate, share));
+    }
   }
 
   /** Writes the record. Faults, if any, are the caller's. */
@@ -78,6 +103,7 @@ public final class Recorder {
       List<ParticipantLoop> participantLoops = createParticipantLoops(context);
       List<Future<Long>> lastSequences = gatewayLoops.stream().map(threads::submit).toList();
       List<Future<Long>> lastBatchNumbers = participantLoops.stream().map(threads::submit).toList();
+      Future<Timeline.Revocation> revocation = null;
       try {
         if (!waitForGateways(context, gatewayLoops, lastSequences)
             || !waitForParticipants(participantLoops, 0)) {
@@ -85,6 +111,10 @@ public final class Recorder {
               "not every client logged on within " + PHASE_TIMEOUT.toSeconds() + " s");
         }
         context.setPhase(RecordingContext.Phase.LOADING);
+        if (clusterFile != null && options.faultKinds().contains(FaultKind.REVOCATION)) {
+          Credentials firm = Credentials.load(credentialsDirectory.resolve("revoked.credentials"));
+          revocation = threads.submit(new RevokedFirmLoop(context, firm, clusterFile));
+        }
         Future<?> injection =
             threads.submit(
                 () -> {
@@ -109,8 +139,12 @@ public final class Recorder {
       ReplayRecorder.recordReplay(
           context, participantFirms.getFirst(), getMaximum(lastBatchNumbers));
       clusterCheck.checkCluster(context, getMaximum(lastSequences));
+      context
+          .createTimeline(revocation == null ? null : revocation.get())
+          .writeTimeline(options.outputDirectory());
       List<Integer> gatewayIds =
-          Stream.concat(gateways.stream(), Stream.of(publisher))
+          Stream.concat(
+                  gateways.stream(), fixedRateSources.stream().map(GatewayLoop.Source::settings))
               .map(GatewaySettings::gatewayId)
               .sorted()
               .toList();
@@ -135,24 +169,24 @@ public final class Recorder {
                   group -> group.stream().mapToDouble(GatewayLoop.Source::ordersPerSecond).sum()))
           .add(
               new GatewayLoop.Source(
-                  gateways.get(index), options.ordersPerSecond() / harmonicSum / (index + 1)));
+                  gateways.get(index), options.ordersPerSecond() / harmonicSum / (index + 1), 0));
     }
-    groups.getFirst().add(new GatewayLoop.Source(publisher, RESULTS_PER_SECOND));
+    groups.getFirst().addAll(fixedRateSources);
     return groups.stream().map(group -> new GatewayLoop(context, group, random.split())).toList();
   }
 
-  /** Participant 0 pauses and restarts at random, so it has a thread of its own. */
   private List<ParticipantLoop> createParticipantLoops(RecordingContext context) {
-    List<ParticipantLoop> loops = new ArrayList<>();
-    loops.add(new ParticipantLoop(context, Map.of(0, participantFirms.getFirst()), random.split()));
-    for (int start = 1; start < participantFirms.size(); start += PARTICIPANTS_PER_THREAD) {
-      Map<Integer, Credentials> group = new TreeMap<>();
-      IntStream.range(start, participantFirms.size())
-          .limit(PARTICIPANTS_PER_THREAD)
-          .forEach(index -> group.put(index, participantFirms.get(index)));
-      loops.add(new ParticipantLoop(context, group, null));
+    Map<Integer, Map<Integer, Credentials>> groups = new TreeMap<>();
+    for (int index = 0; index < participantFirms.size(); index++) {
+      groups
+          .computeIfAbsent(ParticipantLoop.getThreadIndex(index), _ -> new TreeMap<>())
+          .put(index, participantFirms.get(index));
     }
-    return loops;
+    return groups.values().stream()
+        .map(
+            group ->
+                new ParticipantLoop(context, group, group.containsKey(0) ? random.split() : null))
+        .toList();
   }
 
   private static boolean waitForGateways(

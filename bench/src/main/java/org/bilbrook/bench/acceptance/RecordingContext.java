@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,9 @@ final class RecordingContext {
   private final List<String> errors = new CopyOnWriteArrayList<>();
   private final List<String> faults = new CopyOnWriteArrayList<>();
   private final List<Manifest.Restart> restarts = new CopyOnWriteArrayList<>();
+  private final List<Timeline.SingleFault> singleFaults = new CopyOnWriteArrayList<>();
+  private final List<Timeline.FullDisk> fullDisks = new CopyOnWriteArrayList<>();
+  private final List<Timeline.RateLimit> rateLimits = new CopyOnWriteArrayList<>();
   private final long startNs = System.nanoTime();
   private volatile Phase phase = Phase.CONNECTING;
 
@@ -44,6 +48,10 @@ final class RecordingContext {
   void setPhase(Phase value) {
     LOGGER.info("phase {}", value);
     phase = value;
+  }
+
+  boolean isLoadOver() {
+    return phase != Phase.LOADING;
   }
 
   /** Returns whether faults of this kind are due now. */
@@ -71,6 +79,29 @@ final class RecordingContext {
   void reportFault(String description) {
     LOGGER.info("fault {}", description);
     faults.add(description + " at " + Instant.now());
+  }
+
+  /** From now on, refusals are counted for {@code kind}. */
+  void startSingleFault(String kind) {
+    singleFaults.add(new Timeline.SingleFault(kind, System.nanoTime()));
+  }
+
+  /** Reports that the disks have been full from {@code fullSinceNs} until now. */
+  void reportFullDisk(long fullSinceNs) {
+    fullDisks.add(new Timeline.FullDisk(fullSinceNs, System.nanoTime()));
+  }
+
+  void reportRateLimit(Timeline.RateLimit limit) {
+    rateLimits.add(limit);
+  }
+
+  Timeline createTimeline(Timeline.@Nullable Revocation revocation) {
+    return new Timeline(
+        Timeline.FORMAT_VERSION,
+        List.copyOf(singleFaults),
+        options.isOnClusterHost() ? List.copyOf(fullDisks) : null,
+        List.copyOf(rateLimits),
+        revocation);
   }
 
   Manifest createManifest(List<Integer> gatewayIds, int publisherId, int participantCount) {

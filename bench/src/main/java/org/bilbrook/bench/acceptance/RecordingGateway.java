@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.client.gateway.EmbeddedGatewayClient;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.transport.Network;
@@ -15,26 +16,31 @@ import org.jspecify.annotations.Nullable;
 final class RecordingGateway implements Closeable {
   private final RecordingContext context;
   private final GatewaySettings settings;
+  private final int rateLimit;
   private final Network network;
   private final NoisyClock clock;
   private final List<GatewayInstance> instances = new ArrayList<>();
+  private final List<Long> moveTimesNs = new ArrayList<>();
   private GatewayInstance current;
+  private String ingressName = "";
 
   /** The previous client, which keeps submitting until the service fences it. */
   private @Nullable GatewayInstance predecessor;
 
-  RecordingGateway(RecordingContext context, GatewaySettings settings, Network network)
+  RecordingGateway(
+      RecordingContext context, GatewaySettings settings, int rateLimit, Network network)
       throws IOException {
     this.context = context;
     this.settings = settings;
+    this.rateLimit = rateLimit;
     this.network = network;
     clock = context.createClock(settings.gatewayId());
     current = new GatewayInstance(context, settings, 0, clock, network);
     instances.add(current);
   }
 
-  boolean isPublisher() {
-    return settings.isPublisher();
+  boolean hasFixedRate() {
+    return settings.isPublisher() || rateLimit > 0;
   }
 
   /** Returns whether only one client runs, and it is logged on with no outstanding order. */
@@ -57,6 +63,9 @@ final class RecordingGateway implements Closeable {
   }
 
   int doWork(long nowNs) {
+    if (rateLimit > 0) {
+      recordMove(nowNs);
+    }
     int workCount = current.getClient().doWork(nowNs);
     GatewayInstance replaced = predecessor;
     if (replaced != null) {
@@ -79,7 +88,7 @@ final class RecordingGateway implements Closeable {
     }
     context.reportFault(
         (isFencing ? "fence_" : "restart_")
-            + (isPublisher() ? "publisher " : "gateway ")
+            + (settings.isPublisher() ? "publisher " : "gateway ")
             + settings.gatewayId());
     current.markReplaced();
     if (isFencing) {
@@ -93,6 +102,19 @@ final class RecordingGateway implements Closeable {
 
   @Override
   public void close() {
+    if (rateLimit > 0) {
+      context.reportRateLimit(
+          new Timeline.RateLimit(settings.gatewayId(), rateLimit, List.copyOf(moveTimesNs)));
+    }
     CloseHelper.closeAll(instances);
+  }
+
+  private void recordMove(long nowNs) {
+    EmbeddedGatewayClient client = current.getClient();
+    if (client.getState() == GatewayState.LOGGED_ON
+        && !ingressName.equals(client.getIngressName())) {
+      ingressName = client.getIngressName();
+      moveTimesNs.add(nowNs);
+    }
   }
 }

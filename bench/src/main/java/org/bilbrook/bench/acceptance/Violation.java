@@ -36,6 +36,14 @@ enum Violation {
   EARLY_RELEASE,
   /** A replayed or delayed batch is not marked late. */
   LATE_MARK,
+  /** One participant is reliably ahead of another. */
+  FIRST_DELIVERY,
+  /** A gateway was admitted beyond its rate limit, or limited within it or without having one. */
+  RATE_LIMIT,
+  /** A revoked firm logged on, traded or received a batch, or was not told of its revocation. */
+  REVOCATION,
+  /** Trading did not halt while the disks were full, or halted while they were not. */
+  FULL_DISK,
   /** A client or a node failed, the cluster did not recover, or a disk failed verification. */
   AVAILABILITY
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,24 @@ class RecordCheckerTest {
             "unmarked delay",
             Violation.LATE_MARK,
             record -> changeDelivery(record, false, MARKET_RELEASE_NS, RELEASE_NS + 2_050_000)),
+        createCase(
+            "order after revocation",
+            Violation.REVOCATION,
+            record -> record.revokeFirm(1_200_000, 0, 1, 1)),
+        createCase(
+            "logon after revocation",
+            Violation.REVOCATION,
+            record -> record.revokeFirm(0, record.second.trueTimeNs + 1, 1, 1)),
+        createCase(
+            "batch after revocation",
+            Violation.REVOCATION,
+            record -> record.revokeFirm(0, 0, 2, 1)),
+        createCase(
+            "silent revocation", Violation.REVOCATION, record -> record.revokeFirm(0, 0, 1, 0)),
+        createCase(
+            "limited without a limit",
+            Violation.RATE_LIMIT,
+            record -> record.refused.results.set(0, (long) -RefusalReason.RATE_LIMITED.getCode())),
         createCase("client error", Violation.AVAILABILITY, record -> record.errors.add("failed")));
   }
 
@@ -207,6 +226,13 @@ class RecordCheckerTest {
     Findings findings = checkRecord(directory, SyntheticRecord::restartGateway);
     assertEquals(Set.of(), findings.getViolationKinds());
     assertTrue(findings.formatReport().contains("outcomes_repeated_after_restart 1\n"));
+  }
+
+  @Test
+  void acceptsRevocationAtItsDeadline() throws IOException {
+    Findings findings =
+        checkRecord(directory, record -> record.revokeFirm(0, record.second.trueTimeNs, 1, 1));
+    assertEquals(Set.of(), findings.getViolationKinds());
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.bilbrook.bench.acceptance;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,11 +18,13 @@ import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
 
 /** A correct record of two batches, whose fields a test changes before it is written. */
 final class SyntheticRecord {
   static final long SEED = 7;
   static final int PUBLISHER_ID = 2;
+  static final int REVOKED_GATEWAY_ID = 3;
   static final long MARKET_OFFSET_NS = 1_800_000_000_000_000_000L;
   static final long RELEASE_TIME_NS = 5_000_000;
 
@@ -64,6 +67,10 @@ final class SyntheticRecord {
   final List<Order> secondClientOrders = new ArrayList<>();
 
   final List<Manifest.Restart> restarts = new ArrayList<>();
+
+  /** Null gives a record of release 0.1.0, which has no timeline. */
+  @Nullable Timeline timeline;
+
   int thresholdPpm = 550_000;
   long tieSeed;
   long secondFirstSequence = 3;
@@ -92,6 +99,25 @@ final class SyntheticRecord {
     return discarded;
   }
 
+  /**
+   * Adds a revoked firm, whose sessions must have ended between the two batches. It has an order
+   * after the second batch's only if {@code orderTimeNs} is not 0.
+   */
+  void revokeFirm(long orderTimeNs, long lastLogonNs, long lastBatchNumber, int rejectionCount) {
+    if (orderTimeNs != 0) {
+      secondBatch.add(1, new Order(REVOKED_GATEWAY_ID, 1, orderTimeNs, 4));
+    }
+    var revocation =
+        new Timeline.Revocation(
+            REVOKED_GATEWAY_ID,
+            second.trueTimeNs - RevocationCheck.TIMEOUT_NS,
+            lastLogonNs,
+            lastBatchNumber,
+            rejectionCount,
+            rejectionCount);
+    timeline = new Timeline(Timeline.FORMAT_VERSION, List.of(), List.of(), List.of(), revocation);
+  }
+
   void writeRecord(Path directory) throws IOException {
     new Manifest(
             Manifest.FORMAT_VERSION,
@@ -106,6 +132,9 @@ final class SyntheticRecord {
             List.of(),
             errors)
         .writeManifest(directory);
+    if (timeline != null) {
+      timeline.writeTimeline(directory);
+    }
     writeClient(directory, 0, 0, firstClientOrders);
     writeClient(directory, 0, 1, secondClientOrders);
     writeClient(directory, 1, 0, List.of(second, refused));
@@ -171,6 +200,9 @@ final class SyntheticRecord {
               order.gatewayId,
               order.instanceIndex,
               order.gatewaySequence);
+      if (order.gatewayId == REVOKED_GATEWAY_ID) {
+        payload.putLong(0, order.trueTimeNs, ByteOrder.LITTLE_ENDIAN);
+      }
       writer.addRecord(
           order.gatewayId,
           MARKET_OFFSET_NS + order.correctedTimeNs,
