@@ -53,6 +53,18 @@ final class DeliveryRecordWriter implements Agent {
     nextWriteTimeNs = clock.nanoTime();
   }
 
+  /** Creates the directory, so that a relay that has served nobody has an empty record. */
+  @Override
+  public void onStart() {
+    try {
+      if (maxTotalLength > 0) {
+        Files.createDirectories(directory);
+      }
+    } catch (IOException e) {
+      reportFailure(e);
+    }
+  }
+
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
@@ -95,12 +107,16 @@ final class DeliveryRecordWriter implements Agent {
       }
       isFailing = false;
     } catch (IOException e) {
-      if (!isFailing) {
-        LOGGER.error("cannot write the delivery record in {}: {}", directory, e.toString());
-      }
-      isFailing = true;
-      closeSegment();
+      reportFailure(e);
     }
+  }
+
+  private void reportFailure(IOException e) {
+    if (!isFailing) {
+      LOGGER.error("cannot write the delivery record in {}: {}", directory, e.toString());
+    }
+    isFailing = true;
+    closeSegment();
   }
 
   private void appendEntry(int templateId, MutableDirectBuffer buffer, int offset, int length) {

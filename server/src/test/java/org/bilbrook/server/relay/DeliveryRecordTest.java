@@ -64,6 +64,14 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void readsEmptyRecordOfRelayWithoutParticipants() throws IOException {
+    directory = DeliveryRecordReader.getDirectory(directory.resolve("relay"));
+    new DeliveryRecordWriter(directory, 4000, List.of(), () -> 0).onStart();
+
+    assertEquals(List.of(), readEvents());
+  }
+
+  @Test
   void deletesOldestSegmentsAndSkipsTornEntry() throws IOException {
     var recorder = new DeliveryRecorder();
     long[] nowNs = {0};
