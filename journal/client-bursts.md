@@ -47,3 +47,22 @@ its order was refused in 22 of 22 runs; the test that runs it has a window of a 
 After the logon the client's thread loads and links the code for frames, which takes longer than the
 window. With a pause of 50 or 250 ms before the order, 0 of 44 were refused. `connect` now returns
 after eight frames instead, which adapts to the host: 0 of 45 were refused.
+
+## The README's order on a local cluster
+
+On one otherwise idle host with 8 virtual cores, `bilbrook local` refused 18 of 20 single orders from
+`bilbrook submit`. Eight cores get the production timing, but the seven nodes and the client's JIT compiler
+use all of them. The ingress logged frames over 5 ms late during each client's start, which uses up the firm's
+credit; after that, a frame that is `slack` late gets its order refused.
+
+My first guess was `awaitOutcomes`, which linked a lambda while it held the lock that each frame needs. That
+was only part of it. Three alternating rounds of seven orders, at about 2% steal time:
+
+| `slack` | Acknowledged, lambda under the lock | Lambda outside it |
+|---|---|---|
+| 1 ms, the default | 2 of 21 | 9 of 21 |
+| **25 ms** | 21 of 21 | **21 of 21** |
+
+`local` now writes 25 ms. A slot still closes as soon as the watermarks have passed it, so a larger slack delays
+nothing while frames are on time. The default is unchanged, because it is time for which one firm can hold up a
+real market without charge.

@@ -30,6 +30,13 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 final class LocalCommand implements Callable<Integer> {
   private static final long MONITOR_INTERVAL_MS = 200;
+
+  /**
+   * Clients compete with all the nodes for this host's cores, so their frames are often later than
+   * the default slack permits. See journal/client-bursts.md.
+   */
+  private static final String SHARED_HOST_SLACK = "\"25ms\"";
+
   private static final FirmSpec DEMO_FIRM =
       new FirmSpec("demo", Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT), 2, Firm.NO_RATE_LIMIT);
 
@@ -81,6 +88,7 @@ final class LocalCommand implements Callable<Integer> {
         .withReplicas(replicaCount)
         .withIngresses(ingressCount, 1)
         .withRelays(relayCount, 1)
+        .withSetting("ingress.slack", SHARED_HOST_SLACK)
         .withRetention(limits.ageNs(), limits.sizeBytes());
   }
 

@@ -140,9 +140,11 @@ public final class GatewayClient implements AutoCloseable {
    */
   public void awaitOutcomes(Duration timeout)
       throws GatewayException, InterruptedException, TimeoutException {
+    long endSequence = getNextGatewaySequence();
+    // Linking a lambda takes milliseconds, during which the lock would hold back every frame.
+    BooleanSupplier hasOutcomes = () -> nextOutcomeSequence >= endSequence;
     synchronized (lock) {
-      long endSequence = nextSequence;
-      if (!waitUntil(() -> nextOutcomeSequence >= endSequence, timeout)) {
+      if (!waitUntil(hasOutcomes, timeout)) {
         throw new TimeoutException(
             "%d orders have no outcome after %d ms; the client is %s: %s"
                 .formatted(
