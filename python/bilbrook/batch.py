@@ -1,5 +1,6 @@
 """The batch format of the feed."""
 
+import hashlib
 import struct
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -35,9 +36,18 @@ class Batch:
     records: tuple[Record, ...]
 
 
-def decrypt_batch(key: bytes, ciphertext: bytes) -> bytes:
-    """Raises cryptography.exceptions.InvalidTag if the ciphertext is not authentic."""
-    return AESGCM(key).decrypt(_NONCE, ciphertext, None)
+class Ciphertext:
+    """An encrypted batch, whose digest is computed on arrival so that it delays no delivery."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._digest = hashlib.sha256(data).digest()
+
+    def decrypt_batch(self, key: bytes, expected_digest: bytes) -> bytes | None:
+        """Returns None if the digest differs. Any participant could compute a valid tag."""
+        if self._digest != expected_digest:
+            return None
+        return AESGCM(key).decrypt(_NONCE, self._data, None)
 
 
 def decode_batch(encoded: bytes) -> Batch:

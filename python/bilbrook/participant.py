@@ -7,9 +7,7 @@ import time
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
-from cryptography.exceptions import InvalidTag
-
-from bilbrook.batch import Batch, decode_batch, decrypt_batch
+from bilbrook.batch import Batch, decode_batch
 from bilbrook.credentials import Credentials
 from bilbrook.relay_session import BeyondEndError, Key, RelaySession
 from bilbrook.wire import CONNECTION_ERRORS, ServiceError
@@ -111,9 +109,10 @@ async def _decrypt_live_batch(session: RelaySession, key: Key) -> bytes | None:
     deadline = time.monotonic() + _CIPHERTEXT_TIMEOUT_S
     while key.ciphertext_id not in session.ciphertexts:
         was_skipped = next(reversed(session.ciphertexts), 0) > key.ciphertext_id
-        if was_skipped or not await session.wait_for_update(deadline - time.monotonic()):
+        if was_skipped:
             return None
-    try:
-        return decrypt_batch(key.key, session.ciphertexts.pop(key.ciphertext_id))
-    except InvalidTag:
-        return None
+        if not await session.wait_for_update(deadline - time.monotonic()):
+            # Later keys have no ciphertext either, and would each take another timeout.
+            session.keys.clear()
+            return None
+    return session.ciphertexts.pop(key.ciphertext_id).decrypt_batch(key.key, key.digest)

@@ -9,6 +9,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import TypeVar
 
+from bilbrook.batch import Ciphertext
 from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.wire import (
     PROBE_FORMAT,
@@ -21,6 +22,7 @@ from bilbrook.wire import (
 )
 
 SCHEMA_ID = 3
+KEY_VERSION = 2  # Also of the Logon; all other messages have version 1.
 _LOGON, _REJECT, _ATTACH, _KEY, _PROGRESS, _REPLAY_REQUEST, _REPLAY_BATCH = 1, 3, 4, 6, 8, 9, 10
 _RETRYABLE_STATUSES = (1, 5)
 _BEYOND_END = 7
@@ -43,20 +45,23 @@ class BeyondEndError(ServiceError):
 class Key:
     ciphertext_id: int
     key: bytes
+    digest: bytes
     release_time_ns: int
     is_late: bool
     is_held: bool
 
 
 def encode_logon(firm: str, token: str) -> bytes:
-    return encode_message(SCHEMA_ID, _LOGON, b"", encode_text(firm) + encode_text(token))
+    data = encode_text(firm) + encode_text(token)
+    return encode_message(SCHEMA_ID, _LOGON, b"", data, KEY_VERSION)
 
 
 def decode_key(message: Message) -> tuple[int, Key]:
     """Returns the batch number and the key."""
-    ciphertext_id, batch_number, key, release_time_ns, flags = message.unpack_fields("24xqq16sq8xB")
+    fields = message.unpack_fields("24xqq16sq8xB32s")
+    ciphertext_id, batch_number, key, release_time_ns, flags, digest = fields
     is_late, is_held = bool(flags & _FLAG_LATE), bool(flags & _FLAG_HOLD)
-    return batch_number, Key(ciphertext_id, key, release_time_ns, is_late, is_held)
+    return batch_number, Key(ciphertext_id, key, digest, release_time_ns, is_late, is_held)
 
 
 class RelaySession:
@@ -64,7 +69,7 @@ class RelaySession:
 
     def __init__(self, cleanup: contextlib.ExitStack) -> None:
         self.keys: dict[int, Key] = {}
-        self.ciphertexts: dict[int, bytes] = {}
+        self.ciphertexts: dict[int, Ciphertext] = {}
         self.released_batch_number = -1
         self.next_batch_number = 0
         self._cleanup = cleanup
@@ -139,16 +144,17 @@ class RelaySession:
     async def _receive_keys(self, connection: Connection) -> None:
         healthy_time_ns = time.monotonic_ns()
         while True:
-            message = _check_reject(await connection.receive(_SILENCE_TIMEOUT_S))
+            message = _check_reject(await connection.receive(_SILENCE_TIMEOUT_S, KEY_VERSION))
             self._record_times(message)
             if message.template_id == _KEY:
                 batch_number, key = decode_key(message)
                 _put_bounded(self.keys, batch_number, key)
                 released_batch_number = batch_number - 1
+                (flags,) = message.unpack_fields("72xB")
             else:
-                (released_batch_number,) = message.unpack_fields("24xq")
+                released_batch_number, flags = message.unpack_fields("24xqB")
             self.released_batch_number = max(self.released_batch_number, released_batch_number)
-            if not message.block[-1] & _FLAG_DEGRADED:
+            if not flags & _FLAG_DEGRADED:
                 healthy_time_ns = message.receive_time_ns
             elif message.receive_time_ns - healthy_time_ns > _MAX_DEGRADED_NS:
                 raise ConnectionError("the relay is degraded")
@@ -165,7 +171,7 @@ class RelaySession:
     async def _receive_ciphertexts(self, connection: Connection) -> None:
         while True:
             message = await connection.receive(None)
-            _put_bounded(self.ciphertexts, message.unpack_fields("q")[0], message.data)
+            _put_bounded(self.ciphertexts, message.unpack_fields("q")[0], Ciphertext(message.data))
             self._has_update.set()
 
     async def _send_progress(self, connection: Connection) -> None:

@@ -47,19 +47,21 @@ def encode_text(text: str) -> bytes:
     return _TEXT_LENGTH.pack(len(encoded)) + encoded
 
 
-def encode_message(schema_id: int, template_id: int, block: bytes, data: bytes = b"") -> bytes:
+def encode_message(
+    schema_id: int, template_id: int, block: bytes, data: bytes = b"", version: int = SCHEMA_VERSION
+) -> bytes:
     """Returns a message with its length prefix."""
-    message = _HEADER.pack(len(block), template_id, schema_id, SCHEMA_VERSION) + block + data
+    message = _HEADER.pack(len(block), template_id, schema_id, version) + block + data
     return _LENGTH.pack(len(message)) + message
 
 
-def decode_message(schema_id: int, message: bytes) -> Message:
+def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VERSION) -> Message:
     """Splits a message that has no length prefix."""
     block_length, template_id, actual_schema_id, version = _HEADER.unpack_from(message)
-    if (actual_schema_id, version) != (schema_id, SCHEMA_VERSION):
+    if actual_schema_id != schema_id or not 1 <= version <= max_version:
         raise ServiceError(
             f"a message has schema {actual_schema_id} version {version},"
-            f" expected schema {schema_id} version {SCHEMA_VERSION}"
+            f" expected schema {schema_id} up to version {max_version}"
         )
     data_offset = _HEADER.size + block_length
     block = message[_HEADER.size : data_offset]
@@ -110,12 +112,13 @@ class Connection:
         if not self._writer.is_closing():
             self._writer.write(framed_message)
 
-    async def receive(self, timeout_s: float | None) -> Message:
+    async def receive(self, timeout_s: float | None, max_version: int = SCHEMA_VERSION) -> Message:
         async with asyncio.timeout(timeout_s):
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
             if not _HEADER.size <= length <= _MAX_MESSAGE_LENGTH:
                 raise ConnectionError(f"message length {length} is out of range")
-            return decode_message(self._schema_id, await self._reader.readexactly(length))
+            message = await self._reader.readexactly(length)
+            return decode_message(self._schema_id, message, max_version)
 
     def close(self) -> None:
         self._writer.transport.abort()

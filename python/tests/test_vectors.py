@@ -3,9 +3,11 @@
 import re
 from pathlib import Path
 
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 from bilbrook import Acknowledgement, Record, Refusal, RefusalReason, relay_session
 from bilbrook import gateway_messages as messages
-from bilbrook.batch import decode_batch, decrypt_batch
+from bilbrook.batch import Ciphertext, decode_batch
 from bilbrook.wire import decode_message
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
@@ -14,6 +16,12 @@ DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 def read_vector(protocol: str, name: str) -> bytes:
     text = (DOCS_DIRECTORY / f"protocol-{protocol}.md").read_text()
     return bytes.fromhex(re.findall(f"```hex {name}\n(.*?)```", text, re.DOTALL)[0])
+
+
+def read_key_vector() -> tuple[int, relay_session.Key]:
+    encoded = read_vector("feed", "Key")[4:]
+    message = decode_message(relay_session.SCHEMA_ID, encoded, relay_session.KEY_VERSION)
+    return relay_session.decode_key(message)
 
 
 def test_encodes_logons() -> None:
@@ -43,10 +51,9 @@ def test_decodes_outcomes() -> None:
 
 def test_decrypts_and_decodes_batch() -> None:
     ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:])
-    key_message = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Key")[4:])
+    batch_number, key = read_key_vector()
 
-    batch_number, key = relay_session.decode_key(key_message)
-    plaintext = decrypt_batch(key.key, ciphertext.data)
+    plaintext = Ciphertext(ciphertext.data).decrypt_batch(key.key, key.digest)
 
     assert (batch_number, key.ciphertext_id, key.is_late) == (5, 77, True)
     assert plaintext == read_vector("feed", "Batch")
@@ -54,3 +61,11 @@ def test_decrypts_and_decodes_batch() -> None:
         Record(100, 7, False, 1005, 40_000, b"hi"),
         Record(101, 9, True, 1000, 0, b"ok"),
     )
+
+
+def test_rejects_other_batch_with_valid_tag() -> None:
+    _, key = read_key_vector()
+    other_batch = read_vector("feed", "Batch").replace(b"hi", b"no")
+    substitute = Ciphertext(AESGCM(key.key).encrypt(bytes(12), other_batch, None))
+
+    assert substitute.decrypt_batch(key.key, key.digest) is None

@@ -1,10 +1,11 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The feed, the relay tree and replay. docs/protocol-feed.md describes the exchanges. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.feed" id="3" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.feed" id="3" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <type name="Bytes16" primitiveType="uint8" length="16"/>
+    <type name="Sha256" primitiveType="uint8" length="32"/>
     <type name="EncodedProbe" primitiveType="uint8" length="44"/>
     <composite name="RelayTime" description="Lets a participant bracket market time">
       <type name="sendTimeNs" primitiveType="int64" description="Market time; 0 while the relay is not synchronized"/>
@@ -57,6 +58,7 @@
     <field name="pathCompensationNs" id="6" type="int32"/>
     <field name="clockBoundNs" id="7" type="int32"/>
     <field name="flags" id="8" type="FeedFlags"/>
+    <field name="digest" id="9" type="Sha256" sinceVersion="2" description="Of the ciphertext and its tag"/>
   </sbe:message>
   <sbe:message name="Heartbeat" id="7">
     <field name="relayTime" id="1" type="RelayTime"/>
@@ -100,6 +102,7 @@
     <field name="releaseTimeNs" id="7" type="int64"/>
     <field name="sendWindowNs" id="8" type="int64"/>
     <field name="shuffleSeed" id="9" type="int64"/>
+    <field name="digest" id="10" type="Sha256" sinceVersion="2" description="Of the ciphertext and its tag"/>
   </sbe:message>
   <sbe:message name="TreeHeartbeat" id="21">
     <field name="term" id="1" type="int64" description="0 from a node that has no leader behind it"/>

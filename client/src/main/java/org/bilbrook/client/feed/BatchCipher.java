@@ -1,6 +1,8 @@
 package org.bilbrook.client.feed;
 
+import java.security.DigestException;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -9,10 +11,14 @@ import javax.crypto.spec.SecretKeySpec;
 /**
  * AES-128-GCM for batches. Each key encrypts one batch, so the nonce is a constant 12 zero bytes.
  * It works on heap arrays, where the JDK is five times faster than on direct buffers.
+ *
+ * <p>Every participant gets the key, and could compute a valid tag for another batch. A ciphertext
+ * is therefore authenticated by its SHA-256 digest; see journal/ciphertext-digest.md.
  */
 public final class BatchCipher {
   public static final int KEY_LENGTH = 16;
   public static final int TAG_LENGTH = 16;
+  public static final int DIGEST_LENGTH = 32;
 
   static final int NONCE_LENGTH = 12;
 
@@ -22,12 +28,14 @@ public final class BatchCipher {
   private static boolean isWarm;
 
   private final Cipher cipher;
+  private final MessageDigest sha256;
 
   public BatchCipher() {
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      sha256 = MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK has no AES-GCM", e);
+      throw new IllegalStateException("the JDK lacks AES-GCM or SHA-256", e);
     }
   }
 
@@ -44,11 +52,23 @@ public final class BatchCipher {
     byte[] key = new byte[KEY_LENGTH];
     byte[] plaintext = new byte[WARM_UP_LENGTH];
     byte[] ciphertext = new byte[WARM_UP_LENGTH + TAG_LENGTH];
+    byte[] digest = new byte[DIGEST_LENGTH];
     for (int i = 0; i < WARM_UP_CALL_COUNT; i++) {
       key[0] = (byte) i;
       int length = WARM_UP_LENGTH - i * 7 % WARM_UP_LENGTH;
       cipher.encryptBatch(key, plaintext, length, ciphertext, 0);
       cipher.decryptBatch(key, ciphertext, length + TAG_LENGTH, plaintext);
+      cipher.computeDigest(ciphertext, length + TAG_LENGTH, digest);
+    }
+  }
+
+  /** Writes {@link #DIGEST_LENGTH} bytes to {@code output}. */
+  public void computeDigest(byte[] ciphertext, int length, byte[] output) {
+    sha256.update(ciphertext, 0, length);
+    try {
+      sha256.digest(output, 0, DIGEST_LENGTH);
+    } catch (DigestException e) {
+      throw new IllegalStateException("cannot compute the digest of length " + length, e);
     }
   }
 
@@ -72,7 +92,7 @@ public final class BatchCipher {
   /**
    * Writes {@code length - TAG_LENGTH} bytes to {@code output}.
    *
-   * @return false if {@code ciphertext} was altered or belongs to another key
+   * @return false if {@code ciphertext} was altered without {@code key}, or belongs to another key
    */
   public boolean decryptBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
     return decryptMessage(key, ZERO_NONCE, ciphertext, length, output);

@@ -8,10 +8,14 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.feed.KeyEncoder;
+import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.transport.Connection;
 
 /** The buffers and header handling with which one thread reads and writes feed messages. */
@@ -29,16 +33,20 @@ public final class FeedCodec {
   /** Value of a released watermark before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 
+  /** The version without ciphertext digests, in which relays still serve older clients. */
+  public static final int FIRST_VERSION = 1;
+
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final UnsafeBuffer message = new UnsafeBuffer();
   private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
 
-  /** Returns whether the message has a header of this schema with another version. */
+  /** Returns whether the message has a header of this schema with an unsupported version. */
   public boolean hasOtherVersion(DirectBuffer buffer, int offset, int length) {
     return length >= HEADER_LENGTH
         && headerDecoder.wrap(buffer, offset).schemaId() == MessageHeaderDecoder.SCHEMA_ID
-        && headerDecoder.version() != MessageHeaderDecoder.SCHEMA_VERSION;
+        && getVersion() != FIRST_VERSION
+        && getVersion() != MessageHeaderDecoder.SCHEMA_VERSION;
   }
 
   /**
@@ -55,14 +63,21 @@ public final class FeedCodec {
     if (headerDecoder.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
       throw new FormatException("schemaId " + headerDecoder.schemaId() + " is not the feed's");
     }
-    FormatException.checkVersion(
-        "feed message", headerDecoder.version(), MessageHeaderDecoder.SCHEMA_VERSION);
+    if (getVersion() != FIRST_VERSION) {
+      FormatException.checkVersion(
+          "feed message", getVersion(), MessageHeaderDecoder.SCHEMA_VERSION);
+    }
     if (length < getBodyOffset()) {
       throw new FormatException(
           "message length %d cannot hold blockLength %d"
               .formatted(length, headerDecoder.blockLength()));
     }
     return headerDecoder.templateId();
+  }
+
+  /** Returns the version of the last message read. */
+  public int getVersion() {
+    return headerDecoder.version();
   }
 
   /** Returns exactly the bytes of the last message read, so that no decoder can read beyond it. */
@@ -89,7 +104,10 @@ public final class FeedCodec {
     if (headerDecoder.templateId() != decoder.sbeTemplateId()) {
       throw createUnexpectedMessageError();
     }
-    if (headerDecoder.blockLength() < decoder.sbeBlockLength()) {
+    // Relays are upgraded before the leader.
+    boolean lacksDigest = getVersion() == FIRST_VERSION && decoder instanceof TreeKeyDecoder;
+    int minLength = lacksDigest ? TreeKeyDecoder.digestEncodingOffset() : decoder.sbeBlockLength();
+    if (headerDecoder.blockLength() < minLength) {
       throw new FormatException(
           "blockLength %d is too short for templateId %d"
               .formatted(headerDecoder.blockLength(), decoder.sbeTemplateId()));
@@ -112,9 +130,28 @@ public final class FeedCodec {
         .blockLength(encoder.sbeBlockLength())
         .templateId(encoder.sbeTemplateId())
         .schemaId(encoder.sbeSchemaId())
-        .version(encoder.sbeSchemaVersion());
+        .version(getMessageVersion(encoder.sbeTemplateId()));
     encoder.wrap(sendBuffer, HEADER_LENGTH);
     return encoder;
+  }
+
+  /** Removes the digest from the {@code Key} in the send buffer, and returns the new length. */
+  public int convertKeyToFirstVersion() {
+    int blockLength = KeyEncoder.digestEncodingOffset();
+    headerEncoder.wrap(sendBuffer, 0).blockLength(blockLength).version(FIRST_VERSION);
+    return HEADER_LENGTH + blockLength;
+  }
+
+  /**
+   * Returns the version in which a message last changed, which its header carries. An older peer
+   * can thus read all other messages, and clients of both versions share one {@code Ciphertext}.
+   */
+  public static int getMessageVersion(int templateId) {
+    return switch (templateId) {
+      case LogonEncoder.TEMPLATE_ID, KeyEncoder.TEMPLATE_ID, TreeKeyEncoder.TEMPLATE_ID ->
+          KeyEncoder.SCHEMA_VERSION;
+      default -> FIRST_VERSION;
+    };
   }
 
   /** Returns the buffer into which the next outbound message is encoded, at offset 0. */

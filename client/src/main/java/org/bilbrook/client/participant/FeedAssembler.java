@@ -77,7 +77,10 @@ final class FeedAssembler implements ReplayClient.Receiver {
   }
 
   void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-    liveBuffer.addCiphertext(ciphertextId, buffer, offset, length);
+    SharedBuffer ciphertext = liveBuffer.addCiphertext(ciphertextId, buffer, offset, length);
+    if (ciphertext != null) {
+      decryptor.prepareCiphertext(ciphertext);
+    }
     deliverLiveBatches();
   }
 
@@ -110,9 +113,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
         break;
       }
       BatchView batch =
-          isPlaintextHeld(key.ciphertextId)
-              ? heldBatch
-              : decryptor.decryptBatch(key.bytes, ciphertext);
+          isPlaintextHeld(key.ciphertextId) ? heldBatch : decryptor.decryptBatch(key, ciphertext);
       if (batch == null) {
         liveBuffer.removeKey();
       } else if (key.isHeld && getRemainingHoldNs(key, clock.nanoTime()) > 0) {
@@ -291,8 +292,9 @@ final class FeedAssembler implements ReplayClient.Receiver {
   }
 
   /**
-   * Abandons a key whose ciphertext is overdue. The timeout counts from when the key became the
-   * next one, so that a client that is merely behind does not add a replay to its load.
+   * Abandons a key whose ciphertext is overdue, and all later keys, which have no ciphertext either
+   * and would each take another timeout. The timeout counts from when the key became the next one,
+   * so that a client that is merely behind does not add a replay to its load.
    */
   private void awaitCiphertext(ReceivedKey key) {
     long nowNs = clock.nanoTime();
@@ -300,7 +302,7 @@ final class FeedAssembler implements ReplayClient.Receiver {
       awaitedCiphertextId = key.ciphertextId;
       awaitStartTimeNs = nowNs;
     } else if (nowNs - awaitStartTimeNs > CIPHERTEXT_TIMEOUT_NS) {
-      liveBuffer.removeKey();
+      liveBuffer.removeKeys();
     }
   }
 

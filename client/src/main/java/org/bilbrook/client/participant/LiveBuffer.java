@@ -53,9 +53,11 @@ final class LiveBuffer {
     keys.addLast().copyFrom(message);
   }
 
-  void addCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
+  /** Returns the stored copy, or null for a duplicate. */
+  @Nullable SharedBuffer addCiphertext(
+      long ciphertextId, DirectBuffer buffer, int offset, int length) {
     if (ciphertextId <= lastCiphertextId) {
-      return;
+      return null;
     }
     lastCiphertextId = ciphertextId;
     while (ciphertexts.size() == MAX_ENTRY_COUNT || ciphertextBytes + length > capacityBytes) {
@@ -63,6 +65,7 @@ final class LiveBuffer {
     }
     ciphertexts.addLast(pool.acquireBuffer(ciphertextId, buffer, offset, length));
     ciphertextBytes += length;
+    return ciphertexts.getLast();
   }
 
   /**
@@ -98,8 +101,13 @@ final class LiveBuffer {
     }
   }
 
-  void clear() {
+  /** Removes all keys, so that their batches are replayed. */
+  void removeKeys() {
     keys.clear();
+  }
+
+  void clear() {
+    removeKeys();
     while (!ciphertexts.isEmpty()) {
       removeCiphertext();
     }

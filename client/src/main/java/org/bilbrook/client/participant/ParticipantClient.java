@@ -86,7 +86,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** Starts a client on its own thread, on which {@code listener} is called. */
   public static ParticipantClient start(
       Credentials credentials, ParticipantSettings settings, FeedListener listener) {
-    var decryptor = new BatchDecryptor();
+    var decryptor = new BatchDecryptor(0);
     var network = new NioNetwork();
     ParticipantClient client;
     try {

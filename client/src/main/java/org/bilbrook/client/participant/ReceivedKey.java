@@ -6,6 +6,7 @@ import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 /** A reusable copy of a {@code Key} message. */
 final class ReceivedKey {
   final byte[] bytes = new byte[BatchCipher.KEY_LENGTH];
+  final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
   long ciphertextId;
   long batchNumber;
   long releaseTimeNs;
@@ -16,6 +17,7 @@ final class ReceivedKey {
 
   void copyFrom(KeyDecoder message) {
     message.getKey(bytes, 0, bytes.length);
+    message.getDigest(digest, 0, digest.length);
     ciphertextId = message.ciphertextId();
     batchNumber = message.batchNumber();
     releaseTimeNs = message.releaseTimeNs();

@@ -5,13 +5,16 @@ import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.feed.BatchCipher;
 
 /** A copy of one batch, encrypted or not, that is immutable while it has a reference. */
 final class SharedBuffer {
   private byte[] bytes = new byte[0];
   private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+  private final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
   private long id;
   private int length;
+  private boolean hasDigest;
 
   /** Maintained by the {@link SharedBufferPool}. */
   int referenceCount;
@@ -23,6 +26,7 @@ final class SharedBuffer {
     }
     id = newId;
     length = newLength;
+    hasDigest = false;
     source.getBytes(offset, bytes, 0, newLength);
   }
 
@@ -37,6 +41,15 @@ final class SharedBuffer {
     return direct != null
         && ByteBuffer.wrap(bytes, 0, length)
             .equals(direct.duplicate().limit(start + sourceLength).position(start));
+  }
+
+  /** Returns the digest of the content, which only the first call computes. */
+  byte[] computeDigest(BatchCipher cipher) {
+    if (!hasDigest) {
+      cipher.computeDigest(bytes, length, digest);
+      hasDigest = true;
+    }
+    return digest;
   }
 
   /** Returns the ciphertext identifier, which increases, across leaders too. */

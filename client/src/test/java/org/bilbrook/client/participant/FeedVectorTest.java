@@ -44,7 +44,7 @@ class FeedVectorTest {
     ciphertext.copyFrom(id, codec.getMessage(), codec.getBodyOffset(), length);
     var decryptor = new BatchDecryptor();
 
-    BatchView batch = decryptor.decryptBatch(key.bytes, ciphertext);
+    BatchView batch = decryptor.decryptBatch(key, ciphertext);
 
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(
@@ -64,7 +64,8 @@ class FeedVectorTest {
             batch.getGatewayId(1),
             batch.getBuffer().getStringWithoutLengthAscii(batch.getFirstPayloadOffset(), 4)));
     ciphertext.getBytes()[0] ^= 1;
-    assertNull(decryptor.decryptBatch(key.bytes, ciphertext));
+    ciphertext.copyFrom(id, ciphertext.getBuffer(), 0, length);
+    assertNull(decryptor.decryptBatch(key, ciphertext));
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.bilbrook.server.relay;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.feed.FeedCodec;
@@ -30,13 +29,18 @@ final class FirmAcceptor {
     CLOSE_OLDEST
   }
 
+  /** Creates the handler of a connection that has logged on with {@code protocolVersion}. */
+  interface SessionFactory {
+    ConnectionHandler createSession(Connection connection, Firm firm, int protocolVersion);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
 
   private final TreeNode node;
   private final Supplier<FirmRegistry> registrySupplier;
   private final int maxConnectionCount;
   private final OverflowPolicy overflowPolicy;
-  private final BiFunction<Connection, Firm, ConnectionHandler> sessionFactory;
+  private final SessionFactory sessionFactory;
   private final FeedCodec codec = new FeedCodec();
   private final LogonTimer logonTimer = new LogonTimer();
   private final Map<Connection, Firm> firmsByConnection = new LinkedHashMap<>();
@@ -48,7 +52,7 @@ final class FirmAcceptor {
       Supplier<FirmRegistry> registrySupplier,
       int maxConnectionCount,
       OverflowPolicy overflowPolicy,
-      BiFunction<Connection, Firm, ConnectionHandler> sessionFactory) {
+      SessionFactory sessionFactory) {
     this.node = node;
     this.registrySupplier = registrySupplier;
     this.maxConnectionCount = maxConnectionCount;
@@ -91,7 +95,7 @@ final class FirmAcceptor {
       rejectConnection(
           connection,
           Status.UNSUPPORTED_VERSION,
-          "this relay implements feed protocol version " + LogonDecoder.SCHEMA_VERSION);
+          "this relay implements feed protocol versions up to " + LogonDecoder.SCHEMA_VERSION);
       return;
     }
     String firmName;
@@ -121,7 +125,7 @@ final class FirmAcceptor {
     } else if (admitConnection(connection, firm)) {
       logonTimer.remove(connection);
       firmsByConnection.put(connection, firm);
-      connection.setHandler(sessionFactory.apply(connection, firm));
+      connection.setHandler(sessionFactory.createSession(connection, firm, codec.getVersion()));
     }
   }
 

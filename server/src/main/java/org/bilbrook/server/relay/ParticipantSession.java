@@ -48,6 +48,7 @@ final class ParticipantSession implements ConnectionHandler {
   private static final int MAX_REPORT_COUNT_PER_SECOND = 500;
 
   private final Connection connection;
+  private final int protocolVersion;
   private final Subscription subscription;
   private final ReleaseSettings settings;
   private final MarketClock marketClock;
@@ -77,6 +78,7 @@ final class ParticipantSession implements ConnectionHandler {
       TreeNode node,
       Connection connection,
       Firm firm,
+      int protocolVersion,
       Subscription subscription,
       Codecs codecs,
       DeliveryRecorder recorder,
@@ -84,6 +86,7 @@ final class ParticipantSession implements ConnectionHandler {
     this.connection = connection;
     lastKeyConnection = connection;
     this.firm = firm;
+    this.protocolVersion = protocolVersion;
     this.subscription = subscription;
     this.codecs = codecs;
     this.recorder = recorder;
@@ -148,6 +151,7 @@ final class ParticipantSession implements ConnectionHandler {
             .ciphertextId(key.ciphertextId)
             .batchNumber(key.batchNumber)
             .putKey(key.bytes, 0, key.bytes.length)
+            .putDigest(key.digest, 0, key.digest.length)
             .releaseTimeNs(key.releaseTimeNs)
             .pathCompensationNs(plannedCompensationNs)
             .clockBoundNs((int) Math.min(marketClock.getBoundNs(), Integer.MAX_VALUE));
@@ -158,10 +162,13 @@ final class ParticipantSession implements ConnectionHandler {
         .hold(settings.trustedHold() && marketClock.isSynchronized())
         .relayDegraded(isRelayDegraded);
     encodeRelayTime(encoder.relayTime(), nowNs);
+    int length =
+        protocolVersion == FeedCodec.FIRST_VERSION
+            ? codec.convertKeyToFirstVersion()
+            : FeedCodec.HEADER_LENGTH + encoder.encodedLength();
     if (sealSecret == null) {
-      codec.sendMessage(connection, encoder);
+      connection.send(codec.getSendBuffer(), 0, length);
     } else {
-      int length = FeedCodec.HEADER_LENGTH + encoder.encodedLength();
       DirectBuffer sealed =
           codecs.seal.sealKey(sealSecret, nextKeyIndex, codec.getSendBuffer(), length);
       lastKeyConnection = subscription.selectKeyConnection(key.ciphertextId);

@@ -44,7 +44,7 @@ public final class RelayReplayAgent implements Agent {
             registry,
             2 * node.settings().maxConnectionsPerFirm(),
             FirmAcceptor.OverflowPolicy.CLOSE_OLDEST,
-            (connection, firm) ->
+            (connection, firm, _) ->
                 server.addSession(
                     connection, accounts.computeIfAbsent(firm.id(), FirmAccount::new)));
   }

@@ -108,12 +108,13 @@ public final class RelayWorker implements Agent {
     return "relay";
   }
 
-  private ConnectionHandler addSession(Connection connection, Firm firm) {
+  private ConnectionHandler addSession(Connection connection, Firm firm, int protocolVersion) {
     var session =
         new ParticipantSession(
             node,
             connection,
             firm,
+            protocolVersion,
             fanout.addSubscription(connection, false),
             codecs,
             recorder,

@@ -53,6 +53,7 @@ final class CiphertextRing {
     encoder
         .wrapAndApplyHeader(buffer, entryOffset + MESSAGE_OFFSET, headerEncoder)
         .ciphertextId(ciphertextId);
+    headerEncoder.version(FeedCodec.getMessageVersion(CiphertextEncoder.TEMPLATE_ID));
     buffer.putBytes(entryOffset + MESSAGE_OFFSET + PREFIX_LENGTH, source, offset, length);
     endPosition = position + entryLength;
     return true;

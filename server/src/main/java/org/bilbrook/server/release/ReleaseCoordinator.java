@@ -86,6 +86,7 @@ final class ReleaseCoordinator {
     int ciphertextLength = length + BatchCipher.TAG_LENGTH;
     ciphertext.checkLimit(ciphertextLength);
     cipher.encryptBatch(proposal.key, batch, length, ciphertext.byteArray(), 0);
+    cipher.computeDigest(ciphertext.byteArray(), ciphertextLength, proposal.digest);
     fanout.enqueueCiphertext(proposal.ciphertextId, ciphertext, 0, ciphertextLength);
   }
 
@@ -168,7 +169,8 @@ final class ReleaseCoordinator {
         .commitTimeNs(commitTimeNs)
         .releaseTimeNs(releaseTimeNs)
         .sendWindowNs(schedule.getSendWindowNs())
-        .shuffleSeed(proposal.shuffleSeed);
+        .shuffleSeed(proposal.shuffleSeed)
+        .putDigest(proposal.digest, 0, proposal.digest.length);
     children.broadcastMessage(
         codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + keyEncoder.encodedLength());
   }
@@ -198,6 +200,7 @@ final class ReleaseCoordinator {
 
   private static final class Proposal {
     final byte[] key = new byte[BatchCipher.KEY_LENGTH];
+    final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
     long batchNumber;
     long ciphertextId;
     long proposeTimeNs;

@@ -194,7 +194,7 @@ class EarlyKnowledgeTest {
   void rejectsReplayWithoutLogonAndOtherVersions() {
     Link anonymous = raw.connect(relayPorts.getFirmReplayPort(0)).requestReplay(1, 0);
     Link newer = raw.connect(relayPorts.getFirmPort(0));
-    newer.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 2, 0}), 0, 8);
+    newer.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 3, 0}), 0, 8);
 
     tree.runBatches(10);
 
