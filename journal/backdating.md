@@ -33,3 +33,20 @@ Detection first began at a session's first watermark, to exempt the backlog of a
 that never sent a watermark was thus never checked. Now only runs that start before the logon are
 exempt. Advancing the floor with every frame was rejected without a measurement: a client with a full
 socket queue sends frames without a watermark, and its honest orders would be moved.
+
+The floor now advances with the orders themselves: in a frame without a watermark, the latest order, less
+the jitter's extent, is a floor for later ones. An honest backlog is in sequence, so it is not moved. Withholding
+watermarks then gains no more than sending no frame at all. In `FrameTimingTest`, an order stamped 1 ms before
+its predecessor's frame handed that predecessor a time 992 µs early; it is now within 60 µs.
+
+The rest cannot be closed from what the service observes. An order and its probe that are both stamped early
+are the same bytes as a frame that waited in a queue. A floor at the arrival time less a fixed allowance would
+move honest orders in every shared stall, and was not built.
+
+## A backlog that looked like backdating
+
+In `overload.toml` the busiest gateway was flagged. Its writes ended at the client's queue limit, so each
+carried orders from before the previous probe, and no fresh order was accepted for 125 ms. A frame without a
+watermark and with at least 8 KiB of orders now excuses the next probe's orders. The Java client's frames are
+16 KiB when it is behind. Excusing every frame without a watermark would undo the section above. A firm can pad
+its frames to get the excuse, but gains only what a delayed frame already does.

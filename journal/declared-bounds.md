@@ -100,3 +100,14 @@ offsets then passed 150 seeds each (`-DmarketOffsetSeedCount=150`).
 `acceptance run` on an 8-core host then had no violation in four runs of 45 s, with offsets of 29, 29,
 2 and 0.4 ms; 54 to 83% of their orders were acknowledged. A run with 29 ms on three cores had none
 either, but refused 99% of its orders and so shows little.
+
+## A bound that cannot saturate
+
+A declared bound is a 32-bit field. The ingress refused at 2 s, but then added the distance of a raise, and
+the leader a penalty of up to 1 s and a clamp of any size; both truncated the sum. With scripted runs at the
+extremes, 55 of 60 seeds of `DeclaredBoundPropertyTest` had a true time outside the declared bound.
+
+Refusing when the batch is written is not possible, since a gateway's times have been handed to other orders by
+then. Reserving the largest value for "no bound" would change every client. So each term has a limit in
+`BoundLimits`, which is enforced where the term arises, and the limits sum to 2,140 ms. The price is paid only
+with a `max_window` far above its default: a backdating excess counts up to 100 ms, and published jitter up to 20 ms.

@@ -55,7 +55,7 @@
     <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
     <field name="handoverCause" id="6" type="HandoverCause"/>
   </sbe:message>
-  <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about twice a second, and when its flags change">
+  <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about four times a second, and when its flags change. It is sent, and resent, ahead of the fragment during which it was made, and holds from the closedThroughNs of the previous fragment">
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="summary" id="2" type="bytes"/>
   </sbe:message>

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 
 /**
  * An order on its way to the leader: {@code i32 timeOffsetNs, u16 payloadLength, payload}. Frames
@@ -47,31 +46,5 @@ public final class OrderRecord {
   /** Returns the length of the record at {@code offset}, header included. */
   public static int getRecordLength(DirectBuffer buffer, int offset) {
     return HEADER_LENGTH + getPayloadLength(buffer, offset);
-  }
-
-  /**
-   * Checks the records of a fragment's run, and returns the length of the longest payload.
-   *
-   * @throws FormatException if they do not match the run's count and length
-   */
-  public static int validateRun(RunHeaderDecoder header, int recordsOffset) {
-    DirectBuffer buffer = header.buffer();
-    int limit = recordsOffset + header.recordsLength();
-    int offset = recordsOffset;
-    int maxPayloadLength = 0;
-    int count = 0;
-    for (; offset <= limit - HEADER_LENGTH; count++) {
-      int payloadLength = getPayloadLength(buffer, offset);
-      maxPayloadLength = Math.max(maxPayloadLength, payloadLength);
-      offset += HEADER_LENGTH + payloadLength;
-    }
-    if (offset != limit
-        || count != header.count()
-        || maxPayloadLength > Limits.MAX_PAYLOAD_LENGTH) {
-      throw new FormatException(
-          "run of gateway %d does not hold %d valid records in %d bytes"
-              .formatted(header.gatewayId(), header.count(), header.recordsLength()));
-    }
-    return maxPayloadLength;
   }
 }

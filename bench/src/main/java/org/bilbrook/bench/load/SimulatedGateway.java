@@ -74,9 +74,13 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
     }
   }
 
-  /** Starts the schedule, once the context has the measurement's start time. */
+  /**
+   * Starts the schedule, once the context has the measurement's start time. Arrivals that are
+   * already past are skipped, because the client's watermarks have excluded them.
+   */
   void startLoad() {
     updateNextArrival();
+    skipArrivals(Math.min(timeline.getTimeNs(), context.getMeasurementStartNs() - 1));
   }
 
   @Override
@@ -139,10 +143,7 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
       submitArrivals(nowNs);
       return;
     }
-    while (nextArrivalNs <= nowNs) {
-      schedule.advanceSchedule();
-      updateNextArrival();
-    }
+    skipArrivals(nowNs);
   }
 
   @Override
@@ -254,6 +255,13 @@ final class SimulatedGateway extends SimulatedClient implements GatewayListener 
           meanErrorNs,
           reportedBoundNs,
           raceId);
+    }
+  }
+
+  private void skipArrivals(long nowNs) {
+    while (nextArrivalNs <= nowNs) {
+      schedule.advanceSchedule();
+      updateNextArrival();
     }
   }
 

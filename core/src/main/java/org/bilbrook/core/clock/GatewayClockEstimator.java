@@ -10,8 +10,8 @@ package org.bilbrook.core.clock;
  * one in doubt, it also covers the causal bracket and the jitter. See journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
-  /** The value at which {@link #getBoundNs()} saturates; the true bound may then be larger. */
-  public static final long MAX_BOUND_NS = 2_000_000_000;
+  /** Bounds saturate here, far above the largest bound with which an order is accepted. */
+  private static final long MAX_BOUND_NS = 2_000_000_000;
 
   private static final int WARM_PROBE_COUNT = 16;
 
@@ -32,6 +32,11 @@ public final class GatewayClockEstimator {
   private long nowNs;
   private long meanReadingNs;
   private long previousMeanReadingNs;
+
+  /** Whether the frames of the previous probe should have carried every order before it. */
+  private boolean wasCaughtUp;
+
+  private boolean isBacklogged;
   private long correctionNs;
   private long boundNs;
   private double errorNs;
@@ -96,7 +101,8 @@ public final class GatewayClockEstimator {
     boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
 
     long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
-    previousMeanReadingNs = isFirstProbe ? Long.MIN_VALUE : meanReadingNs;
+    wasCaughtUp = !isFirstProbe && !isBacklogged;
+    previousMeanReadingNs = meanReadingNs;
     meanReadingNs = readingNs;
   }
 
@@ -106,8 +112,17 @@ public final class GatewayClockEstimator {
     if (estimator.getProbeCount() >= WARM_PROBE_COUNT) {
       double overlapNs =
           (double) (previousMeanReadingNs - minStampNs) - estimator.jitter.getDeviationNs();
-      backdating.addFrame(nowNs, (double) (meanReadingNs - maxStampNs), overlapNs);
+      backdating.addFrame(
+          nowNs, (double) (meanReadingNs - maxStampNs), wasCaughtUp ? overlapNs : 0);
     }
+  }
+
+  /**
+   * Records whether the frame left orders unsent for lack of room. The next probe's orders then
+   * predate this one without being backdated.
+   */
+  public void setBacklogged(boolean newIsBacklogged) {
+    isBacklogged = newIsBacklogged;
   }
 
   /** Returns the learned error: an order's time is its stamp minus this. */
@@ -118,6 +133,17 @@ public final class GatewayClockEstimator {
   /** Returns the radius around an order's time that contains its true time. */
   public long getBoundNs() {
     return boundNs;
+  }
+
+  /**
+   * Returns how far below a horizon a resent order can be although it was still waiting there,
+   * because of its jitter, another ingress's correction or a penalty.
+   */
+  public long getResendToleranceNs() {
+    double toleranceNs = 2 * getExtentNs() + estimator.getReportedBoundNs();
+    return degradation.isReportInDoubt() || status.isFlagged()
+        ? settings.maxWindowNs()
+        : (long) Math.min(toleranceNs, (double) settings.maxWindowNs());
   }
 
   /** Returns how much earlier than the previous frame's reading an honest stamp can be. */
@@ -244,7 +270,7 @@ public final class GatewayClockEstimator {
     double estimateNs = estimator.getErrorNs();
     double reportedNs = estimator.getReportedBoundNs();
     if (Double.isInfinite(reportedNs)) {
-      return estimateNs;
+      return estimator.discountNoise(estimateNs);
     }
     if (!settings.strictReportedBounds()) {
       return keepTailsWithinReport(estimateNs, reportedNs);
@@ -286,7 +312,9 @@ public final class GatewayClockEstimator {
     // A report is relative to the gateways' time and a bracket to market time. Until the offset
     // between those is known, only a bound that covers both is comparable with every other.
     // A first fit from stalled frames can be far off, which only a narrow bracket would show.
-    double bracketNs = estimator.getCausalRadiusNs(errorNs);
+    // Earlier probes keep that bracket narrow through seconds of queueing.
+    double bracketNs =
+        Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
     boolean isReportComparable =
         hasReport && transition.isPriorEverywhere() && bracketNs <= (double) settings.maxWindowNs();
     if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
@@ -295,14 +323,20 @@ public final class GatewayClockEstimator {
               + 3 * Math.min(estimator.readings.getOutlierNs(), (double) settings.maxWindowNs())
               + Math.abs(estimator.getReadingJitterNs());
       radiusNs =
-          Math.max(radiusNs, bracketNs + jitterNs + errorChangeNs + backdating.getExcessNs());
+          Math.max(
+              radiusNs,
+              estimator.getCausalRadiusNs(errorNs)
+                  + jitterNs
+                  + errorChangeNs
+                  + backdating.getExcessNs());
     }
     // Another worker may already trust reports, whose time is then within max_window of this one's.
     double transitionNs =
         (double)
             (transition.getOffsetChangeNs()
                 + (transition.isOffsetKnown() ? 0 : settings.maxWindowNs()));
-    return (long) Math.min((double) MAX_BOUND_NS, Math.ceil(radiusNs + transitionNs) + 1);
+    double totalNs = Math.ceil(radiusNs + transitionNs) + 1;
+    return totalNs < MAX_BOUND_NS ? (long) totalNs : MAX_BOUND_NS;
   }
 
   /** Returns how far a stamp can be from the clock's estimated mean. */

@@ -20,6 +20,14 @@ final class JitterModel {
   /** With fewer readings, the scale is too uncertain to measure an extreme by. */
   private static final int MIN_EXTREME_SAMPLE_COUNT = 64;
 
+  /** A difference is quiet below this share of the variance at the start of its run. */
+  private static final double QUIET_VARIANCE_SHARE = 1.0 / 16;
+
+  /** A run of quiet differences that has this many, and lasts this long, replaces the scale. */
+  private static final int MIN_QUIET_COUNT = 48;
+
+  private static final double MIN_QUIET_DURATION_NS = 500e6;
+
   private static final int BIN_COUNT = 192;
   private static final double BIN_WIDTH = 2 * RANGE / BIN_COUNT;
   private static final int MAX_HISTOGRAM_WEIGHT = 16_384;
@@ -35,6 +43,10 @@ final class JitterModel {
   private long sampleCount;
   private double stableSampleCount;
   private double peakNs;
+  private int quietCount;
+  private double quietDurationNs;
+  private double quietVarianceSum;
+  private double quietLimit;
 
   // In standard deviations, so that they follow a change of scale at once.
   private double medianScore;
@@ -61,6 +73,7 @@ final class JitterModel {
     double cap = sampleCount <= 8 ? Math.max(36 * recentVariance, 1e10) : 36 * recentVariance;
     double variance = Numbers.clamp(differenceNs * differenceNs / 2, MIN_VARIANCE, cap);
     recentVariance += gain * (variance - recentVariance);
+    detectDecrease(variance, elapsedNs);
 
     stableSampleCount = Math.min(stableSampleCount + 1, MAX_STABLE_SAMPLE_COUNT);
     stableVariance += (variance - stableVariance) / stableSampleCount;
@@ -179,6 +192,25 @@ final class JitterModel {
       knotsNs[index] = index == 0 ? knotNs : Math.max(knotNs, knotsNs[index - 1] + 1);
     }
     return knotsNs;
+  }
+
+  /** The moving average alone needs five time constants to forget a tenfold deviation. */
+  private void detectDecrease(double variance, double elapsedNs) {
+    quietCount++;
+    quietDurationNs += elapsedNs;
+    quietVarianceSum += variance;
+    if (quietCount == 1) {
+      quietLimit = QUIET_VARIANCE_SHARE * recentVariance;
+    }
+    if (variance < quietLimit) {
+      if (quietCount < MIN_QUIET_COUNT || quietDurationNs < MIN_QUIET_DURATION_NS) {
+        return;
+      }
+      recentVariance = quietVarianceSum / quietCount;
+    }
+    quietCount = 0;
+    quietDurationNs = 0;
+    quietVarianceSum = 0;
   }
 
   private static int toBin(double standardScore) {

@@ -28,6 +28,9 @@ final class OffsetEstimator {
   /** The share of a wider bound by which the node's market time can move within seconds. */
   private static final double MARKET_WANDER_SHARE = 0.5;
 
+  /** Typical error of a synchronized clock, for one that reports no bound. */
+  private static final double UNREPORTED_DEVIATION_NS = 30_000;
+
   private static final double WARM_SAMPLE_COUNT = 32;
 
   private static final double MIN_EVEN_PATH_SHARE = 0.8;
@@ -160,6 +163,20 @@ final class OffsetEstimator {
             ? 0
             : Math.max(0, 1 - jitter.getSampleCount() / WARM_SAMPLE_COUNT);
     return errorNs - coldShare * Numbers.clampMagnitude(errorNs, boundNs);
+  }
+
+  /**
+   * Returns the part of {@code errorNs} that stands out from queueing, within the causal bracket.
+   * It is for a clock without a reported bound, where nothing else keeps half of a stalled probe's
+   * delay out of the correction.
+   */
+  double discountNoise(double errorNs) {
+    double noiseNs = Math.max(link.getDeviationNs(), asymmetry.getBaselineNoiseNs());
+    double clockVariance =
+        Numbers.square(UNREPORTED_DEVIATION_NS)
+            + Numbers.square(Math.max(0, Math.abs(errorNs) - 3 * noiseNs));
+    double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs);
+    return Numbers.clamp(clockShare * errorNs, getMinErrorNs(), getMaxErrorNs());
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.bilbrook.core.ordering;
 
+import static org.bilbrook.core.ordering.Residual.getQuantiles;
+import static org.bilbrook.core.ordering.Residual.shiftKnots;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.PathEvidence;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
 
@@ -41,7 +45,6 @@ public final class ModelBuilder {
   private static final double MAX_RATE_SHARE = 0.15;
 
   private static final int MIN_PENALTY_ERROR_NS = 500;
-  private static final int MAX_BACKDATING_EXCESS_NS = 1_000_000_000;
 
   private final Map<Integer, Residual> residualByGateway = new HashMap<>();
 
@@ -84,6 +87,58 @@ public final class ModelBuilder {
     return Optional.of(solveModel(current, quantiles, residuals, weights));
   }
 
+  /**
+   * Returns {@code current} with the flags and penalties of {@code summaries}, or {@code current}
+   * itself if they do not differ materially. It keeps every shape, and so takes about a millisecond
+   * where {@link #buildModel} takes up to a second.
+   */
+  public static PreparedModel revisePenalties(
+      PreparedModel current, Collection<ClockSummary> summaries) {
+    Model model = current.getModel();
+    List<Residual> residuals =
+        summaries.stream().map(summary -> Residual.deriveFrom(summary, model)).toList();
+    if (!hasNewGatewayOrFlag(residuals, model) && !hasMaterialPenaltyChange(residuals, model)) {
+      return current;
+    }
+    Map<Integer, GatewayModel> entries = new HashMap<>(model.getEntries());
+    for (Residual residual : residuals) {
+      int gatewayId = residual.summary().gatewayId();
+      GatewayModel entry = model.getEntry(gatewayId);
+      entries.put(
+          gatewayId,
+          new GatewayModel(residual.getFlags(), entry.getShapeOffsetNs(), 0, entry.copyKnotsNs()));
+    }
+    applyPenalties(entries, model.getDefaultEntry(), residuals);
+    return new PreparedModel(
+        current, new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries));
+  }
+
+  /**
+   * Returns a summary from which an ingress resumes the flag that {@code model} has for a gateway,
+   * or empty if the gateway is not degraded. A model does not say why a clock is degraded, so the
+   * status is the one that also keeps the reported bound in doubt.
+   */
+  public static Optional<ClockSummary> recoverSummary(Model model, int gatewayId) {
+    GatewayModel entry = model.getEntry(gatewayId);
+    int[] quantilesNs = getQuantiles(entry);
+    boolean isBeyondWindow =
+        entry.getPenaltyNs() == 0
+            && Arrays.equals(quantilesNs, getQuantiles(model.getDefaultEntry()));
+    if (entry.getFlags() == 0 || isBeyondWindow) {
+      return Optional.empty();
+    }
+    boolean isBackdating = (entry.getFlags() & GatewayModel.FLAG_BACKDATING) != 0;
+    return Optional.of(
+        new ClockSummary(
+            gatewayId,
+            isBackdating ? ClockStatus.BACKDATING : ClockStatus.BOUND_REFUTED,
+            quantilesNs,
+            0,
+            0,
+            isBackdating ? entry.getPenaltyNs() : 0,
+            PathEvidence.NONE));
+  }
+
   private static PreparedModel solveModel(
       PreparedModel current,
       SortedMap<Integer, int[]> quantiles,
@@ -121,7 +176,9 @@ public final class ModelBuilder {
     }
     applyPenalties(entries, defaultEntry, residuals.values());
     int thresholdPpm = (int) Math.ceil(solution.threshold() * 1e6);
-    return new PreparedModel(new Model(thresholdPpm, defaultEntry, entries), table);
+    var prepared = new PreparedModel(new Model(thresholdPpm, defaultEntry, entries), table);
+    BoundLimits.checkShapeMovements(prepared);
+    return prepared;
   }
 
   private static void applyPenalties(
@@ -163,13 +220,7 @@ public final class ModelBuilder {
     if (cached != null && cached.summary().equals(summary)) {
       return cached;
     }
-    // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
-    int[] quantilesNs =
-        summary.status().isBeyondWindow()
-            ? getQuantiles(model.getDefaultEntry())
-            : ResidualQuantiles.computeQuantiles(
-                summary.jitterKnotsNs(), summary.ordersPerSecond(), summary.offsetDeviationNs());
-    Residual residual = new Residual(summary, quantilesNs, new Shape(quantilesNs));
+    Residual residual = Residual.deriveFrom(summary, model);
     residualByGateway.put(summary.gatewayId(), residual);
     return residual;
   }
@@ -235,38 +286,5 @@ public final class ModelBuilder {
       }
     }
     return false;
-  }
-
-  /** Returns the quantiles of an entry's residual before its shape offset is subtracted. */
-  private static int[] getQuantiles(GatewayModel entry) {
-    return shiftKnots(entry.copyKnotsNs(), entry.getShapeOffsetNs());
-  }
-
-  private static int[] shiftKnots(int[] knotsNs, int shiftNs) {
-    return Arrays.stream(knotsNs).map(knotNs -> knotNs + shiftNs).toArray();
-  }
-
-  /** The distribution of a gateway's handed time minus true time, before any shape offset. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  private record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
-    boolean isDegraded() {
-      return summary.status().isDegraded();
-    }
-
-    int getFlags() {
-      return (summary.status().isFlagged() ? GatewayModel.FLAG_DEGRADED : 0)
-          | (summary.status() == ClockStatus.BACKDATING ? GatewayModel.FLAG_BACKDATING : 0);
-    }
-
-    /** Returns a positive, finite rate whatever the summary holds. */
-    double getRate() {
-      double rate = summary.ordersPerSecond();
-      return Double.isFinite(rate) ? Math.max(1, rate) : 1;
-    }
-
-    int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
-      return racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
-          + Math.max(0, Math.min(MAX_BACKDATING_EXCESS_NS, summary.backdatingExcessNs()));
-    }
   }
 }

@@ -30,11 +30,11 @@ public final class PreparedModel {
   private final int entryCount;
 
   /** Index 0 is the default entry, and listed gateways follow by ascending identifier. */
-  private final short[] indexByGateway = new short[Limits.MAX_GATEWAY_COUNT];
+  private final short[] indexByGateway;
 
   private final int[] shapeOffsetsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
-  private final int[] movementBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] movementBoundsNs;
 
   /** At {@code later * entryCount + earlier}: the key gap below which the later key goes first. */
   private final int[] marginsNs;
@@ -50,6 +50,8 @@ public final class PreparedModel {
   /** {@code previousTable} only saves time: the result does not depend on it. */
   PreparedModel(Model model, MedianTable previousTable) {
     this.model = model;
+    indexByGateway = new short[Limits.MAX_GATEWAY_COUNT];
+    movementBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
     List<GatewayModel> entries = new ArrayList<>(List.of(model.getDefaultEntry()));
     for (Map.Entry<Integer, GatewayModel> entry : model.getEntries().entrySet()) {
       indexByGateway[entry.getKey()] = (short) entries.size();
@@ -67,13 +69,21 @@ public final class PreparedModel {
       int units = ((Math.max(0, marginsNs[i]) - 1) >> COARSE_MARGIN_SHIFT) + 1;
       coarseMargins[i] = (byte) Math.min(UNLIMITED_COARSE_MARGIN, units);
     }
-    Arrays.setAll(shapeOffsetsNs, gatewayId -> model.getEntry(gatewayId).getShapeOffsetNs());
-    Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
     Arrays.setAll(movementBoundsNs, gatewayId -> boundsNs[indexByGateway[gatewayId]]);
-    maxEarlyShiftNs =
-        entries.stream()
-            .mapToInt(entry -> entry.getShapeOffsetNs() - entry.getPenaltyNs())
-            .reduce(0, Math::max);
+    maxEarlyShiftNs = fillShifts();
+  }
+
+  /** Shares the tables of {@code source}, so every gateway must have the same knots in both. */
+  PreparedModel(PreparedModel source, Model model) {
+    this.model = model;
+    medianTable = source.medianTable;
+    entryCount = source.entryCount;
+    indexByGateway = source.indexByGateway;
+    movementBoundsNs = source.movementBoundsNs;
+    marginsNs = source.marginsNs;
+    coarseMargins = source.coarseMargins;
+    locationsNs = source.locationsNs;
+    maxEarlyShiftNs = fillShifts();
   }
 
   /** Returns the model of a new cluster, in which every gateway uses the default entry. */
@@ -172,6 +182,18 @@ public final class PreparedModel {
 
   MedianTable getMedianTable() {
     return medianTable;
+  }
+
+  /** Fills the shape offsets and the penalties, and returns the largest early shift. */
+  private int fillShifts() {
+    int maxShiftNs = 0;
+    for (int gatewayId = 0; gatewayId < Limits.MAX_GATEWAY_COUNT; gatewayId++) {
+      GatewayModel entry = model.getEntry(gatewayId);
+      shapeOffsetsNs[gatewayId] = entry.getShapeOffsetNs();
+      penaltiesNs[gatewayId] = entry.getPenaltyNs();
+      maxShiftNs = Math.max(maxShiftNs, entry.getShapeOffsetNs() - entry.getPenaltyNs());
+    }
+    return maxShiftNs;
   }
 
   /**

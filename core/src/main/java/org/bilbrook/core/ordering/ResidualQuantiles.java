@@ -22,10 +22,10 @@ final class ResidualQuantiles {
   /** Keeps one nanosecond of rounding well below 0.001 of probability per pair. */
   private static final int MIN_OFFSET_DEVIATION_NS = 300;
 
-  /** With these limits every sum and difference of knots fits an int. */
-  private static final int MAX_JITTER_NS = 200_000_000;
+  /** These limits keep the knots, and so the offsets and margins, within {@link BoundLimits}. */
+  private static final int MAX_JITTER_NS = 20_000_000;
 
-  private static final int MAX_OFFSET_DEVIATION_NS = 50_000_000;
+  private static final int MAX_OFFSET_DEVIATION_NS = 5_000_000;
 
   /** Below this many arrivals per jitter deviation, stamps are almost never exchanged. */
   private static final double MIN_ARRIVAL_DENSITY = 0.02;

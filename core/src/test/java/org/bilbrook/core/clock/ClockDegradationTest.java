@@ -211,6 +211,21 @@ class ClockDegradationTest {
     assertEquals(45_000 + 20_000, (double) gateway.estimator.getBoundNs(), 2_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1_000, 20_000})
+  void flagClearsSoonAfterJitterEnds(double frameIntervalUs) {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.jitterUs = timeS -> timeS > 8 && timeS < 20 ? 500 : 3;
+      gateway.reportedBoundUs = timeS -> timeS > 7.9 && timeS < 20.1 ? 2_100 : 35;
+      gateway.frameIntervalUs = frameIntervalUs;
+      gateway.runUntil(20);
+      assertEquals(ClockStatus.HIGH_DEVIATION, gateway.estimator.getStatus());
+      gateway.runUntil(22.5);
+      assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus(), "seed " + seed);
+    }
+  }
+
   @Test
   void reconnectingDoesNotTurnErrorIntoAsymmetry() {
     SimulatedGateway gateway = createGateway(2);

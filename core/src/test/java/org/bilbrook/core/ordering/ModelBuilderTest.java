@@ -96,6 +96,61 @@ class ModelBuilderTest {
   }
 
   @Test
+  void revisedPenaltiesOrderLikeTheirPublishedModel() {
+    int[] knotsNs = computeNormalQuantiles(300_000);
+    List<ClockSummary> degraded =
+        List.of(
+            createSummary(5, ClockStatus.HIGH_DEVIATION, knotsNs),
+            createSummary(900, ClockStatus.HIGH_DEVIATION, knotsNs));
+
+    PreparedModel revised = ModelBuilder.revisePenalties(first, degraded);
+
+    PreparedModel published = PreparedModel.prepareModel(revised.getModel());
+    for (int gatewayId : new int[] {5, 900}) {
+      assertEquals(290_000, revised.getPenaltyNs(gatewayId), 30_000);
+      assertEquals(published.getMovementBoundNs(gatewayId), revised.getMovementBoundNs(gatewayId));
+      for (int otherId = 0; otherId <= 901; otherId++) {
+        assertEquals(
+            published.getMarginNs(gatewayId, otherId), revised.getMarginNs(gatewayId, otherId));
+        assertEquals(
+            published.getMarginNs(otherId, gatewayId), revised.getMarginNs(otherId, gatewayId));
+      }
+    }
+    assertEquals(revised, ModelBuilder.revisePenalties(revised, degraded));
+  }
+
+  @Test
+  void anySummariesStayWithinBoundLimits() {
+    var random = new SplittableRandom(7);
+    for (int trial = 0; trial < 200; trial++) {
+      List<ClockSummary> extreme = new ArrayList<>();
+      for (int gatewayId = 0; gatewayId < 5; gatewayId++) {
+        int splitIndex = random.nextInt(ClockSummary.KNOT_COUNT + 1);
+        int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
+        Arrays.setAll(knotsNs, i -> i + (i < splitIndex ? -1 : 1) * 2_000_000_000);
+        extreme.add(
+            new ClockSummary(
+                gatewayId,
+                ClockStatus.BACKDATING,
+                knotsNs,
+                random.nextInt(),
+                1,
+                random.nextInt(),
+                PathEvidence.NONE));
+      }
+
+      PreparedModel model = TestClocks.buildModel(extreme);
+
+      for (int gatewayId = 0; gatewayId < 5; gatewayId++) {
+        assertTrue(model.getPenaltyNs(gatewayId) <= BoundLimits.MAX_PENALTY_NS);
+        assertTrue(
+            Math.abs(model.getShapeOffsetNs(gatewayId)) + model.getMovementBoundNs(gatewayId)
+                <= BoundLimits.MAX_SHAPE_MOVEMENT_NS);
+      }
+    }
+  }
+
+  @Test
   void newBuilderKeepsTheEntriesOfGatewaysWithoutASummary() {
     summaries.set(0, createSummary(0, ClockStatus.HIGH_DEVIATION, computeNormalQuantiles(90_000)));
     PreparedModel logged = PreparedModel.prepareModel(buildNext(first).getModel());

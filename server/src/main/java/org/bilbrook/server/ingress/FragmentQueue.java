@@ -1,13 +1,20 @@
 package org.bilbrook.server.ingress;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.transport.Connection;
 
 /**
  * The fragment under construction, and the sealed fragments that the leader has not resolved. They
- * are resent to a new leader, so that a failover refuses no order.
+ * are resent to a new leader, so that a failover refuses no order. Each fragment is preceded by the
+ * clock summaries since the previous one, so that a flag keeps its position in a backlog.
  */
 final class FragmentQueue {
   private static final int INITIAL_CAPACITY = 2 * 1024;
@@ -20,15 +27,24 @@ final class FragmentQueue {
 
   private static final class Fragment {
     final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(INITIAL_CAPACITY);
+    final List<ClockSummary> summaries = new ArrayList<>();
     long number;
     long sealTimeNs;
     int length;
+
+    long getRetainedBytes() {
+      return buffer.capacity() + (long) summaries.size() * ClockSummary.ENCODED_LENGTH;
+    }
   }
 
   private final FragmentWriter writer = new FragmentWriter();
   private final ArrayDeque<Fragment> sent = new ArrayDeque<>();
   private final ArrayDeque<Fragment> unsent = new ArrayDeque<>();
   private final ArrayDeque<Fragment> free = new ArrayDeque<>();
+  private final Int2ObjectHashMap<ClockSummary> openSummariesByGateway = new Int2ObjectHashMap<>();
+  private final ExpandableArrayBuffer report = new ExpandableArrayBuffer();
+  private final ClockSummaryReportEncoder reportEncoder = new ClockSummaryReportEncoder();
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private Fragment open = new Fragment();
   private long nextNumber = 1;
   private long retainedBytes;
@@ -46,6 +62,11 @@ final class FragmentQueue {
       sealFragment(lastSealedClosedThroughNs, nowNs);
     }
     return writer;
+  }
+
+  /** Adds a summary to the open fragment, where it replaces an earlier one of its gateway. */
+  void addClockSummary(ClockSummary summary) {
+    openSummariesByGateway.put(summary.gatewayId(), summary);
   }
 
   /** Returns the memory of the sealed, unresolved fragments. */
@@ -77,6 +98,8 @@ final class FragmentQueue {
     if (writer.hasRuns()) {
       sealFragment(closedThroughNs, nowNs);
     } else if (unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      moveOpenSummaries();
+      sendSummaries(connection, open.summaries);
       connection.send(open.buffer, 0, writer.finishFragment(nextNumber++, closedThroughNs));
     }
   }
@@ -93,6 +116,7 @@ final class FragmentQueue {
     int sentCount = 0;
     while (!unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
       Fragment fragment = unsent.getFirst();
+      sendSummaries(connection, fragment.summaries);
       if (!connection.send(fragment.buffer, 0, fragment.length)) {
         break;
       }
@@ -120,7 +144,7 @@ final class FragmentQueue {
   private void releaseFragments(ArrayDeque<Fragment> fragments, long lastNumber) {
     while (!fragments.isEmpty() && fragments.getFirst().number <= lastNumber) {
       Fragment fragment = fragments.removeFirst();
-      retainedBytes -= fragment.buffer.capacity();
+      retainedBytes -= fragment.getRetainedBytes();
       resolvedLength += fragment.length;
       if (free.size() < MAX_FREE_COUNT) {
         free.addLast(fragment);
@@ -133,11 +157,32 @@ final class FragmentQueue {
     open.number = nextNumber++;
     open.length = writer.finishFragment(open.number, closedThroughNs);
     open.sealTimeNs = nowNs;
-    retainedBytes += open.buffer.capacity();
+    moveOpenSummaries();
+    retainedBytes += open.getRetainedBytes();
     sealedLength += open.length;
     unsent.addLast(open);
     // The most recently released buffer is the most likely to be in the processor's cache.
     open = free.isEmpty() ? new Fragment() : free.removeLast();
     writer.startFragment(open.buffer, 0);
+  }
+
+  private void moveOpenSummaries() {
+    open.summaries.clear();
+    if (!openSummariesByGateway.isEmpty()) {
+      open.summaries.addAll(openSummariesByGateway.values());
+      openSummariesByGateway.clear();
+    }
+  }
+
+  private void sendSummaries(Connection connection, List<ClockSummary> summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      ClockSummary summary = summaries.get(index);
+      byte[] bytes = summary.encode();
+      reportEncoder
+          .wrapAndApplyHeader(report, 0, headerEncoder)
+          .gatewayId(summary.gatewayId())
+          .putSummary(bytes, 0, bytes.length);
+      connection.send(report, 0, reportEncoder.limit());
+    }
   }
 }

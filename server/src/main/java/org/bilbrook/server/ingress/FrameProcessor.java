@@ -22,6 +22,9 @@ final class FrameProcessor {
   /** Covers the change of the learned correction between two frames. */
   static final long WATERMARK_MARGIN_NS = MICROSECONDS.toNanos(25);
 
+  /** A client that cannot send all its orders fills its frames; a shorter one had room for more. */
+  private static final int MIN_BACKLOG_RECORDS_LENGTH = 8 * 1024;
+
   private final IngressSettings settings;
   private final long maxWindowNs;
   private final MarketClock marketClock;
@@ -29,7 +32,7 @@ final class FrameProcessor {
   private final FrameBudget budget;
   private final FramePacer pacer;
   private final ReplyWriter replies;
-  private final LeaderLink leader;
+  private final FragmentQueue fragments;
   private final IngressMonitor monitor;
   private final NodeErrorEstimator nodeError = new NodeErrorEstimator();
   private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
@@ -40,7 +43,7 @@ final class FrameProcessor {
       FrameBudget budget,
       FramePacer pacer,
       ReplyWriter replies,
-      LeaderLink leader,
+      FragmentQueue fragments,
       IngressMonitor monitor) {
     this.settings = config.settings();
     this.maxWindowNs = config.clockSettings().maxWindowNs();
@@ -49,7 +52,7 @@ final class FrameProcessor {
     this.budget = budget;
     this.pacer = pacer;
     this.replies = replies;
-    this.leader = leader;
+    this.fragments = fragments;
     this.monitor = monitor;
   }
 
@@ -113,6 +116,8 @@ final class FrameProcessor {
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
     }
+    session.estimator.setBacklogged(
+        !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);
     pacer.recordArrivals(session.pace, frame.stampCount);
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
@@ -153,7 +158,7 @@ final class FrameProcessor {
       session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
       ClockSummary summary = session.estimator.createSummary();
       nodeError.addSummary(summary);
-      leader.sendClockSummary(summary);
+      fragments.addClockSummary(summary);
     }
     return hasChanged;
   }

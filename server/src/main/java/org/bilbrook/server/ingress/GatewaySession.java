@@ -31,6 +31,9 @@ final class GatewaySession {
   /** Whether the leader holds its horizon at {@link #closedThroughNs} for the resent orders. */
   boolean isInHandover;
 
+  /** Whether the resent orders began with one whose window had closed before the handover. */
+  boolean wasLateAtHandover;
+
   /** The time that the gateway has left to resend, which stalls of this worker do not reduce. */
   long handoverAllowanceNs;
 
@@ -52,6 +55,9 @@ final class GatewaySession {
   long chargedBytes;
 
   boolean isReadPaused;
+
+  /** The floor that the orders of frames without a watermark set for later orders. */
+  long orderFloorNs;
 
   // Frames and clock
   long lastFrameTimeNs;

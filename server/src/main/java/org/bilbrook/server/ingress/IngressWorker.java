@@ -97,7 +97,7 @@ public final class IngressWorker implements Agent {
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
-    processor = new FrameProcessor(config, admission, budget, pacer, replies, leader, monitor);
+    processor = new FrameProcessor(config, admission, budget, pacer, replies, fragments, monitor);
     sessions = new SessionTable(config, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
     acceptor =

@@ -11,11 +11,9 @@ import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.AsymmetryPrior;
-import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateDecoder;
-import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -47,8 +45,8 @@ final class LeaderLink {
   /** After this long without a leader, another ingress may be better connected. */
   private static final long LEADER_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
 
-  /** Clock summaries are periodic, so they are dropped rather than queued behind this much. */
-  private static final int MAX_SUMMARY_QUEUED_BYTES = 1024 * 1024;
+  /** Confirmations are periodic, so they are dropped rather than queued behind this much. */
+  private static final int MAX_CONFIRMATION_QUEUED_BYTES = 1024 * 1024;
 
   /** Receives the messages of the current leader. */
   interface Listener {
@@ -172,23 +170,10 @@ final class LeaderLink {
     }
   }
 
-  void sendClockSummary(ClockSummary summary) {
-    Connection connection = getConnection();
-    if (connection != null && connection.getQueuedBytes() < MAX_SUMMARY_QUEUED_BYTES) {
-      byte[] bytes = summary.encode();
-      ClockSummaryReportEncoder report =
-          new ClockSummaryReportEncoder()
-              .wrapAndApplyHeader(scratch, 0, headerEncoder)
-              .gatewayId(summary.gatewayId())
-              .putSummary(bytes, 0, bytes.length);
-      connection.send(scratch, 0, report.limit());
-    }
-  }
-
   /** Sends the sessions' confirmations ahead of the fragments that wait. */
   void sendConfirmations(List<GatewaySession> sessions) {
     Connection connection = getConnection();
-    if (connection != null && connection.getQueuedBytes() < MAX_SUMMARY_QUEUED_BYTES) {
+    if (connection != null && connection.getQueuedBytes() < MAX_CONFIRMATION_QUEUED_BYTES) {
       var message = new ConfirmationsEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder);
       var gateways = message.gatewaysCount(sessions.size());
       for (GatewaySession session : sessions) {

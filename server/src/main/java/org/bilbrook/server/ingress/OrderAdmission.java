@@ -2,7 +2,7 @@ package org.bilbrook.server.ingress;
 
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.OrderRecord;
@@ -17,10 +17,7 @@ final class OrderAdmission {
   /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
   private static final int MAX_RUNS_PER_FRAME = 32;
 
-  /**
-   * Older resent orders are refused. Their age enters the declared bound here, and again if the
-   * leader clamps them, and that bound must fit an int.
-   */
+  /** Older resent orders are refused. It must be below {@link BoundLimits#MAX_LATENESS_NS}. */
   private static final long MAX_RESENT_AGE_NS = 800_000_000;
 
   private final UnsafeBuffer flooredRecords =
@@ -76,23 +73,14 @@ final class OrderAdmission {
     }
 
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
-    // A resent order may have been waiting for an outcome with a time below the horizon, because of
-    // its penalty or its jitter. The leader clamps it.
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
     if (session.isInHandover) {
-      long floorNs =
-          Math.max(session.closedThroughNs - maxWindowNs, marketTimeNs - MAX_RESENT_AGE_NS);
+      long floorNs = Math.max(updateResendFloor(session, frame), marketTimeNs - MAX_RESENT_AGE_NS);
       earliestTimeNs = Math.min(earliestTimeNs, floorNs);
     }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
     handoverBoundNs = session.isInHandover ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
-    // A saturated bound may exclude the true time. The leader's clamp can add the age once more.
-    if (session.estimator.getBoundNs() + 2 * handoverBoundNs
-        >= GatewayClockEstimator.MAX_BOUND_NS) {
-      refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
-      return;
-    }
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount
@@ -136,6 +124,17 @@ final class OrderAdmission {
       session.nextGatewaySequence -= count;
       refuseOrders(session, count, RefusalReason.OVERLOADED);
     }
+  }
+
+  /**
+   * Returns the earliest time of a resent order. One that was waiting for its outcome can be a
+   * little below the horizon, and the leader clamps it. An order that is further below shows that
+   * the gateway was late, and the clamp would then move its orders past later ones.
+   */
+  private long updateResendFloor(GatewaySession session, Frame frame) {
+    long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
+    session.wasLateAtHandover |= baseTimeNs + frame.minTimeOffsetNs < floorNs;
+    return session.wasLateAtHandover ? session.closedThroughNs : floorNs;
   }
 
   private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
@@ -195,34 +194,36 @@ final class OrderAdmission {
           frame.baseStampNs + minOffsetNs,
           frame.baseStampNs + maxOffsetNs);
     }
-    long correctionNs = frame.baseStampNs - baseTimeNs;
-    long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
-    FragmentWriter writer = startRun(session, count);
+    floorOffsetNs = Math.max(floorOffsetNs, session.orderFloorNs - baseTimeNs);
     long jitterExtentNs = session.estimator.getJitterExtentNs();
-    if ((minOffsetNs >= floorOffsetNs && frame.maxInversionNs <= jitterExtentNs)
-        || isLogonBacklog) {
-      writer.addOrders(
-          count,
-          frame.baseStampNs,
-          correctionNs,
-          clampToInt(boundNs),
-          frame.buffer,
-          offset,
-          length);
-    } else {
+    boolean isRaised =
+        !isLogonBacklog && (minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs);
+    long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
+    long baseOffsetNs = 0;
+    if (isRaised) {
       // The stamps may be honest and submitted late, so the bound covers the distance moved. An old
       // floor is brought closer, so that the offsets from it fit an int.
-      floorOffsetNs = Math.max(floorOffsetNs, minOffsetNs - maxWindowNs - jitterExtentNs);
-      long distanceNs =
-          copyRaisedRecords(frame.buffer, offset, length, floorOffsetNs, jitterExtentNs);
-      writer.addOrders(
-          count,
-          frame.baseStampNs + floorOffsetNs,
-          correctionNs,
-          clampToInt(boundNs + distanceNs),
-          flooredRecords,
-          0,
-          length);
+      baseOffsetNs = Math.max(floorOffsetNs, minOffsetNs - maxWindowNs - jitterExtentNs);
+      boundNs += copyRaisedRecords(frame.buffer, offset, length, baseOffsetNs, jitterExtentNs);
+    }
+    if (boundNs > BoundLimits.MAX_INGRESS_BOUND_NS) {
+      refuseOrders(session, count, RefusalReason.CLOCK_OUT_OF_RANGE);
+      return;
+    }
+    startRun(session, count)
+        .addOrders(
+            count,
+            frame.baseStampNs + baseOffsetNs,
+            frame.baseStampNs - baseTimeNs,
+            (int) boundNs,
+            isRaised ? flooredRecords : frame.buffer,
+            isRaised ? 0 : offset,
+            length);
+    if (!frame.isWatermark) {
+      long floorNs = baseTimeNs + maxOffsetNs - jitterExtentNs - FrameProcessor.WATERMARK_MARGIN_NS;
+      session.orderFloorNs = Math.max(session.orderFloorNs, floorNs);
+    }
+    if (isRaised) {
       monitor.recordFlooredRun();
     }
     monitor.recordAccepted(count);
@@ -233,7 +234,8 @@ final class OrderAdmission {
    * further below an earlier order's than jitter explains, is raised to the latest time before it.
    * Raising it less would let the leader hand that early time to the orders before it.
    *
-   * @return the largest distance by which a time was raised
+   * @return the largest distance by which a time was raised, or {@link Integer#MAX_VALUE}, which no
+   *     bound admits, if an offset does not fit an int
    */
   private long copyRaisedRecords(
       DirectBuffer records, int offset, int length, long floorNs, long jitterExtentNs) {
@@ -253,7 +255,10 @@ final class OrderAdmission {
         latestNs = Math.max(latestNs, timeNs);
         minTimeNs = Math.max(minTimeNs, timeNs - jitterExtentNs);
       }
-      OrderRecord.putTimeOffsetNs(flooredRecords, position, clampToInt(timeNs));
+      if (timeNs > Integer.MAX_VALUE) {
+        return Integer.MAX_VALUE;
+      }
+      OrderRecord.putTimeOffsetNs(flooredRecords, position, (int) timeNs);
     }
     return maxDistanceNs;
   }
@@ -272,9 +277,5 @@ final class OrderAdmission {
         .prepareWriter(nowNs)
         .startRun(
             session.gatewayId, session.sessionId, firstSequence, session.confirmedGatewaySequence);
-  }
-
-  private static int clampToInt(long value) {
-    return Math.clamp(value, 0, Integer.MAX_VALUE);
   }
 }

@@ -123,7 +123,8 @@ final class GatewayQueue {
    * @param indexOffset where this gateway's part of the batch indexes starts
    */
   int startBatch(BatchAssembler assembler, long movementNs, int indexOffset) {
-    declaredBoundNs = Math.clamp(maxBoundNs + movementNs, 0, Integer.MAX_VALUE);
+    // BoundLimits keeps the sum within an int.
+    declaredBoundNs = Math.toIntExact(maxBoundNs + movementNs);
     firstIndexOffset = indexOffset;
     takenCount = assembler.startGroup(gatewayId, indexOffset, declaredBoundNs);
     return takenCount;

@@ -87,7 +87,7 @@ final class LeaderWarmUp {
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       nextSequences[gatewayId] = state.getOutcomes().getNextGatewaySequence(gatewayId);
       models.onSummary(
-          new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary());
+          new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary(), 0, false);
       requestLogon(leadership, gatewayId);
     }
     for (int slot = 0; slot < SLOTS_PER_TERM; slot++) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.admin.ConfigurationStore.Document;
 import org.bilbrook.server.log.ReplicatedLog;
@@ -24,6 +25,9 @@ final class Leadership {
 
   /** A model is published again this often, so that retention never deletes the one in force. */
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
+
+  /** A horizon that is further behind market time than this is working through a backlog. */
+  private static final long MIN_BACKLOG_AGE_NS = 100_000_000;
 
   private final long term;
   private final Sequencer.Services services;
@@ -101,6 +105,17 @@ final class Leadership {
     documents.startChange(document, future);
   }
 
+  /** Takes a clock summary, which holds from the time through which its source has closed. */
+  void onClockSummary(SourceLink link, ClockSummary summary) {
+    Source source = sessions.getSource(link.getSourceId());
+    Source sessionSource = sessions.getSourceOf(summary.gatewayId());
+    // A source resends summaries with its fragments, also after the gateway has left it.
+    if (sessionSource == null || sessionSource.equals(source)) {
+      long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
+      models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);
+    }
+  }
+
   /** Follows the commit of this leadership's oldest uncommitted entry. */
   void onEntryApplied(long index, EntryView committed) {
     proposals.onEntryCommitted(index);
@@ -115,7 +130,9 @@ final class Leadership {
     boolean isBatchUndistributed = false;
     if (entryLength == 0 && canPropose() && nowNs - lastProposalNs >= getEntryIntervalNs()) {
       long marketTimeNs = services.marketClock().getTimeNs();
-      long closedThroughNs = sources.getClosedThroughNs(marketTimeNs);
+      long summaryDueTimeNs = models.applyDueSummaries(merger.getMinOpenTimeNs());
+      adoptModel(nowNs);
+      long closedThroughNs = Math.min(summaryDueTimeNs, sources.getClosedThroughNs(marketTimeNs));
       if (isMergeDue
           || merger.hasResults()
           || (closedThroughNs != lastClosedThroughNs && merger.hasOrders())) {
@@ -169,11 +186,6 @@ final class Leadership {
     if (models.pollPrior()) {
       sendPrior();
     }
-    if (!model.equals(models.getModel()) || nowNs - lastModelNs > MODEL_REPEAT_INTERVAL_NS) {
-      model = models.getModel();
-      merger.setModel(model);
-      lastModelNs = nowNs;
-    }
     dispatcher.dispatchOutcomes(dispatchedBatchNumber);
   }
 
@@ -192,6 +204,15 @@ final class Leadership {
     }
     // Waiting saves the relays messages only while it makes batches larger.
     return wasBatchFull || sources.isAnyPaused() ? 0 : distributor.getMinBatchIntervalNs();
+  }
+
+  private void adoptModel(long nowNs) {
+    if (!model.prepared().equals(models.getModel().prepared())
+        || nowNs - lastModelNs > MODEL_REPEAT_INTERVAL_NS) {
+      model = models.getModel();
+      merger.setModel(model);
+      lastModelNs = nowNs;
+    }
   }
 
   private void sendPrior() {

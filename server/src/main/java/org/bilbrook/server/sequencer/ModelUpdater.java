@@ -1,8 +1,12 @@
 package org.bilbrook.server.sequencer;
 
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,6 +39,15 @@ final class ModelUpdater {
   private final long intervalNs;
   private final ModelBuilder builder = new ModelBuilder();
   private final @Nullable ClockSummary[] summaries = new ClockSummary[Limits.MAX_GATEWAY_COUNT];
+
+  /** The last summaries received, which are ahead of {@link #summaries} during a backlog. */
+  private final @Nullable ClockSummary[] latestSummaries =
+      new ClockSummary[Limits.MAX_GATEWAY_COUNT];
+
+  /** The summaries that have revised the model since the pending computation started. */
+  private final Map<Integer, ClockSummary> revisionsByGateway = new HashMap<>();
+
+  private SummarySchedule schedule = new SummarySchedule();
   private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
   private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
   private byte @Nullable [] encodedPrior;
@@ -55,6 +68,9 @@ final class ModelUpdater {
     leadershipStartNs = nowNs;
     encodedPrior = null;
     Arrays.fill(summaries, null);
+    Arrays.fill(latestSummaries, null);
+    revisionsByGateway.clear();
+    schedule = new SummarySchedule();
   }
 
   /**
@@ -72,21 +88,56 @@ final class ModelUpdater {
     }
   }
 
-  void onSummary(ClockSummary summary) {
-    ClockSummary previous = summaries[summary.gatewayId()];
-    hasStatusChange |= previous != null && previous.status() != summary.status();
-    hasNewSummary = true;
-    summaries[summary.gatewayId()] = summary;
+  /**
+   * Takes a summary. A model is built too slowly to follow a backlog, so there a summary that
+   * concerns a flag waits for {@link #applyDueSummaries}.
+   *
+   * @param timeNs the market time from which the summary holds
+   * @param isBacklogged whether the horizon is far behind market time
+   */
+  void onSummary(ClockSummary summary, long timeNs, boolean isBacklogged) {
+    int gatewayId = summary.gatewayId();
+    latestSummaries[gatewayId] = summary;
+    boolean concernsFlag =
+        summary.status().isFlagged()
+            || model.prepared().getModel().getEntry(gatewayId).getFlags() != 0;
+    if (schedule.hasSummary(gatewayId) || (isBacklogged && concernsFlag)) {
+      schedule.addSummary(summary, timeNs);
+    } else {
+      storeSummary(summary);
+    }
+  }
+
+  /**
+   * Puts the flags and penalties that hold at {@code openTimeNs} into the model.
+   *
+   * @return the market time up to which orders may be sequenced before the next call
+   */
+  long applyDueSummaries(long openTimeNs) {
+    if (schedule.getDueTimeNs() <= openTimeNs) {
+      Collection<ClockSummary> dueSummaries = schedule.releaseSummaries(openTimeNs);
+      for (ClockSummary summary : dueSummaries) {
+        storeSummary(summary);
+        revisionsByGateway.put(summary.gatewayId(), summary);
+      }
+      revisePenalties(dueSummaries);
+    }
+    return schedule.getDueTimeNs();
   }
 
   PublishableModel getModel() {
     return model;
   }
 
-  /** Returns a gateway's last summary, or an empty array. */
+  /**
+   * Returns a gateway's last summary. Without one from this leadership, it returns one with the
+   * flag that the model has, or an empty array.
+   */
   byte[] getEncodedSummary(int gatewayId) {
-    ClockSummary summary = summaries[gatewayId];
-    return summary == null ? new byte[0] : summary.encode();
+    return Optional.ofNullable(latestSummaries[gatewayId])
+        .or(() -> ModelBuilder.recoverSummary(model.prepared().getModel(), gatewayId))
+        .map(ClockSummary::encode)
+        .orElse(new byte[0]);
   }
 
   /** Returns the prior, or null until this leadership has fitted one. */
@@ -119,7 +170,22 @@ final class ModelUpdater {
     }
   }
 
+  private void storeSummary(ClockSummary summary) {
+    ClockSummary previous = summaries[summary.gatewayId()];
+    hasStatusChange |= previous != null && previous.status() != summary.status();
+    hasNewSummary = true;
+    summaries[summary.gatewayId()] = summary;
+  }
+
+  private void revisePenalties(Collection<ClockSummary> changedSummaries) {
+    PreparedModel revised = ModelBuilder.revisePenalties(model.prepared(), changedSummaries);
+    if (!revised.equals(model.prepared())) {
+      model = new PublishableModel(revised);
+    }
+  }
+
   private void prepareLoggedModel(byte[] loggedModel) {
+    revisionsByGateway.clear();
     if (Arrays.equals(loggedModel, followedModel) || loggedModel.length == 0) {
       return;
     }
@@ -138,6 +204,7 @@ final class ModelUpdater {
   private void buildModel(boolean shouldFitPrior) {
     hasNewSummary = false;
     hasStatusChange = false;
+    revisionsByGateway.clear();
     @Nullable ClockSummary[] copy = summaries.clone();
     PublishableModel current = model;
     AsymmetryPrior currentPrior = prior;
@@ -167,6 +234,7 @@ final class ModelUpdater {
       return;
     }
     model = future.resultNow().model();
+    revisePenalties(revisionsByGateway.values());
     AsymmetryPrior fittedPrior = future.resultNow().prior();
     if (fittedPrior != null) {
       prior = fittedPrior;

@@ -43,6 +43,7 @@ final class OrderMerger {
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final RunBuffer runs = new RunBuffer();
+  private final RunScanner scanner = new RunScanner();
   private final ConcurrentOrderer orderer;
   private final BatchAssembler assembler = new BatchAssembler();
   private final BatchWriter batch = new BatchWriter();
@@ -169,14 +170,20 @@ final class OrderMerger {
     }
     int newCount = header.count() - (int) knownCount;
     RunKind kind = header.kind();
-    Run run;
+    RefusalReason reason;
     if (kind == RunKind.RESULTS || (kind == RunKind.ORDERS && !isHalted)) {
-      run = addAccepted(header, recordsOffset, (int) knownCount);
+      scanner.scanRecords(header, recordsOffset, (int) knownCount);
+      reason = kind == RunKind.ORDERS ? scanner.findRefusalReason(header, getHorizonNs()) : null;
     } else {
-      RefusalReason reason =
+      reason =
           kind == RunKind.ORDERS
               ? RefusalReason.HALTED
               : RefusalReason.fromCode(header.refusalReason());
+    }
+    Run run;
+    if (reason == null) {
+      run = addAccepted(header, recordsOffset, (int) knownCount);
+    } else {
       if (queue.tryExtendRefusals(newCount, reason, runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
         return true;
       }
@@ -347,11 +354,8 @@ final class OrderMerger {
     DirectBuffer buffer = header.buffer();
     int gatewayId = header.gatewayId();
     int limit = recordsOffset + header.recordsLength();
-    int longestLength = OrderRecord.validateRun(header, recordsOffset);
-    int offset = recordsOffset;
-    for (int i = 0; i < knownCount; i++) {
-      offset += OrderRecord.getRecordLength(buffer, offset);
-    }
+    int longestLength = scanner.getMaxPayloadLength();
+    int offset = scanner.getFirstNewOffset();
     Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
     runs.addRecords(buffer, offset, limit - offset);
     run.maxPayloadLength = longestLength;

@@ -306,7 +306,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
           var report = new ClockSummaryReportDecoder().wrapAndApplyHeader(buffer, offset, header);
           var summary = new UnsafeBuffer();
           report.wrapSummary(summary);
-          models.onSummary(ClockSummary.decode(summary, 0, summary.capacity()));
+          current.onClockSummary(link, ClockSummary.decode(summary, 0, summary.capacity()));
         }
         default -> throw new FormatException("unknown sequencer message " + header.templateId());
       }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,14 +32,14 @@ class FrameTimingTest {
 
   @Test
   void flagsBackdatingWithoutWatermarks() {
-    sendOrdersWithoutWatermark(1_500_000);
+    sendOrdersWithoutWatermark(1_500_000, 0);
 
     assertEquals(List.of(ClockStatus.BACKDATING), getFlaggedStatuses());
   }
 
   @Test
   void doesNotFlagFreshOrdersWithoutWatermarks() {
-    sendOrdersWithoutWatermark(0);
+    sendOrdersWithoutWatermark(0, 0);
 
     assertEquals(List.of(), getFlaggedStatuses());
     assertEquals(0, fixture.workers[0].getStatus().flooredRunCount());
@@ -46,12 +47,38 @@ class FrameTimingTest {
 
   @Test
   void raisesInvertedStampWithoutWatermarks() {
-    sendOrdersWithoutWatermark(0);
+    sendOrdersWithoutWatermark(0, 0);
     ByteBuffer frame = createFrameWithoutWatermark(0, 0);
     gateway.sendMessage(frame.putInt(SECOND_EMPTY_ORDER_OFFSET, -1_000_000));
     fixture.runMilliseconds(150);
 
     assertEquals(1, fixture.workers[0].getStatus().flooredRunCount());
+  }
+
+  @Test
+  void doesNotFlagBacklogOfFullFrames() {
+    sendOrdersWithoutWatermark(1_500_000, IntStream.generate(() -> 1000).limit(15).toArray());
+
+    assertEquals(List.of(), getFlaggedStatuses());
+    assertEquals(0, fixture.workers[0].getStatus().flooredRunCount());
+  }
+
+  @Test
+  void raisesOrderBelowPreviousFrameWithoutWatermarks() {
+    sendOrdersWithoutWatermark(0, 0);
+    long previousStampNs = fixture.marketClock.getTimeNs();
+    gateway.sendMessage(createFrameWithoutWatermark(0));
+    ByteBuffer frame = createFrameWithoutWatermark(0);
+    gateway.sendMessage(frame.putLong(BASE_TIME_OFFSET, previousStampNs - MILLISECOND_NS));
+    fixture.runMilliseconds(150);
+
+    long[] timesNs =
+        fixture.leader.readFeed().stream()
+            .filter(order -> order.gatewayId() == 1)
+            .mapToLong(order -> order.correctedTimeNs() - previousStampNs)
+            .toArray();
+    assertEquals(402, timesNs.length);
+    assertEquals(0, (double) timesNs[400], 60_000);
   }
 
   @Test
@@ -66,10 +93,10 @@ class FrameTimingTest {
         1L, fixture.workers[0].getStatus().refusedCounts().get(RefusalReason.CLOCK_OUT_OF_RANGE));
   }
 
-  /** Sends one order each millisecond for 400 ms, stamped {@code shiftNs} before its probe. */
-  private void sendOrdersWithoutWatermark(long shiftNs) {
+  /** Sends one frame each millisecond for 400 ms, stamped {@code shiftNs} before its probe. */
+  private void sendOrdersWithoutWatermark(long shiftNs, int... payloadLengths) {
     for (int index = 0; index < 400; index++) {
-      ByteBuffer frame = createFrameWithoutWatermark(0);
+      ByteBuffer frame = createFrameWithoutWatermark(payloadLengths);
       gateway.sendMessage(
           frame.putLong(BASE_TIME_OFFSET, frame.getLong(BASE_TIME_OFFSET) - shiftNs));
       fixture.runMilliseconds(1);

@@ -105,6 +105,27 @@ class HandoverTest {
   }
 
   @Test
+  void doesNotClampOrdersThatWereLateBeforeHandover() {
+    startTrading(fixture, 4);
+    SimulatedGateway late = fixture.gateways.getFirst();
+    late.network.setPaused(true);
+    fixture.runMilliseconds(30);
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(1);
+    late.network.setPaused(false);
+    fixture.runMilliseconds(100);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), late.getRefusalReasons());
+    List<Long> timesNs =
+        fixture.leader.readFeed().stream()
+            .filter(order -> order.gatewayId() == 0)
+            .map(Committed::correctedTimeNs)
+            .toList();
+    assertEquals(timesNs.size(), Set.copyOf(timesNs).size(), "clamped orders share one time");
+  }
+
+  @Test
   void sequencesResentOrdersInTimeOrderWithBoundThatCoversTheirAge() {
     startTrading(fixture, 2);
     long pauseTimeNs = fixture.marketClock.getTimeNs();

@@ -35,6 +35,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   final SimulatedNetwork network;
   final EmbeddedGatewayClient client;
   long clockErrorNs;
+  long maxJitterNs;
   long reportedBoundNs = 50_000;
   int payloadLength = 32;
   long firstGatewaySequence;
@@ -116,7 +117,9 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
 
   @Override
   public long getTimeNs() {
-    return fixture.marketClock.getTimeNs() + clockErrorNs;
+    long jitterNs =
+        maxJitterNs == 0 ? 0 : fixture.simulation.getRandom().nextLong(-maxJitterNs, maxJitterNs);
+    return fixture.marketClock.getTimeNs() + clockErrorNs + jitterNs;
   }
 
   @Override

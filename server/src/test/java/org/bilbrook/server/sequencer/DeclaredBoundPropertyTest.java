@@ -1,6 +1,7 @@
 package org.bilbrook.server.sequencer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
@@ -8,6 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.PathEvidence;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.server.sequencer.ScriptedSource.OrderId;
 import org.bilbrook.server.sequencer.SequencerFixture.FeedRecord;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,5 +70,46 @@ class DeclaredBoundPropertyTest {
           new ScriptedSource.Outcome(index + 1, order.declaredBoundNs(), null),
           fixture.sources.get(gatewayId % 2).outcomes.get(order.id()));
     }
+  }
+
+  /** Bounds and lateness around their limits, under models with the largest penalties. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void extremeOrderIsRefusedOrWithinDeclaredBound(long seed) {
+    var fixture = new SequencerFixture(seed, 1);
+    var random = new Random(seed);
+    ScriptedSource source = fixture.sources.getFirst();
+    fixture.logOn(source, 0);
+    Map<OrderId, Long> trueTimesNs = new HashMap<>();
+    for (int step = 0; step < 20; step++) {
+      source.reportClockSummary(drawExtremeSummary(random));
+      source.closeThrough(fixture.getTimeNs());
+      fixture.runMilliseconds(25);
+      int boundNs = drawAroundLimit(random, BoundLimits.MAX_INGRESS_BOUND_NS);
+      long timeNs = fixture.getTimeNs() - drawAroundLimit(random, BoundLimits.MAX_LATENESS_NS);
+      trueTimesNs.put(source.addOrders(0, timeNs, boundNs, 1, 8), timeNs - boundNs);
+      source.closeThrough(fixture.getTimeNs());
+      // Times are handed out in sequence, which these true times do not follow.
+      while (source.outcomes.size() <= step) {
+        fixture.closeAllSlots();
+      }
+    }
+
+    assertFalse(fixture.readFeed().isEmpty());
+    for (FeedRecord order : fixture.readFeed()) {
+      long errorNs = Math.abs(order.correctedTimeNs() - trueTimesNs.get(order.id()));
+      assertTrue(errorNs <= order.declaredBoundNs(), order + " has error " + errorNs);
+    }
+  }
+
+  private static int drawAroundLimit(Random random, int limitNs) {
+    return random.nextInt(4) == 0 ? random.nextInt(Integer.MAX_VALUE) : limitNs;
+  }
+
+  private static ClockSummary drawExtremeSummary(Random random) {
+    int[] knotsNs = random.ints().distinct().limit(ClockSummary.KNOT_COUNT).sorted().toArray();
+    ClockStatus status = random.nextBoolean() ? ClockStatus.BACKDATING : ClockStatus.HEALTHY;
+    int excessNs = status == ClockStatus.BACKDATING ? Integer.MAX_VALUE : 0;
+    return new ClockSummary(0, status, knotsNs, Integer.MAX_VALUE, 1, excessNs, PathEvidence.NONE);
   }
 }

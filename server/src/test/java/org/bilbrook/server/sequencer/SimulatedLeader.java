@@ -4,8 +4,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.Model;
 import org.bilbrook.server.release.ImmediateDistributor;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Security;
@@ -15,7 +17,8 @@ import org.bilbrook.transport.Simulation;
 /** A real sequencer on an in-memory log, without relays, for the tests of other packages. */
 public final class SimulatedLeader {
   /** A committed record whose payload starts with a 64-bit {@code tag}. */
-  public record Committed(int gatewayId, long tag, long correctedTimeNs, int declaredBoundNs) {}
+  public record Committed(
+      int gatewayId, long tag, long correctedTimeNs, int declaredBoundNs, int penaltyNs) {}
 
   private final InMemoryLog log = new InMemoryLog();
   private final Simulation simulation;
@@ -67,8 +70,13 @@ public final class SimulatedLeader {
   /** Returns the total order; the record with sequence number n is at index n - 1. */
   public List<Committed> readFeed() {
     List<Committed> feed = new ArrayList<>();
+    Model model = PreparedModel.createInitial().getModel();
     for (byte[] bytes : log.committed) {
       BatchView batch = new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length).getBatch();
+      if (batch.getRecordCount() > 0 && batch.hasModel()) {
+        byte[] encoded = batch.copyModelBytes();
+        model = Model.decode(new UnsafeBuffer(encoded), 0, encoded.length);
+      }
       int offset = batch.getFirstPayloadOffset();
       for (int index = 0; index < batch.getRecordCount(); index++) {
         int length = batch.getPayloadLength(index);
@@ -77,7 +85,8 @@ public final class SimulatedLeader {
                 batch.getGatewayId(index),
                 length < Long.BYTES ? -1 : batch.getBuffer().getLong(offset),
                 batch.getCorrectedTimeNs(index),
-                batch.getDeclaredBoundNs(index)));
+                batch.getDeclaredBoundNs(index),
+                model.getEntry(batch.getGatewayId(index)).getPenaltyNs()));
         offset += length;
       }
     }

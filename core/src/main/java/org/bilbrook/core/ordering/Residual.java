@@ -1,0 +1,52 @@
+package org.bilbrook.core.ordering;
+
+import java.util.Arrays;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.protocol.Model;
+
+/** The distribution of a gateway's handed time minus true time, before any shape offset. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
+  static Residual deriveFrom(ClockSummary summary, Model model) {
+    // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
+    int[] quantilesNs =
+        summary.status().isBeyondWindow()
+            ? getQuantiles(model.getDefaultEntry())
+            : ResidualQuantiles.computeQuantiles(
+                summary.jitterKnotsNs(), summary.ordersPerSecond(), summary.offsetDeviationNs());
+    return new Residual(summary, quantilesNs, new Shape(quantilesNs));
+  }
+
+  /** Returns the quantiles of an entry's residual before its shape offset is subtracted. */
+  static int[] getQuantiles(GatewayModel entry) {
+    return shiftKnots(entry.copyKnotsNs(), entry.getShapeOffsetNs());
+  }
+
+  static int[] shiftKnots(int[] knotsNs, int shiftNs) {
+    return Arrays.stream(knotsNs).map(knotNs -> knotNs + shiftNs).toArray();
+  }
+
+  boolean isDegraded() {
+    return summary.status().isDegraded();
+  }
+
+  int getFlags() {
+    return (summary.status().isFlagged() ? GatewayModel.FLAG_DEGRADED : 0)
+        | (summary.status() == ClockStatus.BACKDATING ? GatewayModel.FLAG_BACKDATING : 0);
+  }
+
+  /** Returns a positive, finite rate whatever the summary holds. */
+  double getRate() {
+    double rate = summary.ordersPerSecond();
+    return Double.isFinite(rate) ? Math.max(1, rate) : 1;
+  }
+
+  int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
+    long penaltyNs =
+        (long) racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
+            + Math.max(0, summary.backdatingExcessNs());
+    return (int) Math.min(BoundLimits.MAX_PENALTY_NS, penaltyNs);
+  }
+}
