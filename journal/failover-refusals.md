@@ -8,13 +8,14 @@ to 74,000 in six. The simulation refused none, because its hosts never stall and
 
 ## Causes
 
-Timestamps on each step of a handover at the peak rate, and the ingresses' logs, showed four.
+Timestamps on each step of a handover at the peak rate, and the ingresses' logs, showed five.
 
 | Cause | Evidence | Change | Refused in its simulated test: before, after |
 |---|---|---|---|
 | The eviction raced the gateways' logons | A killed process's sockets were still open after 166 ms, so the gateways left on silence. Their logons arrived 145 to 166 ms into the stall, and the eviction was due at 200 | The eviction waits while gateways are leaving, and its timeout is 250 ms | 971, 0 |
 | A long backlog needs more than 50 ms to resend | One busy gateway took 51 ms for 21,892 orders. The refused counts were about the backlogs of the busiest gateways | After a failure the limit grows by the backlog's age, up to 100 ms | 515, 0 |
 | A gateway can know of a failure before the leader | Found by reading: a new leader has no evidence about any source, so a zone's failure allowed no handover | The logon waits until the previous source has closed later slots or failed | Zone: 1,946, 0. Reset connections: 4, 0 |
+| Load was shed before the outage was recognized | With the other four changes, a leader's pause still refused 39,448 and 121,221 orders in two of three runs, nearly all as overload. The backlog was over 50 ms old before the pause, so it passed 250 ms before the 200 ms that define an outage | The admitted share does not fall during a gap in progress | 116, 0 |
 | The catch-up delays the gateways | Their frames were 5 to 28 ms late in the seconds after a failover, while they read its outcomes | Lateness is judged 50 ms later, falling to 0 in 3 s | Some, 0 |
 
 The first guess was that the leader's pause overlapped the return of gateways to a restarted ingress. That

@@ -17,6 +17,9 @@ import java.util.List;
 final class LoadShedder {
   private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
 
+  /** A longer gap in progress may be the start of an outage, so it does not lower the share. */
+  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(30);
+
   /** A leader so overloaded that it looks like a series of outages must still get relief. */
   private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
 
@@ -34,6 +37,7 @@ final class LoadShedder {
   private final CatchUpTracker catchUp;
   private final long maxRetainedBytes;
   private long byteLimit = Long.MAX_VALUE;
+  private double delayShare = 1;
   private double resolvedBytesPerNs;
   private long rateResolvedLength;
   private long rateTimeNs;
@@ -114,17 +118,23 @@ final class LoadShedder {
 
   private double computeAdmittedShare(long nowNs) {
     long ageNs = fragments.getBacklogAgeNs(nowNs);
-    double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+    long stallNs = Math.min(ageNs, catchUp.getTimeSinceProgressNs(nowNs));
+    if (stallNs < MIN_STALL_NS || catchUp.isCatchingUp(nowNs)) {
+      delayShare = computeDelayShare(ageNs, nowNs);
+    }
+    return Math.min(delayShare, 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes);
+  }
+
+  private double computeDelayShare(long ageNs, long nowNs) {
     long permittedAgeNs = catchUp.isCatchingUp(nowNs) ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
     double delayNs = estimateDelayNs(ageNs);
     if (Math.max((double) ageNs, delayNs) <= permittedAgeNs
         || catchUp.getTimeSinceProgressNs(nowNs) > CATCH_UP_AGE_NS / 2) {
-      return memoryShare;
+      return 1;
     }
     // The age responds late and overshoots, so its share falls slowly and light senders pass.
     double ageShare = Math.pow((double) permittedAgeNs / ageNs, 3);
     // The estimate responds at once, before a surge has queued many times the permitted age.
-    double delayShare = Math.pow(permittedAgeNs / Math.max(1, delayNs), 6);
-    return Math.min(memoryShare, Math.min(ageShare, delayShare));
+    return Math.min(ageShare, Math.pow(permittedAgeNs / Math.max(1, delayNs), 6));
   }
 }

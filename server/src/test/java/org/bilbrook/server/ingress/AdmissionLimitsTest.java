@@ -103,6 +103,23 @@ class AdmissionLimitsTest {
   }
 
   @Test
+  void shedsNothingWhenLeaderFailsBehindBacklog() {
+    fixture.startTrading(2, 2000);
+    for (int delayMs = 10; delayMs <= 130; delayMs += 10) {
+      fixture.simulation.setDelay("ingress0", "replica0", delayMs * MILLISECOND_NS, 0);
+      fixture.runMilliseconds(20);
+    }
+    fixture.runMilliseconds(500);
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(250);
+    fixture.startNextLeader();
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
   void boundsDelayAtTwiceTheSustainableLoad() {
     OrderEntryFixture overloaded = startWithSlowLeaderPath();
     SimulatedGateway heavy = overloaded.gateways.get(0);
