@@ -1,6 +1,7 @@
 package org.bilbrook.bench.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,6 +62,7 @@ final class GatewayAudit implements GatewayRecorder {
   private final Counts warmUp = new Counts();
   private final long[] acknowledgedBySecond;
   private final long[] refusedBySecond;
+  private final long[] refusedByFault;
   private long notSubmittedCount;
   private long lastEventTimeNs;
 
@@ -74,6 +76,7 @@ final class GatewayAudit implements GatewayRecorder {
     outages = new OutageTracker(facts);
     acknowledgedBySecond = new long[periods.getSecondCount()];
     refusedBySecond = new long[periods.getSecondCount()];
+    refusedByFault = new long[facts.faults().size()];
     gateways = new Gateway[facts.gateways().size()];
     for (int i = 0; i < gateways.length; i++) {
       gateways[i] = new Gateway(i);
@@ -140,6 +143,9 @@ final class GatewayAudit implements GatewayRecorder {
       Counts counts = getCounts(trueTimeNs);
       counts.refused++;
       counts.addRefusals(reason, 1);
+      for (int i = 0; i < refusedByFault.length; i++) {
+        refusedByFault[i] += facts.faults().get(i).overlapsWindow(trueTimeNs, nowNs) ? 1 : 0;
+      }
       if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
         gateway.refusalCount++;
       }
@@ -185,6 +191,7 @@ final class GatewayAudit implements GatewayRecorder {
       acknowledgedBySecond[i] += other.acknowledgedBySecond[i];
       refusedBySecond[i] += other.refusedBySecond[i];
     }
+    Arrays.setAll(refusedByFault, i -> refusedByFault[i] + other.refusedByFault[i]);
     notSubmittedCount += other.notSubmittedCount;
     lastEventTimeNs = Math.max(lastEventTimeNs, other.lastEventTimeNs);
   }
@@ -230,6 +237,10 @@ final class GatewayAudit implements GatewayRecorder {
 
   long getRefusedCount(int secondIndex) {
     return refusedBySecond[secondIndex];
+  }
+
+  long getRefusedCountInWindow(int faultIndex) {
+    return refusedByFault[faultIndex];
   }
 
   @Nullable Double getOfferedShare() {

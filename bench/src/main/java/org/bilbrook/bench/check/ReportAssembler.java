@@ -140,7 +140,8 @@ record ReportAssembler(
               fault.description(),
               periods.toSeconds(fault.startNs()),
               periods.toSeconds(Math.min(fault.endNs(), facts.measurementEndNs())),
-              Ratios.toMillis(gateways.getOutages().getMaxOutageNs(faults.size()))));
+              Ratios.toMillis(gateways.getOutages().getMaxOutageNs(faults.size())),
+              gateways.getRefusedCountInWindow(faults.size())));
     }
     return faults;
   }

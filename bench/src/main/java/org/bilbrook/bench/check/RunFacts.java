@@ -77,6 +77,10 @@ public record RunFacts(
     boolean hasWindow() {
       return windowEndNs > startNs;
     }
+
+    boolean overlapsWindow(long fromNs, long toNs) {
+      return toNs >= startNs && fromNs < windowEndNs && hasWindow();
+    }
   }
 
   /** Returns these facts with {@code newFaults} in place of the scheduled faults. */

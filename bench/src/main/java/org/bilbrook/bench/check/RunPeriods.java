@@ -23,8 +23,7 @@ final class RunPeriods {
   /** An order or batch that is in flight when a fault begins belongs to that fault's window. */
   boolean overlapsFaultWindow(long fromNs, long toNs) {
     for (int index = 0; index < faults.size(); index++) {
-      RunFacts.Fault fault = faults.get(index);
-      if (toNs >= fault.startNs() && fromNs < fault.windowEndNs() && fault.hasWindow()) {
+      if (faults.get(index).overlapsWindow(fromNs, toNs)) {
         return true;
       }
     }

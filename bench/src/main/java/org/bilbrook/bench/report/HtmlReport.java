@@ -130,7 +130,8 @@ public final class HtmlReport {
       return;
     }
     html.append("<h2>Injected faults</h2><table>");
-    renderRow("th", "Mark", "Fault", "From", "Until", "Longest wait for an outcome");
+    renderRow(
+        "th", "Mark", "Fault", "From", "Until", "Longest wait for an outcome", "Orders refused");
     for (int i = 0; i < details.faults().size(); i++) {
       Report.Fault fault = details.faults().get(i);
       renderRow(
@@ -139,7 +140,8 @@ public final class HtmlReport {
           fault.description(),
           formatNumber(fault.startSeconds(), 1) + " s",
           formatNumber(fault.endSeconds(), 1) + " s",
-          formatMillis(fault.outageMs()));
+          formatMillis(fault.outageMs()),
+          formatCount(fault.refused()));
     }
     html.append("</table>\n");
   }

@@ -123,9 +123,16 @@ public record Report(
       List<ClockError> clockErrors,
       List<ClockTrace> clockTraces) {}
 
-  /** One injected fault, with the longest outage that overlaps it. */
+  /**
+   * One injected fault, with the longest outage that overlaps it and the orders refused in its
+   * window.
+   */
   public record Fault(
-      String description, double startSeconds, double endSeconds, @Nullable Double outageMs) {}
+      String description,
+      double startSeconds,
+      double endSeconds,
+      @Nullable Double outageMs,
+      long refused) {}
 
   /** One undeclared clock error above 150 microseconds. */
   public record Detection(

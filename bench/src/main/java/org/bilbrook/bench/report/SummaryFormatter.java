@@ -120,7 +120,8 @@ final class SummaryFormatter {
       appendLine(
           "",
           fault.description() + " at " + formatNumber(fault.startSeconds(), 1) + " s",
-          "outage " + formatMillis(fault.outageMs()));
+          "outage " + formatMillis(fault.outageMs()),
+          formatCount(fault.refused()) + " refused");
     }
     if (report.details().participantsBehind() > 0) {
       appendLine(

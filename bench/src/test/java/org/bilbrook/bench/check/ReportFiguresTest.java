@@ -64,6 +64,7 @@ class ReportFiguresTest {
     history.submitOrder(1, 9 * SECOND).outcome = Outcome.REFUSED;
     report = history.checkHistory();
 
+    assertEquals(1, report.details().faults().getFirst().refused());
     assertEquals(1.0 / 61, report.healthyRefusalShare(), 1e-12);
     assertEquals(1.0 / 21, report.maxGatewayRefusalShare(), 1e-12);
     assertEquals(1e12, report.latencyUs().max());
