@@ -6,6 +6,7 @@ import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.sbe.admin.CommandRequestDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.protocol.sbe.delivery.ReleaseEntryDecoder;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.gateway.FrameDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.log.StatusRequestDecoder;
@@ -25,6 +26,11 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
 
   public static final MessageSchema GATEWAY =
       createWireSchema("gateway message", FrameDecoder.SCHEMA_ID, FrameDecoder.SCHEMA_VERSION);
+
+  /** Relays still serve the clients of version 1. */
+  public static final MessageSchema FEED =
+      new MessageSchema("feed message", KeyDecoder.SCHEMA_ID, 1, KeyDecoder.SCHEMA_VERSION);
+
   public static final MessageSchema SEQUENCER =
       createWireSchema(
           "sequencer message", FragmentDecoder.SCHEMA_ID, FragmentDecoder.SCHEMA_VERSION);
@@ -62,15 +68,11 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
       throw new FormatException(
           name + " length " + length + " is below the header length " + HEADER_LENGTH);
     }
-    int schemaId = readUint16(buffer, offset + MessageHeaderDecoder.schemaIdEncodingOffset());
+    int schemaId = readSchemaId(buffer, offset);
     if (schemaId != id) {
       throw new FormatException(name + " schemaId is " + schemaId + ", expected " + id);
     }
-    FormatException.checkVersion(
-        name,
-        readUint16(buffer, offset + MessageHeaderDecoder.versionEncodingOffset()),
-        oldestVersion,
-        version);
+    FormatException.checkVersion(name, readVersion(buffer, offset), oldestVersion, version);
     int blockLength = readBlockLength(buffer, offset);
     if (length < HEADER_LENGTH + blockLength) {
       throw new FormatException(
@@ -79,12 +81,29 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
     return readUint16(buffer, offset + MessageHeaderDecoder.templateIdEncodingOffset());
   }
 
+  /** Returns whether the message is of this schema, in a version that this release cannot read. */
+  public boolean hasUnsupportedVersion(DirectBuffer buffer, int offset, int length) {
+    if (length < HEADER_LENGTH || readSchemaId(buffer, offset) != id) {
+      return false;
+    }
+    int actualVersion = readVersion(buffer, offset);
+    return actualVersion < oldestVersion || actualVersion > version;
+  }
+
   static int readBlockLength(DirectBuffer buffer, int offset) {
     return readUint16(buffer, offset + MessageHeaderDecoder.blockLengthEncodingOffset());
   }
 
   static int readUint16(DirectBuffer buffer, int offset) {
     return Short.toUnsignedInt(buffer.getShort(offset, LITTLE_ENDIAN));
+  }
+
+  private static int readSchemaId(DirectBuffer buffer, int offset) {
+    return readUint16(buffer, offset + MessageHeaderDecoder.schemaIdEncodingOffset());
+  }
+
+  private static int readVersion(DirectBuffer buffer, int offset) {
+    return readUint16(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
   }
 
   /** Both ends of a connection must have the same version. */

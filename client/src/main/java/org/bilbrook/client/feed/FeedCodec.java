@@ -8,6 +8,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
@@ -36,18 +37,12 @@ public final class FeedCodec {
   /** The version without ciphertext digests, in which relays still serve older clients. */
   public static final int FIRST_VERSION = 1;
 
+  private static final int DIGEST_VERSION = 2;
+
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final UnsafeBuffer message = new UnsafeBuffer();
   private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
-
-  /** Returns whether the message has a header of this schema with an unsupported version. */
-  public boolean hasOtherVersion(DirectBuffer buffer, int offset, int length) {
-    return length >= HEADER_LENGTH
-        && headerDecoder.wrap(buffer, offset).schemaId() == MessageHeaderDecoder.SCHEMA_ID
-        && getVersion() != FIRST_VERSION
-        && getVersion() != MessageHeaderDecoder.SCHEMA_VERSION;
-  }
 
   /**
    * Checks the header of a received message, and returns its template identifier.
@@ -55,24 +50,10 @@ public final class FeedCodec {
    * @throws FormatException if the message is truncated or of another schema or version
    */
   public int readHeader(DirectBuffer buffer, int offset, int length) {
-    if (length < HEADER_LENGTH) {
-      throw new FormatException("message length " + length + " is shorter than its header");
-    }
+    int templateId = MessageSchema.FEED.readTemplateId(buffer, offset, length);
     message.wrap(buffer, offset, length);
     headerDecoder.wrap(message, 0);
-    if (headerDecoder.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
-      throw new FormatException("schemaId " + headerDecoder.schemaId() + " is not the feed's");
-    }
-    if (getVersion() != FIRST_VERSION) {
-      FormatException.checkVersion(
-          "feed message", getVersion(), MessageHeaderDecoder.SCHEMA_VERSION);
-    }
-    if (length < getBodyOffset()) {
-      throw new FormatException(
-          "message length %d cannot hold blockLength %d"
-              .formatted(length, headerDecoder.blockLength()));
-    }
-    return headerDecoder.templateId();
+    return templateId;
   }
 
   /** Returns the version of the last message read. */
@@ -149,7 +130,7 @@ public final class FeedCodec {
   public static int getMessageVersion(int templateId) {
     return switch (templateId) {
       case LogonEncoder.TEMPLATE_ID, KeyEncoder.TEMPLATE_ID, TreeKeyEncoder.TEMPLATE_ID ->
-          KeyEncoder.SCHEMA_VERSION;
+          DIGEST_VERSION;
       default -> FIRST_VERSION;
     };
   }

@@ -8,6 +8,7 @@ import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.client.feed.CiphertextChannel;
 import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.client.feed.ReplayClient;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.feed.FeedFlagsDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
@@ -170,7 +171,7 @@ final class RelaySession implements ConnectionHandler, CiphertextChannel.Receive
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     lastMessageTimeNs = receiveTimeNs;
     isTimeoutSuspected = false;
-    if (codec.hasOtherVersion(buffer, offset, length)) {
+    if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
       observer.onRejected(Status.UNSUPPORTED_VERSION, "the relay uses another protocol version");
       return;
     }

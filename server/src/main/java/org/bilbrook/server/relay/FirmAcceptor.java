@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.admin.Firm;
@@ -91,7 +92,7 @@ final class FirmAcceptor {
 
   private void onFirstMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (codec.hasOtherVersion(buffer, offset, length)) {
+    if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
       rejectConnection(
           connection,
           Status.UNSUPPORTED_VERSION,
