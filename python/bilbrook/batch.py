@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from bilbrook.wire import ServiceError
+from bilbrook.wire import ServiceError, unpack_checked
 
 _FORMAT_VERSION = 1
 _HEADER = struct.Struct("<iiiiqqqqq")
@@ -51,12 +51,19 @@ class Ciphertext:
 
 
 def decode_batch(encoded: bytes) -> Batch:
-    version, order_count, result_count, model_length, *fields = _HEADER.unpack_from(encoded)
+    version, order_count, result_count, model_length, *fields = unpack_checked(
+        _HEADER.format, encoded
+    )
     if version != _FORMAT_VERSION:
         raise ServiceError(f"a batch has format version {version}, expected {_FORMAT_VERSION}")
     batch_number, first_sequence, model_version, base_time_ns, _tie_seed = fields
     records_offset = _HEADER.size + model_length
     offset = records_offset + (order_count + result_count) * _RECORD.size
+    if min(order_count, result_count, model_length) < 0 or offset > len(encoded):
+        raise ServiceError(
+            f"a batch of {len(encoded)} bytes cannot hold order_count {order_count},"
+            f" result_count {result_count} and model_length {model_length}"
+        )
     records = []
     for index, (gateway_id, length, time_offset_ns, bound_ns) in enumerate(
         _RECORD.iter_unpack(encoded[records_offset:offset])
@@ -72,5 +79,7 @@ def decode_batch(encoded: bytes) -> Batch:
             )
         )
         offset += length
+    if offset > len(encoded):
+        raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
     model = encoded[_HEADER.size : records_offset]
     return Batch(batch_number, model_version, model, tuple(records))

@@ -6,11 +6,13 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NamedTuple
 
-from bilbrook.wire import PROBE_FORMAT, encode_message, encode_text
+from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_text, unpack_checked
 
 SCHEMA_ID = 2
-LOGON, FRAME, LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT = 1, 2, 10, 11, 12, 13
+LOGON, FRAME, STANDBY = 1, 2, 3
+LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
 LAST_FATAL_DISCONNECT_CODE = 4
+EVICTED_DISCONNECT_CODE = 8
 MAX_PAYLOAD_LENGTH = 1024
 
 _FRAME = struct.Struct(f"<qqq{PROBE_FORMAT}HH")
@@ -26,6 +28,9 @@ class RefusalReason(IntEnum):
     RATE_LIMITED = 3
     OVERLOADED = 4
     HALTED = 5
+
+
+_MAX_REFUSAL_REASON = max(RefusalReason)
 
 
 @dataclass(frozen=True)
@@ -67,6 +72,13 @@ def encode_logon(
     return encode_message(SCHEMA_ID, LOGON, block, encode_text(firm) + encode_text(token))
 
 
+def encode_standby(
+    firm: str, token: str, gateway_id: int, *, is_publisher: bool, is_preferred: bool
+) -> bytes:
+    block = struct.pack("<H??", gateway_id, is_publisher, is_preferred)
+    return encode_message(SCHEMA_ID, STANDBY, block, encode_text(firm) + encode_text(token))
+
+
 def encode_frames(
     first_sequence: int,
     confirmed_sequence: int,
@@ -102,11 +114,17 @@ def encode_frames(
 def decode_outcomes(blocks: bytes) -> Iterator[Outcome]:
     offset = 0
     while offset < len(blocks):
-        _, reason, count, first, _, base, bound_ns = _OUTCOME_BLOCK.unpack_from(blocks, offset)
+        _, reason, count, first, _, base, bound_ns = unpack_checked(
+            _OUTCOME_BLOCK.format, blocks, offset
+        )
         offset += _OUTCOME_BLOCK.size
+        if count <= 0 or first <= 0 or reason > _MAX_REFUSAL_REASON:
+            raise ServiceError(
+                f"an outcome block has count {count}, first order {first}, reason {reason}"
+            )
         if reason:
             yield from (Refusal(first + i, RefusalReason(reason)) for i in range(count))
         else:
-            for i, index in enumerate(struct.unpack_from(f"<{count}H", blocks, offset)):
+            for i, index in enumerate(unpack_checked(f"<{count}H", blocks, offset)):
                 yield Acknowledgement(first + i, base + index, bound_ns)
             offset += 2 * count

@@ -25,6 +25,14 @@ class ServiceError(Exception):
     """A failure that a retry cannot cure, such as revoked credentials."""
 
 
+def unpack_checked(field_format: str, data: bytes, offset: int = 0) -> tuple[Any, ...]:
+    """Like `struct.unpack_from`, but raises ServiceError if the fields do not fit."""
+    try:
+        return struct.unpack_from(field_format, data, offset)
+    except struct.error as error:
+        raise ServiceError(f"the service sent a malformed message: {error}") from error
+
+
 @dataclass(frozen=True)
 class Message:
     """A message without its header: the fixed fields, and the variable data after them."""
@@ -35,10 +43,10 @@ class Message:
     receive_time_ns: int
 
     def unpack_fields(self, field_format: str) -> tuple[Any, ...]:
-        return struct.unpack_from("<" + field_format, self.block)
+        return unpack_checked("<" + field_format, self.block)
 
     def decode_text(self) -> str:
-        (length,) = _TEXT_LENGTH.unpack_from(self.data)
+        (length,) = unpack_checked(_TEXT_LENGTH.format, self.data)
         return self.data[_TEXT_LENGTH.size : _TEXT_LENGTH.size + length].decode(errors="replace")
 
 
@@ -57,7 +65,7 @@ def encode_message(
 
 def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VERSION) -> Message:
     """Splits a message that has no length prefix."""
-    block_length, template_id, actual_schema_id, version = _HEADER.unpack_from(message)
+    block_length, template_id, actual_schema_id, version = unpack_checked(_HEADER.format, message)
     if actual_schema_id != schema_id or not 1 <= version <= max_version:
         raise ServiceError(
             f"a message has schema {actual_schema_id} version {version},"

@@ -126,6 +126,22 @@ def test_reports_wrong_token_and_position_beyond_end(cluster: Cluster) -> None:
     run_test(check())
 
 
+def test_ingress_accepts_standby_connection_and_logon_on_it(cluster: Cluster) -> None:
+    async def check() -> None:
+        async with Gateway(cluster.credentials) as gateway:
+            await submit_until_acknowledged(gateway, b"before")
+            connector = gateway._connector
+            while not ((standby := connector._standby) and standby.standby_since_s):
+                await asyncio.sleep(0.01)
+
+            connector._active.connection.close()
+
+            await submit_until_acknowledged(gateway, b"after")
+            assert standby.is_logon_sent
+
+    run_test(check())
+
+
 def test_feed_holds_exactly_the_acknowledged_orders_across_node_failures(cluster: Cluster) -> None:
     credentials = cluster.credentials
 

@@ -31,6 +31,12 @@ def test_encodes_logons() -> None:
     assert relay_session.encode_logon("acme", "t0") == read_vector("feed", "Logon")
 
 
+def test_encodes_standby() -> None:
+    standby = messages.encode_standby("acme", "t0", 7, is_publisher=False, is_preferred=True)
+
+    assert standby == read_vector("gateway", "Standby")
+
+
 def test_encodes_frame() -> None:
     probe = (1100, 50, 900, 20, -1, 0)
 

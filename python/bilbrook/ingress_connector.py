@@ -1,0 +1,211 @@
+"""Keeps a gateway logged on, with a standby connection so that a failover needs no handshake."""
+
+import asyncio
+import random
+import ssl
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from bilbrook import gateway_messages as messages
+from bilbrook.credentials import Endpoint
+from bilbrook.wire import CONNECTION_ERRORS, Connection, Message, Prober, ServiceError
+
+_PREFERRED_INDEX = 0
+_RETRY_DELAY_S = 0.1
+_FIRST_REPLY_TIMEOUT_S = 2.0
+# A standby handshake starts after a delay in this range, so that it delays no logon.
+_STANDBY_DELAY_RANGE_S = (0.3, 0.9)
+# Away from its preferred worker, a gateway tries that one as its standby this often.
+_PREFERRED_RETRY_INTERVAL_S = 5.0
+
+
+class IngressLink:
+    """The state of one connection to an ingress worker, from before it is opened."""
+
+    connection: Connection
+    task: asyncio.Task[None]
+
+    def __init__(self, endpoint_index: int, reported_bound_ns: int | None) -> None:
+        self.endpoint_index = endpoint_index
+        self.prober = Prober(reported_bound_ns)
+        self.silence_timeout_s = _FIRST_REPLY_TIMEOUT_S
+        self.frame_interval_s = 0.001
+        self.clock_status = 0
+        self.standby_since_s: float | None = None
+        self.is_connected = False
+        self.is_logon_sent = False
+        self.is_logged_on = False
+        self.is_evicted = False
+
+
+class SessionCallbacks(NamedTuple):
+    """The requests and events of the sessions. An exception from one ends the connector."""
+
+    encode_logon: Callable[[], bytes]
+    encode_standby: Callable[[bool], bytes]
+    start_session: Callable[[IngressLink, Message], None]
+    end_session: Callable[[], None]
+    process_outcomes: Callable[[Message], None]
+
+
+class IngressConnector:
+    """Follows "Moving to another ingress" in the gateway protocol, with one task for each link."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[Endpoint],
+        tls_context: ssl.SSLContext,
+        reported_bound_ns: int | None,
+        callbacks: SessionCallbacks,
+    ) -> None:
+        self._endpoints = endpoints
+        self._tls_context = tls_context
+        self._reported_bound_ns = reported_bound_ns
+        self._callbacks = callbacks
+        self._active: IngressLink | None = None
+        self._standby: IngressLink | None = None
+        self._is_move_requested = False
+        self.last_failure = "no endpoint has answered"
+
+    async def run_links(self) -> None:
+        """Runs until it is cancelled, or raises the error that a retry cannot cure."""
+        self._fatal_error = asyncio.get_running_loop().create_future()
+        self._active = self._start_link(_PREFERRED_INDEX, 0)
+        try:
+            await self._fatal_error
+        finally:
+            self._callbacks.end_session()
+            tasks = [link.task for link in (self._active, self._standby) if link]
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def _start_link(self, endpoint_index: int, delay_s: float) -> IngressLink:
+        link = IngressLink(endpoint_index, self._reported_bound_ns)
+        link.task = asyncio.create_task(self._run_link(link, delay_s))
+        return link
+
+    async def _run_link(self, link: IngressLink, delay_s: float) -> None:
+        endpoint = self._endpoints[link.endpoint_index]
+        try:
+            await asyncio.sleep(delay_s)
+            link.connection = await Connection.open(
+                messages.SCHEMA_ID, endpoint.host, endpoint.port, (self._tls_context, endpoint.node)
+            )
+            link.is_connected = True
+            if link is self._active:
+                self._send_logon(link)
+            else:
+                is_preferred = link.endpoint_index == _PREFERRED_INDEX
+                link.connection.send(self._callbacks.encode_standby(is_preferred))
+            while True:
+                self._process_message(link, await link.connection.receive(link.silence_timeout_s))
+        except CONNECTION_ERRORS as error:
+            if link is self._active:
+                self.last_failure = f"{endpoint.node}: {error!r}"
+                self._replace_active(link)
+            elif link is self._standby:
+                self._restart_standby(link.endpoint_index + 1)
+        except Exception as error:
+            if not self._fatal_error.done():
+                self._fatal_error.set_exception(error)
+        finally:
+            if link.is_connected:
+                link.connection.close()
+
+    def _process_message(self, link: IngressLink, message: Message) -> None:
+        match message.template_id:
+            case messages.STATUS:
+                market_time_ns, interval_ns, _, timeout_ms, link.clock_status = (
+                    message.unpack_fields("qiiiB")
+                )
+                link.prober.record_timestamp(market_time_ns, message.receive_time_ns)
+                link.frame_interval_s, link.silence_timeout_s = interval_ns / 1e9, timeout_ms / 1e3
+            case messages.LOGON_ACCEPTED:
+                self._accept_logon(link, message)
+            case messages.OUTCOMES if link.is_logged_on:
+                self._callbacks.process_outcomes(message)
+            case messages.STANDBY_ACCEPTED if not link.is_logon_sent:
+                self._accept_standby(link)
+            case messages.MOVE:
+                self._start_move(link)
+            case messages.DISCONNECT:
+                (code,) = message.unpack_fields("B")
+                link.is_evicted = code == messages.EVICTED_DISCONNECT_CODE
+                is_fatal = link.is_logon_sent and code <= messages.LAST_FATAL_DISCONNECT_CODE
+                raise (ServiceError if is_fatal else ConnectionError)(message.decode_text())
+
+    def _send_logon(self, link: IngressLink) -> None:
+        link.is_logon_sent = True
+        link.connection.send(self._callbacks.encode_logon())
+
+    def _accept_logon(self, link: IngressLink, message: Message) -> None:
+        if link is not self._active and self._active:
+            self._active.task.cancel()
+            self._active, self._standby = link, None
+        self._callbacks.end_session()
+        link.is_logged_on = True
+        self._is_move_requested = False
+        self._callbacks.start_session(link, message)
+        if not self._standby or not self._is_standby_candidate(self._standby.endpoint_index):
+            self._restart_standby(_PREFERRED_INDEX)
+
+    def _accept_standby(self, link: IngressLink) -> None:
+        """Handles the first `StandbyAccepted`, and its repetition in each second."""
+        now_s = asyncio.get_running_loop().time()
+        link.standby_since_s = link.standby_since_s or now_s
+        if self._is_move_requested:
+            self._send_logon(link)
+        elif (
+            link.endpoint_index != _PREFERRED_INDEX
+            and self._is_standby_candidate(_PREFERRED_INDEX)
+            and now_s - link.standby_since_s > _PREFERRED_RETRY_INTERVAL_S
+        ):
+            self._restart_standby(_PREFERRED_INDEX)
+
+    def _start_move(self, link: IngressLink) -> None:
+        # An invitation can cross the logon with which its link became active.
+        if not self._active or not self._active.is_logged_on:
+            return
+        self._is_move_requested |= link is self._active
+        standby = self._standby
+        if standby and not standby.is_connected:
+            self._restart_standby(standby.endpoint_index, delay_s=0)
+        elif standby and standby.standby_since_s and not standby.is_logon_sent:
+            self._send_logon(standby)
+
+    def _replace_active(self, failed: IngressLink) -> None:
+        self._callbacks.end_session()
+        self._is_move_requested = False
+        standby = self._standby
+        # After an eviction, moving would leave this worker empty and crowd the others.
+        if standby and standby.standby_since_s and (standby.is_logon_sent or not failed.is_evicted):
+            self._active, self._standby = standby, None
+            if not standby.is_logon_sent:
+                self._send_logon(standby)
+        else:
+            index = failed.endpoint_index + (0 if failed.is_evicted else 1)
+            delay_s = 0 if failed.is_logged_on else _RETRY_DELAY_S
+            self._active = self._start_link(index % len(self._endpoints), delay_s)
+
+    def _restart_standby(self, first_index: int, delay_s: float | None = None) -> None:
+        """Replaces the standby link by one to the first candidate from `first_index` on."""
+        if self._standby:
+            self._standby.task.cancel()
+        if delay_s is None:
+            is_urgent = self._is_move_requested
+            delay_s = _RETRY_DELAY_S if is_urgent else random.uniform(*_STANDBY_DELAY_RANGE_S)
+        count = len(self._endpoints)
+        indexes = ((first_index + distance) % count for distance in range(count))
+        index = next(filter(self._is_standby_candidate, indexes), None)
+        self._standby = None if index is None else self._start_link(index, delay_s)
+
+    def _is_standby_candidate(self, index: int) -> bool:
+        """The candidates are the preferred worker, and the first worker of each other node."""
+        if not self._active or index == self._active.endpoint_index:
+            return False
+        nodes = [endpoint.node for endpoint in self._endpoints]
+        return index == _PREFERRED_INDEX or (
+            nodes.index(nodes[index]) == index
+            and nodes[index] != nodes[self._active.endpoint_index]
+        )

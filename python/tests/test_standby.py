@@ -1,0 +1,236 @@
+"""The gateway's standby connection, against scripted ingresses without sockets."""
+
+import asyncio
+import contextlib
+import struct
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from unittest import mock
+
+import pytest
+
+from bilbrook import Acknowledgement, Gateway, ServiceError, ingress_connector
+from bilbrook import gateway_messages as messages
+from bilbrook.credentials import Endpoint
+from bilbrook.wire import Message, decode_message, encode_text
+
+TEST_TIMEOUT_S = 60
+UNAVAILABLE, FENCED, EVICTED = 5, 4, 8
+
+
+class ScriptedConnection:
+    """Replaces `Connection`. It never times out, so a failure is always explicit."""
+
+    def __init__(self) -> None:
+        self.is_closed = asyncio.Event()
+        self._requests: asyncio.Queue[Message] = asyncio.Queue()
+        self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
+
+    def send(self, framed_message: bytes) -> None:
+        self._requests.put_nowait(decode_message(messages.SCHEMA_ID, framed_message[4:]))
+
+    async def receive(self, _timeout_s: float) -> Message:
+        if isinstance(reply := await self._replies.get(), Exception):
+            raise reply
+        return reply
+
+    def close(self) -> None:
+        self.is_closed.set()
+
+    def send_reply(self, template_id: int, block: bytes = b"", data: bytes = b"") -> None:
+        self._replies.put_nowait(Message(template_id, block, data, 0))
+
+    def send_disconnect(self, code: int) -> None:
+        self.send_reply(messages.DISCONNECT, bytes([code]), encode_text(f"code {code}"))
+
+    def send_acknowledgement(self, gateway_sequence: int, sequence: int) -> None:
+        block = struct.pack("<HHiqqqiH", 0, 0, 1, gateway_sequence, 0, sequence, 1000, 0)
+        self.send_reply(messages.OUTCOMES, data=block)
+
+    def raise_error(self, error: Exception) -> None:
+        self._replies.put_nowait(error)
+
+    async def read_request(self, expected_template_id: int) -> Message:
+        request = await self._requests.get()
+        assert request.template_id == expected_template_id
+        return request
+
+    async def read_order(self) -> tuple[int, int, bytes]:
+        """Returns the gateway sequence, stamp and payload of the next frame with one order."""
+        while not (frame := await self.read_request(messages.FRAME)).data:
+            pass
+        gateway_sequence, _, base_time_ns = frame.unpack_fields("qqq")
+        (time_offset_ns,) = struct.unpack_from("<i", frame.data)
+        return gateway_sequence, base_time_ns + time_offset_ns, frame.data[6:]
+
+    async def accept_logon(self) -> tuple[int, bool]:
+        """Returns the logon's attempt and isReconnect."""
+        _, attempt, _, is_reconnect = (await self.read_request(messages.LOGON)).unpack_fields(
+            "qqH?"
+        )
+        self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qq", 1, 1))
+        return attempt, is_reconnect
+
+    async def accept_standby(self) -> bool:
+        """Returns the request's isPreferred."""
+        request = await self.read_request(messages.STANDBY)
+        self.send_reply(messages.STANDBY_ACCEPTED)
+        while not self._replies.empty():
+            await asyncio.sleep(0)
+        return request.unpack_fields("H??")[2]
+
+
+class ScriptedCluster:
+    """Two workers on node a, and one on each of b and c; the gateway is logged on at a1."""
+
+    gateway: Gateway
+    active: ScriptedConnection
+
+    def __init__(self) -> None:
+        self._connections: dict[str, asyncio.Queue] = defaultdict(asyncio.Queue)
+
+    async def open_connection(self, _schema_id: int, host: str, *_: object) -> ScriptedConnection:
+        connection = ScriptedConnection()
+        self._connections[host].put_nowait(connection)
+        return connection
+
+    async def accept_connection(self, host: str) -> ScriptedConnection:
+        return await self._connections[host].get()
+
+    async def accept_standby(self, host: str) -> ScriptedConnection:
+        connection = await self.accept_connection(host)
+        assert await connection.accept_standby() == (host == "a1")
+        return connection
+
+
+@contextlib.asynccontextmanager
+async def start_cluster() -> AsyncIterator[ScriptedCluster]:
+    cluster = ScriptedCluster()
+    hosts = ["a1", "a2", "b1", "c1"]
+    endpoints = [Endpoint(node=host[0], host=host, port=1) for host in hosts]
+    credentials = mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints)
+
+    async def accept_first_logon() -> None:
+        cluster.active = await cluster.accept_connection("a1")
+        assert await cluster.active.accept_logon() == (1, False)
+
+    with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+        first_logon = asyncio.create_task(accept_first_logon())
+        async with Gateway(credentials) as cluster.gateway:
+            await first_logon
+            yield cluster
+
+
+def run_script(script: Callable[[ScriptedCluster], Awaitable[None]]) -> None:
+    async def run_with_cluster() -> None:
+        async with asyncio.timeout(TEST_TIMEOUT_S), start_cluster() as cluster:
+            await script(cluster)
+
+    asyncio.run(run_with_cluster())
+
+
+@pytest.mark.parametrize("error", [EOFError(), TimeoutError()])
+def test_resends_on_standby_connection_after_failure(error: Exception) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        outcome = cluster.gateway.submit(b"order")
+        expected_order = await cluster.active.read_order()
+
+        cluster.active.raise_error(error)
+
+        assert await standby.accept_logon() == (2, True)
+        assert await standby.read_order() == expected_order
+        standby.send_acknowledgement(1, 70)
+        assert await outcome == Acknowledgement(1, 70, 1000)
+
+    run_script(script)
+
+
+def test_trades_on_old_connection_until_move_is_accepted() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        cluster.active.send_reply(messages.MOVE)
+        await standby.read_request(messages.LOGON)
+
+        outcome = cluster.gateway.submit(b"order")
+        expected_order = await cluster.active.read_order()
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qq", 1, 1))
+
+        assert await standby.read_order() == expected_order
+        await cluster.active.is_closed.wait()
+        standby.send_acknowledgement(1, 70)
+        assert await outcome == Acknowledgement(1, 70, 1000)
+
+    run_script(script)
+
+
+def test_moves_once_standby_is_accepted_and_skips_unavailable_node() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        cluster.active.send_reply(messages.MOVE)
+        (await cluster.accept_connection("b1")).send_disconnect(UNAVAILABLE)
+
+        standby = await cluster.accept_standby("c1")
+
+        assert await standby.accept_logon() == (2, True)
+
+    run_script(script)
+
+
+def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        second = await cluster.accept_standby("b1")
+        cluster.active.raise_error(EOFError())
+        await second.accept_logon()
+        (await cluster.accept_connection("a1")).raise_error(EOFError())
+        third = await cluster.accept_standby("c1")
+        third.send_reply(messages.STANDBY_ACCEPTED)
+
+        preferred = await cluster.accept_standby("a1")
+        preferred.send_reply(messages.MOVE)
+
+        assert await preferred.accept_logon() == (3, True)
+        await second.is_closed.wait()
+        assert third.is_closed.is_set()
+
+    run_script(script)
+
+
+def test_stays_at_worker_after_eviction() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+
+        cluster.active.send_disconnect(EVICTED)
+
+        assert await (await cluster.accept_connection("a1")).accept_logon() == (2, True)
+        assert not standby.is_closed.is_set()
+
+    run_script(script)
+
+
+def test_closes_both_connections_when_fenced() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        outcome = cluster.gateway.submit(b"order")
+
+        cluster.active.send_disconnect(FENCED)
+
+        with pytest.raises(ServiceError, match=f"code {FENCED}"):
+            await outcome
+        assert cluster.active.is_closed.is_set() and standby.is_closed.is_set()
+
+    run_script(script)
+
+
+def test_rejects_outcome_that_skips_an_order() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        outcomes = [cluster.gateway.submit(b"order") for _ in range(2)]
+
+        cluster.active.send_acknowledgement(2, 70)
+
+        for outcome in outcomes:
+            with pytest.raises(ServiceError, match=r"order 2 does not continue .* \[1, 3\)"):
+                await outcome
+
+    run_script(script)
