@@ -15,6 +15,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-transport</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -26,7 +27,11 @@ final class OrderReader {
 
   /** Blocks until {@code input} has the first four bytes, which show its encoding. */
   OrderReader(InputStream input) throws IOException {
-    parser = new JsonFactory().createParser(input);
+    try {
+      parser = new JsonFactory().createParser(input);
+    } catch (CharConversionException e) {
+      throw createError(1, e.getMessage(), e);
+    }
   }
 
   /**
@@ -47,6 +52,8 @@ final class OrderReader {
           lineNumber > 0 ? lineNumber : parser.currentLocation().getLineNr(),
           "invalid JSON: " + e.getOriginalMessage(),
           e);
+    } catch (CharConversionException e) {
+      throw createError(parser.currentLocation().getLineNr(), e.getMessage(), e);
     } catch (CharacterCodingException e) {
       throw createError(lineNumber, "\"payload\" has an unpaired UTF-16 surrogate", e);
     } catch (IllegalArgumentException e) {

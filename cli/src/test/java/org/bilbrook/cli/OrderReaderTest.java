@@ -3,6 +3,7 @@ package org.bilbrook.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -41,6 +42,14 @@ class OrderReaderTest {
     assertRejected("line 2: expected an object", "{\"payload\": \"a\", \"payload\": \"b\"}");
     assertRejected("line 2: Illegal base64", "{\"payload_base64\": \"**\"}");
     assertRejected("line 2: the payload has 1025", "{\"payload\": \"" + "x".repeat(1025) + "\"}");
+  }
+
+  @Test
+  void readsMutatedOrders() {
+    fuzzParser(
+        (FIRST_LINE + "{\"payload_base64\": \"AAEC\"}\n").getBytes(UTF_8),
+        bytes -> readPayloads(new String(bytes, ISO_8859_1), ISO_8859_1),
+        IllegalArgumentException.class);
   }
 
   private static void assertRejected(String expectedPrefix, String secondLine) {

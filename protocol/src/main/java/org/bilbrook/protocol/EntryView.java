@@ -67,6 +67,12 @@ public final class EntryView {
     this.buffer = buffer;
     this.offset = offset;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
+    if ((batchLength | getOutcomesLength() | getControlLength()) < 0
+        || (long) batchLength + getOutcomesLength() + getControlLength() > length - HEADER_LENGTH) {
+      throw new FormatException(
+          "log entry length %d cannot hold batchLength %d, outcomesLength %d and controlLength %d"
+              .formatted(length, batchLength, getOutcomesLength(), getControlLength()));
+    }
     if (hasBatch()) {
       batch.wrap(buffer, offset + HEADER_LENGTH, batchLength);
     }

@@ -110,6 +110,19 @@ public final class OutcomeBlock {
     return isRefusal() ? HEADER_LENGTH : HEADER_LENGTH + getCount() * Short.BYTES;
   }
 
+  /**
+   * Throws {@link FormatException} unless the block has a valid count and ends by {@code limit}.
+   */
+  public OutcomeBlock checkLength(int limit) {
+    if (limit - offset < HEADER_LENGTH
+        || getCount() < 0
+        || (!isRefusal() && getCount() > Limits.MAX_BATCH_RECORD_COUNT)
+        || limit - offset < getLength()) {
+      throw new FormatException("an outcome block is truncated or has an invalid count");
+    }
+    return this;
+  }
+
   public int getGatewayId() {
     return buffer.getShort(offset, LITTLE_ENDIAN) & 0xffff;
   }

@@ -115,6 +115,10 @@ final class SimulatedConnection extends FramedConnection {
     var bytes = new UnsafeBuffer(new byte[length]);
     bytes.putBytes(0, outbound.getBuffer(), outbound.getHead(), length);
     outbound.remove(length);
+    // Only a client has a connect time.
+    if (length > 0 && target.connectTimeNs >= 0) {
+      simulation.getReplyMutator().accept(bytes.byteArray(), target.getRemoteAddress().getPort());
+    }
     long delayNs = simulation.drawDelayNs(network.getHost(), target.network.getHost());
     target.segments.add(new Segment(simulation.getTimeNs() + delayNs, bytes));
     target.unreadBytes += length;

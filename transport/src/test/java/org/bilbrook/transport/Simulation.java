@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Simulation {
   private long tickNs = 50_000;
   private int socketBufferLength = 256 * 1024;
   private int nextEphemeralPort = 40_000;
+  private ObjIntConsumer<byte[]> replyMutator = (bytes, port) -> {};
   private long timeNs = START_TIME_NS;
 
   public Simulation(long seed) {
@@ -121,6 +123,15 @@ public final class Simulation {
   /** Blocks all traffic between {@code host} and other hosts until {@link #healPartitions()}. */
   public void isolateHost(String host) {
     partitionHosts(host, "*");
+  }
+
+  /** Passes each segment that a client is sent to {@code mutator}, with the server's port. */
+  public void setReplyMutator(ObjIntConsumer<byte[]> mutator) {
+    replyMutator = mutator;
+  }
+
+  ObjIntConsumer<byte[]> getReplyMutator() {
+    return replyMutator;
   }
 
   /** Ends all partitions. */

@@ -14,6 +14,7 @@ record BoundReport(long boundNs, double driftRate, long asOfNs, long expiryNs) {
     if (boundNs < 0 || nowNs - expiryNs >= 0) {
       return ClockSource.NO_BOUND;
     }
-    return boundNs + (long) Math.ceil(driftRate * Math.max(0, nowNs - asOfNs));
+    // The conversion saturates, so a damaged report cannot overflow to a negative bound.
+    return (long) ((double) boundNs + Math.ceil(driftRate * Math.max(0, nowNs - asOfNs)));
   }
 }

@@ -252,13 +252,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private void processOutcomes(DirectBuffer buffer, int offset, int limit) {
     for (int blockOffset = offset; blockOffset < limit; blockOffset += outcomeBlock.getLength()) {
-      OutcomeBlock block = outcomeBlock.wrap(buffer, blockOffset);
-      if (limit - blockOffset < OutcomeBlock.HEADER_LENGTH
-          || block.getCount() <= 0
-          || (!block.isRefusal() && block.getCount() > Limits.MAX_BATCH_RECORD_COUNT)
-          || limit - blockOffset < block.getLength()) {
-        throw new FormatException("an outcome block is truncated or has an invalid count");
-      }
+      OutcomeBlock block = outcomeBlock.wrap(buffer, blockOffset).checkLength(limit);
       long firstSequence = block.getFirstGatewaySequence();
       long endSequence = block.getNextGatewaySequence();
       if (firstSequence > nextOutcomeSequence || endSequence > orders.getNextSequence()) {

@@ -1,5 +1,7 @@
 package org.bilbrook.client.clock;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChronyReaderTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String TRACKING_LINE =
+      "C0000201,192.0.2.1,4,1799224175.99,-0.000003000,0.1,0.1,12.5,-0.500,1.500,0.000040000,0.000007000,16.0,Normal";
 
   private final List<Process> daemons = new ArrayList<>();
   @TempDir Path directory;
@@ -37,10 +41,7 @@ class ChronyReaderTest {
 
   @Test
   void boundIsOffsetPlusDispersionPlusHalfDelay() throws IOException {
-    BoundReport report =
-        ChronyReader.parseTracking(
-            "C0000201,192.0.2.1,4,1799224175.99,-0.000003000,0.1,0.1,12.5,-0.500,1.500,0.000040000,0.000007000,16.0,Normal",
-            0);
+    BoundReport report = ChronyReader.parseTracking(TRACKING_LINE, 0);
 
     assertEquals(30_000, report.getBoundNs(0));
     assertEquals(33_000, (double) report.getBoundNs(1_000_000_000), 1);
@@ -53,6 +54,19 @@ class ChronyReaderTest {
         IOException.class, () -> ChronyReader.parseTracking("506 Cannot talk to daemon", 0));
     assertThrows(
         IOException.class, () -> ChronyReader.parseTracking("a,b,c,d,e,f,g,h,i,j,k,l,m,n", 0));
+  }
+
+  @Test
+  void parsesMutatedOutput() {
+    fuzzParser(
+        TRACKING_LINE.getBytes(UTF_8),
+        bytes -> assertValidBound(ChronyReader.parseTracking(new String(bytes, UTF_8), 0)),
+        IOException.class);
+  }
+
+  static void assertValidBound(BoundReport report) {
+    long boundNs = report.getBoundNs(0);
+    assertTrue(boundNs >= 0 || boundNs == ClockSource.NO_BOUND, "bound " + boundNs);
   }
 
   /** Both daemons run with -x, so neither touches the system clock, and use loopback only. */

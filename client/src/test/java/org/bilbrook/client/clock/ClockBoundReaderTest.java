@@ -1,5 +1,6 @@
 package org.bilbrook.client.clock;
 
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -60,6 +61,18 @@ class ClockBoundReaderTest {
     IOException failure =
         assertThrows(IOException.class, () -> DaemonClockSource.openClockBound(file));
     assertTrue(failure.getMessage().contains("version 1"), failure.getMessage());
+  }
+
+  @Test
+  void readsMutatedSegment() throws IOException {
+    Path file = writeSegment(2, 2, 1);
+
+    fuzzParser(
+        Files.readAllBytes(file),
+        bytes ->
+            ChronyReaderTest.assertValidBound(
+                new ClockBoundReader(Files.write(file, bytes)).readReport(0)),
+        IOException.class);
   }
 
   private DaemonClockSource openSource(Path file) throws IOException {

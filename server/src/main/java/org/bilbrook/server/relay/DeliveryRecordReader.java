@@ -68,6 +68,8 @@ public final class DeliveryRecordReader {
         for (byte[] entry = readEntry(input); entry.length > 0; entry = readEntry(input)) {
           decodeEntry(new UnsafeBuffer(entry), consumer);
         }
+      } catch (IndexOutOfBoundsException e) {
+        throw new FormatException("an entry of " + segment + " is truncated: " + e.getMessage());
       }
     }
   }

@@ -46,7 +46,7 @@ final class OutcomeStore {
 
   void addOutcomes(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
     for (int next = offset; next < offset + length; next += block.getLength()) {
-      int gatewayId = block.wrap(buffer, next).getGatewayId();
+      int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
       nextSequences[gatewayId] = block.getNextGatewaySequence();
       confirmedSequences[gatewayId] =
           Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());

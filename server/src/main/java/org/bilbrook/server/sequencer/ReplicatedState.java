@@ -3,6 +3,7 @@ package org.bilbrook.server.sequencer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.MutableInteger;
@@ -42,9 +43,19 @@ final class ReplicatedState {
   }
 
   static ReplicatedState decodeSnapshot(byte[] snapshot) {
+    try {
+      return readSnapshot(snapshot);
+    } catch (IndexOutOfBoundsException e) {
+      throw new FormatException("a field of the snapshot is out of range: " + e.getMessage());
+    }
+  }
+
+  private static ReplicatedState readSnapshot(byte[] snapshot) {
     var buffer = new UnsafeBuffer(snapshot);
     FormatException.checkVersion("snapshot", buffer.getInt(0, LITTLE_ENDIAN), SNAPSHOT_VERSION);
-    int entryOffset = SNAPSHOT_HEADER_LENGTH + buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+    int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+    Objects.checkFromIndexSize(SNAPSHOT_HEADER_LENGTH, modelLength, snapshot.length);
+    int entryOffset = SNAPSHOT_HEADER_LENGTH + modelLength;
     var state = new ReplicatedState();
     state.encodedModel = Arrays.copyOfRange(snapshot, SNAPSHOT_HEADER_LENGTH, entryOffset);
     state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
@@ -165,7 +176,7 @@ final class ReplicatedState {
               new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
-        byte[] content = new byte[decoder.documentLength()];
+        byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
         decoder.getDocument(content, 0, content.length);
         document = new Document(decoder.version(), content);
       }

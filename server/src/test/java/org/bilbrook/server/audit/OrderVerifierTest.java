@@ -3,6 +3,7 @@ package org.bilbrook.server.audit;
 import static org.bilbrook.server.audit.TestHistory.BATCH_COUNT;
 import static org.bilbrook.server.audit.TestHistory.ORDERS_PER_BATCH;
 import static org.bilbrook.server.audit.TestHistory.getFirstSequence;
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -108,6 +109,17 @@ class OrderVerifierTest {
     Files.write(file, bytes);
 
     assertThrows(FormatException.class, this::verifyFile);
+  }
+
+  @Test
+  void verifiesMutatedRecording() throws IOException {
+    fuzzParser(
+        Files.readAllBytes(history.writeRecording(file, IntStream.of(1))),
+        bytes -> {
+          Files.write(file, bytes);
+          verifyFile();
+        },
+        FormatException.class);
   }
 
   private Result verifyFile() throws IOException {

@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
@@ -91,5 +93,27 @@ class DeliveryRecordTest {
 
     assertEquals(100, events.size());
     assertEquals(500, events.getLast().firstBatchNumber());
+  }
+
+  @Test
+  void readsMutatedSegment() throws IOException {
+    var tree =
+        new SimulatedTree(
+            1, directory.resolve("cluster"), LocalTopology.createDefault().withRelays(1, 1));
+    tree.addLiveParticipants(2);
+    tree.runBatches(3);
+    tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+    tree.awaitLive();
+    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> 0)
+        .onClose();
+    Path segment = DeliveryRecordReader.listSegments(directory).getFirst();
+
+    fuzzParser(
+        Files.readAllBytes(segment),
+        bytes -> {
+          Files.write(segment, bytes);
+          readEvents();
+        },
+        FormatException.class);
   }
 }

@@ -1,20 +1,14 @@
 package org.bilbrook.server.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.core.clock.AsymmetryPrior;
@@ -31,6 +25,7 @@ import org.bilbrook.server.admin.RegistryCodec;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.config.ConfigException;
 import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.launch.RetentionLimits;
 import org.bilbrook.server.launch.SettingsTables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,8 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
  * exception with a message. The parsers of the firms' connections are fuzzed with their services.
  */
 class ParserFuzzTest {
-  private static final int CASE_COUNT = Integer.getInteger("fuzz.caseCount", 2000);
-
   @TempDir Path directory;
 
   @Test
@@ -125,40 +118,11 @@ class ParserFuzzTest {
         IllegalArgumentException.class);
   }
 
-  private static void fuzzParser(
-      byte[] validInput, Consumer<byte[]> parser, Class<? extends Exception> expectedType) {
-    parser.accept(validInput);
-    var random = new Random(1);
-    int errorCount = 0;
-    for (int index = 0; index < CASE_COUNT; index++) {
-      byte[] input = mutateInput(validInput, random);
-      try {
-        parser.accept(input);
-      } catch (RuntimeException e) {
-        assertInstanceOf(expectedType, e, () -> e + " for " + HexFormat.of().formatHex(input));
-        assertNotNull(e.getMessage());
-        errorCount++;
-      }
-    }
-    assertTrue(errorCount > CASE_COUNT / 10, "only " + errorCount + " inputs were rejected");
-  }
-
-  /** Bytes copied from elsewhere in the input keep a text within its own alphabet. */
-  private static byte[] mutateInput(byte[] validInput, Random random) {
-    byte[] input = validInput.clone();
-    for (int count = 1 + random.nextInt(3); count > 0; count--) {
-      int index = random.nextInt(input.length);
-      int endIndex = Math.min(input.length, index + 1 + random.nextInt(8));
-      switch (random.nextInt(4)) {
-        case 0 -> input[index] = (byte) random.nextInt();
-        case 1 -> Arrays.fill(input, index, endIndex, (byte) -random.nextInt(2));
-        default -> {
-          int length = endIndex - index;
-          System.arraycopy(
-              validInput, random.nextInt(input.length - length + 1), input, index, length);
-        }
-      }
-    }
-    return random.nextInt(5) == 0 ? Arrays.copyOf(input, random.nextInt(input.length + 8)) : input;
+  @Test
+  void parsesMutatedRetention() {
+    fuzzParser(
+        "1.5h,200GiB".getBytes(UTF_8),
+        bytes -> RetentionLimits.parse(new String(bytes, UTF_8)),
+        IllegalArgumentException.class);
   }
 }

@@ -1,0 +1,49 @@
+package org.bilbrook.server.relay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.launch.LocalTopology;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A participant's data connection has no TLS, so any bytes can reach its parsers. */
+class CorruptCiphertextTest {
+  private static final int BATCH_COUNT = 1000;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void deliversExactFeedWhileDataConnectionsAreCorrupted(long seed) throws IOException {
+    var tree = new SimulatedTree(seed, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.addLiveParticipants(8);
+    int dataPort = tree.cluster.getNode("relay-1").ports().getFirmDataPort(0);
+    Random random = tree.simulation.getRandom();
+
+    tree.simulation.setReplyMutator(
+        (bytes, port) -> {
+          if (port == dataPort && random.nextInt(20) == 0) {
+            // Half of the mutations hit the length prefix, the header or the ciphertext identifier.
+            int limit = random.nextBoolean() ? Math.min(20, bytes.length) : bytes.length;
+            bytes[random.nextInt(limit)] = (byte) random.nextInt();
+          }
+        });
+    tree.runBatches(BATCH_COUNT);
+    tree.simulation.setReplyMutator((_, _) -> {});
+    tree.awaitLive();
+
+    var errors = tree.simulation.getHandlerErrors();
+    assertTrue(!errors.isEmpty(), "no mutation was rejected");
+    errors.forEach(error -> assertInstanceOf(FormatException.class, error));
+    errors.clear();
+    tree.assertPromisesHold();
+    tree.participants.forEach(it -> assertEquals(BATCH_COUNT, it.deliveries.size()));
+  }
+}
