@@ -75,10 +75,35 @@ In the 1,190 ms case the election was prompt. The only ingress with gateways the
   replicas, the acceptance check found 1,162 orders against true time, with their declared bound
   saturated at 2.147 s. Resent orders older than 500 ms are now refused; later 800 ms, to cover a zone's failure.
 
+## Leaving before the eviction
+
+Gateways can be handed over only until the leader evicts their worker. Two failures were noticed later than that.
+
+| Failure | Noticed after | Change | Refused in the simulation: before, after |
+|---|---|---|---|
+| An ingress loses the replicas, but not its gateways | Twice `silence_timeout`, when its links timed out | It disconnects its gateways once no replica's host has answered for one `silence_timeout` | 1,238, 0; with the defaults of two cores 4,844, 0 |
+| An ingress is paused on a host with under 8 cores | 600 ms, against an eviction at 250 | `eviction_timeout` is 750 ms on such a host | 2,484, 0 |
+
+- **Silence alone was the wrong test.** The sockets of killed replicas can stay open for over 300 ms. That is the likely
+  cause of one full restart at the peak rate in which all 7.9 million orders of the outage were refused, and the first
+  version of this change, which only halved the timeout, would have made it common. Half way to the timeout the worker now
+  opens a TCP connection to each silent replica. The kernel of a paused or dying process accepts or refuses it, and a
+  partition does not, so only a partition disconnects the gateways. A power loss of all replica hosts still does.
+- The silence counts at most 10 ms between two checks, so a stall of the whole host disconnects nobody.
+- `Move` instead of a disconnect was not built. A client cannot be told to stay after all, so after a full restart every
+  gateway would move, and its new session would fence the orders that the old worker had retained.
+- A shorter `silence_timeout` on small hosts was not tried: it would also shorten the links' timeout, on hosts where a
+  starting replica is silent for long. The price is that a paused ingress stops such a market for 600 ms instead of 250.
+
+## The Python client
+
+It follows the same rules, with one task for each connection.
+
 ## What remains
 
-- An ingress that loses only the replicas is evicted before its gateways hear of it, so their orders
-  in between are refused. So are those of a gateway without a standby connection.
-- Below 8 cores the default `silence_timeout` exceeds `eviction_timeout`, so a paused ingress is
-  evicted before its gateways leave, with the same result.
+- The orders of a gateway without a standby connection are refused when its ingress fails.
+- An ingress that loses only the leader, or only its outbound path, still hears replicas, and cannot tell that from an
+  election. Its gateways stay for about 10 s. The leader knows better, and could tell the other workers to invite them,
+  but that needs a new message between nodes.
+- Defaults follow each node's own host. Small ingress hosts with large replica hosts need explicit timeouts.
 - A gateway that left a healthy worker, because of its own network, stays away.

@@ -15,7 +15,7 @@ None of these was clean, because an ingress did not hand its gateways over befor
 ## With handovers
 
 On SIGTERM a leader now transfers the leadership, and an ingress drains; see journal/gateway-handover.md.
-`scenarios/rolling-restart.toml` now sends SIGTERM, where it used to send SIGKILL. One run at 2 million orders a second,
+`scenarios/rolling-restart.toml` now sends SIGTERM, and `rolling-restart-kill.toml` is its earlier form with SIGKILL. One run at 2 million orders a second,
 with nothing else on the machine, so it is not comparable with the runs above:
 
 | Node stopped | Follower | Follower | Leader | Ingress | Relay |

@@ -56,7 +56,8 @@ The later timers cost latency. On a host this slow, the margin to the benchmark'
 The first guesses were segment preallocation and certificates. Preallocation is about 2% of the CPU, and loading the
 certificates is class loading like the rest.
 
-## A test that depended on the host's speed
+## A test that was loosened by mistake
 
-`OrderEntryClusterTest` expects no refusal among 10,000 orders, and one was refused on a busy four-core host. The cluster of
-that test and of `FeedClusterTest` now has an `ingress.slack` of 900 ms instead of 200 ms. Their assertions are unchanged.
+`OrderEntryClusterTest` expects no refusal among 10,000 orders, and failed on a busy four-core host. Its `ingress.slack`, and
+that of `FeedClusterTest`, was raised from 200 to 900 ms. That was wrong: the refusals were defects of the ingress. Both
+tests are back at 200 ms; see journal/window-closing.md.

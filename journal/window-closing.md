@@ -69,6 +69,22 @@ now shuffles the light gateways among its threads. The next run at peak, which a
 and 6 threads, had no expired wait and no refusal after its warm-up. A real gateway on a host that stalls for more
 than 0.5% of the time is refused in the same way.
 
+## Refusals on a starved host
+
+`OrderEntryClusterTest` failed now and then with a `slack` of 200 ms and a `max_window` of 1 s, under which no wait should
+run out. Its burst of 10,000 orders was repeated on two and on four cores that were shared with one or two busy loops each.
+A warm client had no refusal in 425 bursts. New client JVMs, six at a time, had refusals in 3 of 132, from two causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The correction grew after a watermark | The gateway was awaited and its watermark was open. Its clock was cold and had no reported bound, and its correction went from -61 to -43 ms between two frames. Orders were 4 to 13 ms late only by that | An order stamped after the watermark, on the gateway's own clock, is raised to the watermark with a wider bound |
+| Waiting counted as overload | `OVERLOADED` at a few thousand orders. Shedding starts at a backlog age of 250 ms, and slots could wait 1.2 s | Shedding starts no earlier than at twice `slack` plus `max_window`. The defaults are not affected |
+
+The margin of 25 µs below a watermark was meant to cover the first, and does for a learned clock. A margin as wide as a
+cold clock's uncertainty would delay the whole market at each logon. Raising gives a firm nothing, since it could have
+stamped the order at its watermark. Neither cause is cured by a longer `slack`. The estimator has since learned to discount a
+stall at logon, which makes such jumps rarer; a clock that is really off still has them.
+
 ## What remains
 
 A firm can fake a long path or a noisy clock, and so delay the market by up to `max_window` without a

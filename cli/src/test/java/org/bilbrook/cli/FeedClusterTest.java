@@ -20,13 +20,11 @@ import java.util.regex.Pattern;
 import org.bilbrook.cli.engine.OrderBook;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
-import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
-import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmRole;
 import org.bilbrook.server.admin.FirmSpec;
@@ -59,7 +57,7 @@ class FeedClusterTest {
                 .withIngresses(1, 1)
                 .withRelays(1, 1)
                 .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"900ms\"")
+                .withSetting("ingress.slack", "\"200ms\"")
                 .withSetting("ingress.silence_timeout", "\"10s\"")
                 .withSetting("sequencer.eviction_timeout", "\"10s\""));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
@@ -193,14 +191,6 @@ class FeedClusterTest {
 
   private static Credentials addFirm(FirmSpec spec) throws IOException {
     return cluster.addFirms(List.of(spec)).getFirst();
-  }
-
-  private static final class NoOutcomes implements GatewayListener {
-    @Override
-    public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
-
-    @Override
-    public void onRefused(long gatewaySequence, RefusalReason reason) {}
   }
 
   /** Matches the feed's orders in a book of its own, and collects the feed's results. */

@@ -10,8 +10,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayClient;
+import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.launch.LocalCluster;
 import org.bilbrook.server.launch.LocalNode;
@@ -89,18 +92,24 @@ class LogOperationsTest {
     LocalNode survivor = cluster.findLeader();
 
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
-    destroyed.forEach(LogOperationsTest::wipeDisk);
-    for (LocalNode replica : destroyed) {
-      replica.start();
+    var settings = GatewaySettings.create(credentials, 1).withLogonTimeout(Polling.TIMEOUT);
+    try (var gateway = GatewayClient.connect(settings, new NoOutcomes())) {
+      destroyed.forEach(LogOperationsTest::wipeDisk);
+      for (LocalNode replica : destroyed) {
+        replica.start();
+      }
+      Polling.waitUntil(
+          "all replicas answer without a leader",
+          () -> {
+            CommandResult plan = runCommand("log", "recover", configOption);
+            return plan.exitStatus() == 0 && !plan.output().contains("unreachable\n");
+          });
+      assertThrows(
+          IOException.class, () -> cluster.getAdminClient().findLeader(Duration.ofSeconds(1)));
+      gateway.submit(new byte[1]);
+      assertThrows(TimeoutException.class, () -> gateway.awaitOutcomes(Duration.ofSeconds(1)));
     }
-    Polling.waitUntil(
-        "all replicas answer without a leader",
-        () -> {
-          CommandResult plan = runCommand("log", "recover", configOption);
-          return plan.exitStatus() == 0 && !plan.output().contains("unreachable\n");
-        });
-    assertThrows(
-        IOException.class, () -> cluster.getAdminClient().findLeader(Duration.ofSeconds(1)));
+
     List<LocalNode> others =
         cluster.getNodes().stream().filter(n -> !replicas.contains(n)).toList();
     others.forEach(LocalNode::kill);

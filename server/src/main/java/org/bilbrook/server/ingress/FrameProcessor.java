@@ -142,6 +142,7 @@ final class FrameProcessor {
         pacer.computeMaxFrameGapNs(pace) + pace.transitNs + settings.slackNs(),
         pacer.computeAllowanceNs(pace),
         marketTimeNs);
+    session.watermarkStampNs = estimator.getWatermarkNs() + estimator.getCorrectionNs();
     session.hasWatermark = true;
   }
 

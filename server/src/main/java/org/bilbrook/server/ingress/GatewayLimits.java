@@ -8,6 +8,10 @@ final class GatewayLimits {
   static final int MAX_SHORT_FRAMES_PER_SECOND = 25_000;
   private static final int LOGON_BURST_COUNT = 10;
 
+  // A gateway that starts sessions faster than this is in a reconnect loop.
+  private static final double EXPECTED_SESSIONS_PER_SECOND = 0.1;
+  private static final int EXPECTED_SESSION_BURST_COUNT = 5;
+
   /** A gateway may use this many seconds of its order rate at once. */
   private static final double ORDER_BURST_SECONDS = 1;
 
@@ -23,6 +27,7 @@ final class GatewayLimits {
 
   final TokenBucket logons;
 
+  final TokenBucket expectedSessions;
   final TokenBucket shortFrames;
   final TokenBucket refusalLogLines;
   final TokenBucket statusReports;
@@ -31,6 +36,8 @@ final class GatewayLimits {
 
   GatewayLimits(long nowNs) {
     logons = new TokenBucket(MAX_LOGONS_PER_SECOND, LOGON_BURST_COUNT, nowNs);
+    expectedSessions =
+        new TokenBucket(EXPECTED_SESSIONS_PER_SECOND, EXPECTED_SESSION_BURST_COUNT, nowNs);
     shortFrames = new TokenBucket(MAX_SHORT_FRAMES_PER_SECOND, MAX_SHORT_FRAMES_PER_SECOND, nowNs);
     refusalLogLines = new TokenBucket(REFUSAL_LOG_LINES_PER_SECOND, 1, nowNs);
     statusReports = new TokenBucket(STATUS_REPORTS_PER_SECOND, STATUS_REPORT_BURST_COUNT, nowNs);

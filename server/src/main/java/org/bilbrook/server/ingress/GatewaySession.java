@@ -67,6 +67,9 @@ final class GatewaySession {
   /** False while the frames may still carry orders that were stamped before this session. */
   boolean hasWatermark;
 
+  /** The last watermark on the gateway's own clock, which no change of the correction moves. */
+  long watermarkStampNs;
+
   ClockStatus clockStatus = ClockStatus.COLD;
   long summaryDueTimeNs;
 

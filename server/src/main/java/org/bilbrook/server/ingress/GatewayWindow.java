@@ -20,6 +20,9 @@ final class GatewayWindow {
   /** False after the wait for this gateway has run out, until its next watermark. */
   boolean isAwaited;
 
+  /** Before this time the gateway is not awaited once it is late. */
+  long creditStartNs;
+
   /** The part of the current stall that was charged to this gateway. */
   long stallChargeNs;
 

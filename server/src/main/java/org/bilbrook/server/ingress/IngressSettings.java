@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.bilbrook.server.config.SettingRanges.checkRange;
 
+import org.bilbrook.server.config.HostSize;
+
 /**
  * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
  * wait for a core for milliseconds, the default durations are up to four times as long. The
@@ -15,8 +17,9 @@ import static org.bilbrook.server.config.SettingRanges.checkRange;
  * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways
  * @param slackNs how late a frame may be before the wait is charged to its firm
  * @param maxSharedStallNs longest wait when the gateways of many firms are late together
- * @param silenceTimeoutNs silence after which a gateway leaves its ingress. An ingress leaves a
- *     replica after twice this
+ * @param silenceTimeoutNs silence after which a gateway leaves its ingress, and after which an
+ *     ingress that cannot reach the replicas disconnects its gateways. It must be below the
+ *     leader's {@code eviction_timeout}. An ingress leaves a replica after twice this
  * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
  *     workers. The heaviest senders are refused from half of it on
  */
@@ -31,7 +34,6 @@ public record IngressSettings(
   public static final IngressSettings DEFAULTS =
       createDefaults(Runtime.getRuntime().availableProcessors());
 
-  private static final int MIN_LARGE_HOST_CORE_COUNT = 8;
   private static final int SMALL_HOST_FACTOR = 4;
 
   /** Validates the values. */
@@ -57,7 +59,7 @@ public record IngressSettings(
 
   /** Returns the defaults for a host with {@code coreCount} cores. */
   public static IngressSettings createDefaults(int coreCount) {
-    int factor = coreCount >= MIN_LARGE_HOST_CORE_COUNT ? 1 : SMALL_HOST_FACTOR;
+    int factor = HostSize.isSmall(coreCount) ? SMALL_HOST_FACTOR : 1;
     return new IngressSettings(
         factor * MICROSECONDS.toNanos(500),
         factor * MILLISECONDS.toNanos(1),

@@ -90,7 +90,8 @@ public final class IngressWorker implements Agent {
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     catchUp = new CatchUpTracker(nowNs);
-    shedder = new LoadShedder(fragments, catchUp, maxRetainedBytes, nowNs);
+    long maxWaitNs = config.settings().slackNs() + maxWindowNs;
+    shedder = new LoadShedder(fragments, catchUp, maxRetainedBytes, maxWaitNs, nowNs);
     budget = new FrameBudget(config.settings(), nowNs);
     intervals = new FrameIntervalSelector(config.settings(), nowNs);
     var pacer = new FramePacer(intervals, config.settings());

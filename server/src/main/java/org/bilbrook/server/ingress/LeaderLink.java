@@ -73,6 +73,7 @@ final class LeaderLink {
   private final List<Replica> replicas = new ArrayList<>();
   private final long incarnation;
   private final long silenceTimeoutNs;
+  private final CutOffDetector cutOffDetector;
   private final NanoClock clock;
   private final Listener listener;
 
@@ -98,6 +99,11 @@ final class LeaderLink {
     for (IngressConfig.Replica replica : config.replicas()) {
       replicas.add(new Replica(network, replica));
     }
+    cutOffDetector =
+        new CutOffDetector(
+            network,
+            replicas.stream().map(replica -> replica.link).toList(),
+            config.settings().silenceTimeoutNs());
   }
 
   /** Returns the connection to a leader that has accepted this source, or null. */
@@ -105,18 +111,10 @@ final class LeaderLink {
     return isAccepted && leader != null ? leader.link.getConnection() : null;
   }
 
-  /**
-   * Returns whether gateways should use another ingress. Replicas that closed their connections are
-   * down for every ingress, so gateways stay and their orders are retained; replicas that fell
-   * silent may be reachable from elsewhere.
-   */
+  /** Returns whether gateways should use another ingress. */
   boolean isCutOff(long nowNs) {
-    if (getConnection() != null) {
-      return false;
-    }
-    return nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS
-        || (replicas.stream().noneMatch(replica -> replica.link.isConnected())
-            && replicas.stream().anyMatch(replica -> replica.wasSilent));
+    return cutOffDetector.isCutOff()
+        || (getConnection() == null && nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS);
   }
 
   /** Tells the replicas, from the next {@link #maintainLinks} on, that this source is draining. */
@@ -135,6 +133,7 @@ final class LeaderLink {
     if (getConnection() != null) {
       lastAcceptedTimeNs = nowNs;
     }
+    cutOffDetector.checkSilence(nowNs);
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
     if (isHeartbeatDue) {
       heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
@@ -264,7 +263,6 @@ final class LeaderLink {
     final ReconnectingLink link;
     long term;
     long lastMessageTimeNs;
-    boolean wasSilent;
 
     Replica(Network network, IngressConfig.Replica replica) {
       link = new ReconnectingLink(network, replica.address(), replica.security(), this);
@@ -274,7 +272,6 @@ final class LeaderLink {
 
     @Override
     public void onConnected(Connection connection) {
-      wasSilent = false;
       lastMessageTimeNs = clock.nanoTime();
       connection.send(heartbeat.buffer(), 0, heartbeat.limit());
     }
@@ -283,6 +280,7 @@ final class LeaderLink {
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       lastMessageTimeNs = receiveTimeNs;
+      cutOffDetector.recordMessage();
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
@@ -300,7 +298,6 @@ final class LeaderLink {
 
     @Override
     public void onClosed(Connection connection, String reason) {
-      wasSilent = clock.nanoTime() - lastMessageTimeNs >= silenceTimeoutNs;
       if (equals(leader)) {
         IngressMonitor.LOG.warn("Lost the leader at {}: {}", link.getAddress(), reason);
       }

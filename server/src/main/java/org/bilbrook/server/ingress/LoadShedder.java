@@ -36,13 +36,23 @@ final class LoadShedder {
   private final FragmentQueue fragments;
   private final CatchUpTracker catchUp;
   private final long maxRetainedBytes;
+  private final long sheddingAgeNs;
   private long byteLimit = Long.MAX_VALUE;
   private double delayShare = 1;
   private double resolvedBytesPerNs;
   private long rateResolvedLength;
   private long rateTimeNs;
 
-  LoadShedder(FragmentQueue fragments, CatchUpTracker catchUp, long maxRetainedBytes, long nowNs) {
+  /**
+   * {@code maxWaitNs} is how long a slot can wait for one gateway, which is no sign of overload.
+   */
+  LoadShedder(
+      FragmentQueue fragments,
+      CatchUpTracker catchUp,
+      long maxRetainedBytes,
+      long maxWaitNs,
+      long nowNs) {
+    sheddingAgeNs = Math.max(MIN_SHEDDING_AGE_NS, 2 * maxWaitNs);
     this.fragments = fragments;
     this.catchUp = catchUp;
     this.maxRetainedBytes = maxRetainedBytes;
@@ -126,7 +136,8 @@ final class LoadShedder {
   }
 
   private double computeDelayShare(long ageNs, long nowNs) {
-    long permittedAgeNs = catchUp.isCatchingUp(nowNs) ? CATCH_UP_AGE_NS : MIN_SHEDDING_AGE_NS;
+    long permittedAgeNs =
+        Math.max(sheddingAgeNs, catchUp.isCatchingUp(nowNs) ? CATCH_UP_AGE_NS : 0);
     double delayNs = estimateDelayNs(ageNs);
     if (Math.max((double) ageNs, delayNs) <= permittedAgeNs
         || catchUp.getTimeSinceProgressNs(nowNs) > CATCH_UP_AGE_NS / 2) {

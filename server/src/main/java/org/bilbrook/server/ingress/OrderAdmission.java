@@ -81,6 +81,12 @@ final class OrderAdmission {
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
     handoverBoundNs = session.isInHandover ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
+    if (session.hasWatermark && session.window.watermarkNs >= earliestTimeNs) {
+      // A correction that has grown since the watermark does not make the orders after it late.
+      // They are raised to the watermark, which is still open. See journal/window-closing.md.
+      long promisedNs = session.watermarkStampNs - session.estimator.getCorrectionNs();
+      earliestTimeNs = Math.clamp(promisedNs, earliestTimeNs - maxWindowNs, earliestTimeNs);
+    }
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount

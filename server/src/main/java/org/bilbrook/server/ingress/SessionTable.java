@@ -32,6 +32,12 @@ final class SessionTable {
   /** The most time that a handover gets for the length of its backlog. */
   private static final long MAX_RESEND_TIME_NS = MILLISECONDS.toNanos(100);
 
+  /**
+   * A gateway in a reconnect loop would spend its firm's credit at every worker in turn, so its
+   * sessions have none until they are this old. See journal/misbehaving-firms.md.
+   */
+  private static final long LOOPING_CREDIT_DELAY_NS = SECONDS.toNanos(1);
+
   private final IngressConfig config;
   private final SlotCloser closer;
   private final OrderAdmission admission;
@@ -134,6 +140,10 @@ final class SessionTable {
     }
     session.clockStatus = session.estimator.getStatus();
     config.marketClock().advanceTo(session.closedThroughNs);
+    if (!session.isInHandover && !session.limits.expectedSessions.tryTakeToken(nowNs)) {
+      session.window.creditStartNs =
+          config.marketClock().toMarketTimeNs(nowNs) + LOOPING_CREDIT_DELAY_NS;
+    }
     awaitFirstFrame(session, nowNs);
     // The status goes first, so that the first frame has a timestamp to echo.
     replies.sendReply(session, nowNs);

@@ -99,7 +99,10 @@ final class SlotCloser {
         continue;
       }
       if (drainTimeNs > window.dueNs) {
-        lateWindows.add(window);
+        window.isAwaited = drainTimeNs >= window.creditStartNs;
+        if (window.isAwaited) {
+          lateWindows.add(window);
+        }
       } else if (window.allowanceNs == 0 || isInGrace) {
         horizonNs = Math.min(horizonNs, window.watermarkNs);
       } else {

@@ -2,6 +2,8 @@ package org.bilbrook.server.sequencer;
 
 import static org.bilbrook.server.config.SettingRanges.checkMinimum;
 
+import org.bilbrook.server.config.HostSize;
+
 /**
  * Settings of the leader.
  *
@@ -14,11 +16,21 @@ import static org.bilbrook.server.config.SettingRanges.checkMinimum;
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
   public static final SequencerSettings DEFAULTS =
-      new SequencerSettings(250_000_000, 400_000_000, 8);
+      createDefaults(Runtime.getRuntime().availableProcessors());
 
   public SequencerSettings {
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
     checkMinimum("model_interval", modelIntervalNs, 1, "ns");
     checkMinimum("max_entries_in_flight", maxEntriesInFlight, 1, "");
+  }
+
+  /**
+   * Returns the defaults for a host with {@code coreCount} cores. The eviction timeout exceeds the
+   * ingresses' default {@code silence_timeout} on such a host, so that gateways leave a silent
+   * ingress before it is evicted.
+   */
+  public static SequencerSettings createDefaults(int coreCount) {
+    return new SequencerSettings(
+        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 8);
   }
 }

@@ -50,6 +50,7 @@ class AdmissionLimitsTest {
         "REJECTED NOT_AUTHENTICATED: the credentials were revoked",
         fixture.gateways.get(0).stateChanges.getLast());
     assertTrue(fixture.gateways.get(1).isLoggedOn());
+    assertRejected(fixture.createSettings("firm0", TOKEN, 0), "firm0 is unknown or revoked");
   }
 
   @Test
@@ -179,6 +180,30 @@ class AdmissionLimitsTest {
       assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
       assertTrue(gateway.maxLatencyNs < 1000 * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
     }
+  }
+
+  @Test
+  void shedsNothingWhileSlotsWaitWithinSlack() {
+    var settings =
+        new IngressSettings(
+            SETTINGS.slotNs(),
+            SETTINGS.frameIntervalNs(),
+            SETTINGS.maxFramesPerSecond(),
+            500 * MILLISECOND_NS,
+            SETTINGS.maxSharedStallNs(),
+            SETTINGS.silenceTimeoutNs(),
+            SETTINGS.maxRetainedBytes());
+    var tolerant = new OrderEntryFixture(1, 1, settings);
+    tolerant.startTrading(2, 2000);
+    for (int delayMs = 10; delayMs <= 400; delayMs += 10) {
+      tolerant.simulation.setDelay("gateway1", "ingress0", delayMs * MILLISECOND_NS, 0);
+      tolerant.runMilliseconds(20);
+    }
+    tolerant.runMilliseconds(1000);
+    tolerant.drainAndVerify();
+
+    assertTrue(tolerant.gateways.getFirst().maxLatencyNs > 350 * MILLISECOND_NS);
+    assertEquals(0, tolerant.countRefusals());
   }
 
   @Test

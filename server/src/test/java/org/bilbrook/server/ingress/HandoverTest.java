@@ -12,8 +12,12 @@ import java.util.Set;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.sequencer.SequencerSettings;
 import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways move between ingresses without a refusal. All durations are virtual. */
 class HandoverTest {
@@ -102,6 +106,54 @@ class HandoverTest {
     fixture.runMilliseconds(200);
 
     assertNoRefusal(fixture, 300, "ingress1", "ingress1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 200", "2, 650"})
+  void refusesNothingWhenIngressLosesOnlyTheReplicas(int coreCount, int maxLatencyMs) {
+    OrderEntryFixture sized = startTradingWithDefaults(coreCount);
+    sized.simulation.partitionHosts("ingress0", "replica0");
+    sized.runMilliseconds(1500);
+
+    assertNoRefusal(sized, maxLatencyMs, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  @Test
+  void refusesNothingWhenIngressIsPausedOnSmallHost() {
+    OrderEntryFixture small = startTradingWithDefaults(2);
+    small.workerNetworks[0].setPaused(true);
+    small.runMilliseconds(1500);
+
+    assertNoRefusal(small, 650, "ingress1", "ingress1", "ingress1", "ingress1");
+  }
+
+  /** The sockets of a killed process stay open until the kernel has freed its memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 1000})
+  void keepsGatewaysAndTheirOrdersWhileKilledReplicasAreSilent(int silenceMs) {
+    startTrading(fixture, 4);
+    fixture.leader.pause();
+    fixture.runMilliseconds(silenceMs);
+    fixture.leader.crash();
+    fixture.runMilliseconds(1000);
+    fixture.startNextLeader();
+
+    assertNoRefusal(fixture, silenceMs + 1200, "ingress0", "ingress1", "ingress0", "ingress1");
+    fixture.gateways.forEach(gateway -> assertEquals(1, gateway.stateChanges.size()));
+  }
+
+  @Test
+  void keepsGatewaysAfterStallOfWholeHost() {
+    startTrading(fixture, 4);
+    fixture.simulation.partitionHosts("ingress0", "replica0");
+    fixture.runMilliseconds(1);
+    fixture.simulation.advanceTime(200 * MILLISECOND_NS);
+    fixture.runMilliseconds(20);
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(100);
+
+    fixture.drainAndVerify();
+    fixture.gateways.forEach(gateway -> assertEquals(1, gateway.stateChanges.size()));
   }
 
   @Test
@@ -343,6 +395,17 @@ class HandoverTest {
     assertEquals(DisconnectCode.UNAVAILABLE, first.disconnectCode);
     assertEquals(DisconnectCode.NOT_AUTHENTICATED, second.disconnectCode);
     assertEquals(DisconnectCode.NOT_AUTHENTICATED, third.disconnectCode);
+  }
+
+  private static OrderEntryFixture startTradingWithDefaults(int coreCount) {
+    var target =
+        new OrderEntryFixture(
+            1,
+            2,
+            IngressSettings.createDefaults(coreCount),
+            SequencerSettings.createDefaults(coreCount));
+    startTrading(target, 4);
+    return target;
   }
 
   private static void startTrading(OrderEntryFixture target, int gatewayCount) {

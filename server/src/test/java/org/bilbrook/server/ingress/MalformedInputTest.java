@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bilbrook.protocol.DisconnectCode;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +82,40 @@ class MalformedInputTest {
 
     assertDisconnected(anonymous, TIMEOUT, "no logon within 5 s");
     assertDisconnected(silent, TIMEOUT, "sent no frame for 5 s");
+  }
+
+  @Test
+  void closesOldestOfTooManyIdleConnectionsAndAcceptsLogon() {
+    RawGateway oldest = new RawGateway(fixture);
+    fixture.runMilliseconds(1);
+    List<RawGateway> others = Stream.generate(() -> new RawGateway(fixture)).limit(4095).toList();
+    fixture.runMilliseconds(2);
+    assertFalse(oldest.connection.isClosed());
+
+    fixture.logOn(0);
+
+    assertDisconnected(oldest, THROTTLED, "more than 4096 connections have not logged on");
+    assertTrue(others.stream().noneMatch(gateway -> gateway.connection.isClosed()));
+  }
+
+  @Test
+  void disconnectsGatewayThatStopsWithinFrame() {
+    fixture.startTrading(1, 2000);
+    RawGateway gateway = new RawGateway(fixture).logOn(1);
+    fixture.runMilliseconds(50);
+    // Only the first 50 bytes leave the sender before it is paused.
+    fixture.simulation.setSocketBufferLength(50);
+    gateway.sendMessage(gateway.createFrame(100));
+    gateway.connection.flush();
+    gateway.network.setPaused(true);
+    fixture.simulation.setSocketBufferLength(256 * 1024);
+    fixture.runMilliseconds(5100);
+    gateway.network.setPaused(false);
+
+    assertDisconnected(gateway, TIMEOUT, "sent no frame for 5 s");
+    fixture.drainAndVerify();
+    assertTrue(fixture.leader.readFeed().stream().allMatch(order -> order.gatewayId() == 0));
+    assertEquals(0, fixture.countRefusals());
   }
 
   @Test

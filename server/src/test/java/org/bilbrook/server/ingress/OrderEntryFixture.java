@@ -16,6 +16,7 @@ import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmRegistry;
 import org.bilbrook.server.admin.FirmRole;
+import org.bilbrook.server.sequencer.SequencerSettings;
 import org.bilbrook.server.sequencer.SimulatedLeader;
 import org.bilbrook.server.time.HostMarketClock;
 import org.bilbrook.server.time.MarketClock;
@@ -51,6 +52,11 @@ final class OrderEntryFixture {
 
   /** Firm {@code firm<i>} owns gateway i; the last of them is a publisher. */
   OrderEntryFixture(long seed, int workerCount, IngressSettings settings) {
+    this(seed, workerCount, settings, SequencerSettings.createDefaults(32));
+  }
+
+  OrderEntryFixture(
+      long seed, int workerCount, IngressSettings settings, SequencerSettings sequencerSettings) {
     this.settings = settings;
     simulation = new Simulation(seed);
     simulation.setTickNs(100_000);
@@ -59,7 +65,7 @@ final class OrderEntryFixture {
       firms.add(createFirm(id, Firm.NO_RATE_LIMIT, false));
     }
     registry = new FirmRegistry(1, firms);
-    leader = new SimulatedLeader(simulation, marketClock);
+    leader = new SimulatedLeader(simulation, marketClock, sequencerSettings);
     startNextLeader();
     workers = new IngressWorker[workerCount];
     workerNetworks = new SimulatedNetwork[workerCount];

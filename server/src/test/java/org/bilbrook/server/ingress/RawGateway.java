@@ -9,15 +9,19 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
 
 /**
  * A connection that encodes messages from the tables of docs/protocol-gateway.md, not the schema.
  */
 final class RawGateway implements ConnectionHandler {
+  final SimulatedNetwork network;
   final Connection connection;
   long nextGatewaySequence;
   int outcomesMessageCount;
   int moveCount;
+  long clockErrorNs;
+  long reportedBoundNs = 50_000;
   DisconnectCode disconnectCode;
   String disconnectReason;
   private final OrderEntryFixture fixture;
@@ -26,11 +30,8 @@ final class RawGateway implements ConnectionHandler {
 
   RawGateway(OrderEntryFixture fixture) {
     this.fixture = fixture;
-    connection =
-        fixture
-            .simulation
-            .createAnonymousNetwork("raw")
-            .connect(OrderEntryFixture.createAddress("ingress0"), Security.PLAIN, this);
+    network = fixture.simulation.createAnonymousNetwork("raw");
+    connection = network.connect(OrderEntryFixture.createAddress("ingress0"), Security.PLAIN, this);
   }
 
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
@@ -54,11 +55,11 @@ final class RawGateway implements ConnectionHandler {
 
   /** Returns the next frame, with one order for each of {@code payloadLengths}. */
   ByteBuffer createFrame(int... payloadLengths) {
-    long readingNs = fixture.marketClock.getTimeNs();
+    long readingNs = fixture.marketClock.getTimeNs() + clockErrorNs;
     long monotonicNs = fixture.simulation.getTimeNs();
     ByteBuffer message = startMessage(72, 2).putLong(nextGatewaySequence).putLong(0);
     message.putLong(readingNs).putLong(readingNs).putLong(monotonicNs).putLong(echoNs);
-    message.putLong(monotonicNs - echoReceiveTimeNs).putLong(50_000).putInt(0);
+    message.putLong(monotonicNs - echoReceiveTimeNs).putLong(reportedBoundNs).putInt(0);
     message.putShort((short) payloadLengths.length).putShort((short) 1);
     for (int payloadLength : payloadLengths) {
       message.putInt(0).putShort((short) payloadLength).put(new byte[payloadLength]);

@@ -5,13 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When slots close, and which orders that refuses. All durations are virtual. */
 class WindowTest {
@@ -72,6 +76,29 @@ class WindowTest {
     long movementNs = order.correctedTimeNs() - stampNs;
     assertTrue(movementNs > MILLISECOND_NS, "moved by " + movementNs);
     assertTrue(order.declaredBoundNs() > movementNs);
+  }
+
+  /** The clock is 2 ms ahead and reports no bound, and the delay of its first frame hides that. */
+  @Test
+  void acceptsOrderAfterWatermarkWhenCorrectionHasGrown() {
+    int baseTimeOffset = 24;
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    gateway.clockErrorNs = 2 * MILLISECOND_NS;
+    gateway.reportedBoundNs = ClockSource.NO_BOUND;
+    ByteBuffer delayedFrame = gateway.createFrame();
+    long trueTimeNs = fixture.marketClock.getTimeNs() + 1;
+    fixture.runMilliseconds(3);
+    gateway.sendMessage(delayedFrame);
+    fixture.runMilliseconds(1);
+
+    gateway.sendMessage(
+        gateway.createFrame(8).putLong(baseTimeOffset, trueTimeNs + gateway.clockErrorNs));
+    fixture.runUntil(() -> gateway.outcomesMessageCount > 0);
+
+    assertEquals(1, fixture.leader.readFeed().size());
+    Committed order = fixture.leader.readFeed().getFirst();
+    assertTrue(order.correctedTimeNs() > trueTimeNs, order.toString());
+    assertTrue(order.correctedTimeNs() - order.declaredBoundNs() <= trueTimeNs, order.toString());
   }
 
   @Test
@@ -156,6 +183,26 @@ class WindowTest {
 
     assertTrue(fixture.gateways.getFirst().maxLatencyNs < 60 * MILLISECOND_NS);
     assertEquals(1, fixture.gateways.getFirst().stateChanges.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotWaitForLateGatewayInReconnectLoop(boolean isSendingOneFrame) {
+    fixture.startTrading(1, 2000);
+    SimulatedGateway honest = fixture.gateways.getFirst();
+    for (int count = 0; count < 12; count++) {
+      if (count == 5) {
+        honest.maxLatencyNs = 0;
+      }
+      RawGateway looping = new RawGateway(fixture).logOn(1);
+      if (isSendingOneFrame) {
+        looping.sendMessage(looping.createFrame());
+      }
+      fixture.runMilliseconds(500);
+    }
+
+    assertTrue(honest.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + honest.maxLatencyNs);
+    assertEquals(Map.of(), honest.refusals);
   }
 
   @Test

@@ -55,7 +55,7 @@ final class SequencerFixture implements BatchDistributor {
     sequencer =
         new Sequencer(
             new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
+                SequencerSettings.createDefaults(32),
                 log,
                 this,
                 marketClock,

@@ -23,9 +23,12 @@ public final class SimulatedLeader {
   private final InMemoryLog log = new InMemoryLog();
   private final Simulation simulation;
   private final MarketClock marketClock;
+  private final SequencerSettings settings;
   private SimulatedNetwork network;
 
-  public SimulatedLeader(Simulation simulation, MarketClock marketClock) {
+  public SimulatedLeader(
+      Simulation simulation, MarketClock marketClock, SequencerSettings settings) {
+    this.settings = settings;
     this.simulation = simulation;
     this.marketClock = marketClock;
   }
@@ -36,7 +39,7 @@ public final class SimulatedLeader {
     var sequencer =
         new Sequencer(
             new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
+                settings,
                 log,
                 new ImmediateDistributor(),
                 marketClock,
@@ -53,6 +56,10 @@ public final class SimulatedLeader {
   /** Ends the leader; its uncommitted entries are lost. */
   public void crash() {
     network.close();
+  }
+
+  public void pause() {
+    network.setPaused(true);
   }
 
   public void setCommitting(boolean isCommitting) {

@@ -14,7 +14,6 @@ import org.bilbrook.server.log.replica.LogReplica;
 import org.bilbrook.server.release.QueuedBatchDistributor;
 import org.bilbrook.server.release.ReplayServer;
 import org.bilbrook.server.sequencer.Sequencer;
-import org.bilbrook.server.sequencer.SequencerSettings;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 
@@ -60,7 +59,7 @@ final class ReplicaHost extends ServiceHost {
     sequencer =
         new Sequencer(
             new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
+                cluster.sequencerSettings,
                 new ObservedLog(replica, cluster.checker, cluster.bug),
                 EarlyDistributor.plantBug(distributor, cluster.bug),
                 getMarketClock(),

@@ -15,6 +15,7 @@ import org.bilbrook.server.config.NodeConfig;
 import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.release.ReleaseSettings;
+import org.bilbrook.server.sequencer.SequencerSettings;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Simulation;
 
@@ -34,6 +35,7 @@ final class SimulatedCluster {
   final ClusterConfig config;
   final PlantedBug bug;
   final IngressSettings ingressSettings;
+  final SequencerSettings sequencerSettings;
   final ReleaseSettings releaseSettings;
   final FirmRegistry registry;
   final OrderLedger ledger;
@@ -52,7 +54,9 @@ final class SimulatedCluster {
     config = template.config();
     releaseSettings = config.getSettings(ReleaseSettings.DEFAULTS);
     Random random = simulation.getRandom();
-    ingressSettings = IngressSettings.createDefaults(random.nextBoolean() ? 2 : 32);
+    int coreCount = random.nextBoolean() ? 2 : 32;
+    ingressSettings = IngressSettings.createDefaults(coreCount);
+    sequencerSettings = SequencerSettings.createDefaults(coreCount);
     registry =
         new FirmRegistry(
             1, IntStream.range(0, GATEWAY_COUNT).mapToObj(SimulatedCluster::createFirm).toList());

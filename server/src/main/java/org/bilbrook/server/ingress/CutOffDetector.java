@@ -1,0 +1,100 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+
+/**
+ * Decides whether the network has cut a worker off from the replicas. Silence alone does not show
+ * that: replicas that are paused, or killed with their sockets still open, are silent for every
+ * worker, and moving the gateways would refuse their retained orders. The kernel of such a replica
+ * still answers a TCP connect, so half way to the timeout the detector tries one. See
+ * journal/gateway-handover.md.
+ */
+final class CutOffDetector implements ConnectionHandler {
+  /** A longer time between two checks is a stall of this thread, and not the replicas' silence. */
+  private static final long MAX_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+  private final Network network;
+  private final List<ReconnectingLink> links;
+  private final long timeoutNs;
+  private final List<Connection> probes = new ArrayList<>();
+  private long checkTimeNs;
+  private long silentNs;
+  private boolean isProbeAnswered;
+
+  CutOffDetector(Network network, List<ReconnectingLink> links, long timeoutNs) {
+    this.network = network;
+    this.links = links;
+    this.timeoutNs = timeoutNs;
+    checkTimeNs = network.getClock().nanoTime();
+  }
+
+  boolean isCutOff() {
+    return silentNs >= timeoutNs && !isProbeAnswered;
+  }
+
+  /** Records a message from any replica. */
+  void recordMessage() {
+    silentNs = 0;
+    isProbeAnswered = false;
+    while (!probes.isEmpty()) {
+      probes.removeLast().close("a replica sent a message");
+    }
+  }
+
+  /** Counts silence while a link is open. A replica that closed its link is down for everyone. */
+  void checkSilence(long nowNs) {
+    long elapsedNs = Math.min(nowNs - checkTimeNs, MAX_CHECK_INTERVAL_NS);
+    checkTimeNs = nowNs;
+    if (!isAnyLinkConnected()) {
+      return;
+    }
+    silentNs += elapsedNs;
+    if (silentNs >= timeoutNs / 2 && probes.isEmpty()) {
+      for (ReconnectingLink link : links) {
+        if (link.isConnected()) {
+          probes.add(network.connect(link.getAddress(), Security.PLAIN, this));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onConnected(Connection probe) {
+    isProbeAnswered |= probes.contains(probe);
+    probe.close("the probe was answered");
+  }
+
+  @Override
+  public void onMessage(
+      Connection probe, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {}
+
+  /**
+   * A refusal or a reset comes from the replica's host; a timeout or a routing error does not. Only
+   * the C library's text tells them apart, so under a locale that translates it a refusal counts as
+   * no answer.
+   */
+  @Override
+  public void onClosed(Connection probe, String reason) {
+    isProbeAnswered |=
+        probes.contains(probe)
+            && (reason.contains("Connection refused") || reason.contains("Connection reset"));
+  }
+
+  private boolean isAnyLinkConnected() {
+    for (int index = 0; index < links.size(); index++) {
+      if (links.get(index).isConnected()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
