@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bilbrook.bench.scenario.Misbehaviour;
 import org.bilbrook.server.config.ClusterConfig;
 import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.launch.PortAllocator;
@@ -24,6 +25,8 @@ class BenchCommandTest {
   private static final Path EVERY_FAULT = Path.of("../scenarios/every-fault.toml");
   private static final Path DISTRIBUTED =
       Path.of("src/test/resources/org/bilbrook/cli/distributed.toml");
+  private static final Path MISBEHAVING =
+      Path.of("src/test/resources/org/bilbrook/cli/misbehaving.toml");
   private static final int SIGTERM_EXIT_STATUS = 143;
 
   @TempDir private Path directory;
@@ -43,6 +46,22 @@ class BenchCommandTest {
 
     assertTrue(Files.readAllLines(sample).getFirst().startsWith("sequence,gateway_id,"));
     assertNoTemporaryFile();
+  }
+
+  @Test
+  void keepsEveryPromiseBesideMisbehavingFirms() throws Exception {
+    Path report = directory.resolve("report.json");
+
+    try (var bench = new CommandProcess(directory, "bench", MISBEHAVING, "--report", report)) {
+      bench.assertExitStatus(0);
+      String output = bench.readOutput();
+      assertCleanRun(report, output);
+      assertTrue(output.contains("RATE_LIMITED="), output);
+      for (Misbehaviour.Kind kind : Misbehaviour.Kind.values()) {
+        assertTrue(output.contains("Responses to " + kind.getKey() + " {"), output);
+      }
+      assertFalse(output.contains("acknowledged="), output);
+    }
   }
 
   @Test

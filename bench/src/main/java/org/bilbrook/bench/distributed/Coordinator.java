@@ -60,9 +60,12 @@ public final class Coordinator {
   public RunResult runScenario(
       InetSocketAddress address, int processCount, @Nullable Path sampleFile)
       throws IOException, InterruptedException {
+    if (!scenario.misbehaviour().isEmpty()) {
+      throw new IOException("[misbehaviour] requires the local cluster of bilbrook bench");
+    }
     output.println("Waiting for the cluster, and registering the scenario's firms");
     try (AdminClient adminClient = AdminClient.open(cluster)) {
-      ScenarioFirms.registerMissing(scenario, new FirmManager(adminClient, Futures.START_TIMEOUT));
+      ScenarioFirms.registerMissing(workload, new FirmManager(adminClient, Futures.START_TIMEOUT));
     }
     var clock = new TrueClock();
     Security security =

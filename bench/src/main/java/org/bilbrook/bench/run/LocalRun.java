@@ -17,6 +17,7 @@ import org.bilbrook.bench.load.ClientStatus;
 import org.bilbrook.bench.load.LoadGenerator;
 import org.bilbrook.bench.load.LoadStatus;
 import org.bilbrook.bench.load.TrueClock;
+import org.bilbrook.bench.misbehaviour.MisbehavingClients;
 import org.bilbrook.bench.scenario.Scenario;
 import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.client.Credentials;
@@ -62,8 +63,11 @@ public final class LocalRun {
           return rehearsal;
         }
       }
-      List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(scenario));
-      return runLoad(cluster, createClients(credentials));
+      List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(workload));
+      try (var misbehavingClients =
+          new MisbehavingClients(scenario.misbehaviour(), cluster, directory.getPath())) {
+        return runLoad(cluster, createClients(credentials), misbehavingClients);
+      }
     }
   }
 
@@ -96,7 +100,8 @@ public final class LocalRun {
         gateways, participants, FaultPlan.drawNamedParticipants(workload), FIRST_SEQUENCE);
   }
 
-  private RunResult runLoad(LocalCluster cluster, LoadGenerator.Clients clients)
+  private RunResult runLoad(
+      LocalCluster cluster, LoadGenerator.Clients clients, MisbehavingClients misbehavingClients)
       throws IOException, InterruptedException {
     printLine(
         "Logging on %d gateways (%d threads) and %d participants (%d threads)"
@@ -117,6 +122,7 @@ public final class LocalRun {
           new NodeControl(cluster.getConfig(), cluster.getAdminClient(), cluster.getNodes());
       var session = new LoadSession(workload, clock, load, control, output);
       LoadStatus status = session.awaitLogons();
+      misbehavingClients.startClients();
       var plan =
           new RunPlan(
               clock.nanoTime() + START_DELAY_NS + scenario.warmupNs(),
@@ -131,7 +137,9 @@ public final class LocalRun {
           load.startRecording(checker);
           session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
         }
-        return new RunResult(scenario, checker.finish(), createSummaryLines(session));
+        List<String> summaryLines = createSummaryLines(session);
+        summaryLines.addAll(misbehavingClients.stopClients());
+        return new RunResult(scenario, checker.finish(), summaryLines);
       }
     }
   }

@@ -60,6 +60,7 @@ public final class RunFactsBuilder {
     List<ClockEvent> events = clock.getEvents();
     boolean isHealthy =
         events.isEmpty()
+            && !workload.getScenario().misbehaviour().overLimitRanks().contains(gatewayId)
             && faultPlan.getClientFaults(Target.GATEWAY, gatewayId).isEmpty()
             && faultPlan.getNodeFaults(runPlan.ingressNames().get(gatewayId)).isEmpty();
     return new RunFacts.Gateway(

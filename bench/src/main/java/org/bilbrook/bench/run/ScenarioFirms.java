@@ -2,12 +2,16 @@ package org.bilbrook.bench.run;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bilbrook.bench.scenario.Misbehaviour;
 import org.bilbrook.bench.scenario.Scenario;
+import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.server.admin.Firm;
 import org.bilbrook.server.admin.FirmManager;
 import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.admin.FirmRole;
 import org.bilbrook.server.admin.FirmSpec;
 
 /** The firms of a run: one for each gateway, and one for each participant. */
@@ -23,13 +27,25 @@ public final class ScenarioFirms {
   }
 
   /** Returns the gateways' firms in order of rank, followed by the participants' firms. */
-  static List<FirmSpec> createSpecs(Scenario scenario) {
+  static List<FirmSpec> createSpecs(Workload workload) {
+    Scenario scenario = workload.getScenario();
     return Stream.concat(
             IntStream.range(0, scenario.load().gatewayCount())
-                .mapToObj(gatewayId -> FirmSpec.createGateway(getGatewayName(gatewayId))),
+                .mapToObj(gatewayId -> createGatewaySpec(workload, gatewayId)),
             IntStream.range(0, scenario.participants().count())
                 .mapToObj(index -> FirmSpec.createParticipant(getParticipantName(index))))
         .toList();
+  }
+
+  private static FirmSpec createGatewaySpec(Workload workload, int gatewayId) {
+    Misbehaviour misbehaviour = workload.getScenario().misbehaviour();
+    long maxOrdersPerSecond =
+        misbehaviour.overLimitRanks().contains(gatewayId)
+            ? Math.max(
+                1,
+                Math.round(workload.getOrdersPerSecond(gatewayId) / misbehaviour.overLimitFactor()))
+            : Firm.NO_RATE_LIMIT;
+    return new FirmSpec(getGatewayName(gatewayId), Set.of(FirmRole.GATEWAY), 1, maxOrdersPerSecond);
   }
 
   /**
@@ -38,7 +54,7 @@ public final class ScenarioFirms {
    * @throws IOException if the cluster has another firm with a gateway: the checker must know the
    *     true time of every order, and a benchmark must not run on a cluster that trades
    */
-  public static void registerMissing(Scenario scenario, FirmManager manager) throws IOException {
+  public static void registerMissing(Workload workload, FirmManager manager) throws IOException {
     FirmRegistry registry = manager.getRegistry();
     for (Firm firm : registry.getFirms()) {
       if (firm.gatewayIds().stream().anyMatch(id -> !firm.name().equals(getGatewayName(id)))) {
@@ -47,7 +63,7 @@ public final class ScenarioFirms {
       }
     }
     manager.addFirms(
-        createSpecs(scenario).stream()
+        createSpecs(workload).stream()
             .filter(spec -> registry.findFirm(spec.name()) == null)
             .toList());
   }

@@ -13,12 +13,46 @@ public record Scenario(
     List<ClockGroup> clockGroups,
     List<ClockEvent> clockEvents,
     Participants participants,
-    List<Fault> faults) {
+    List<Fault> faults,
+    Misbehaviour misbehaviour) {
+
+  /** Creates a scenario in which no client misbehaves. */
+  public Scenario(
+      String name,
+      long seed,
+      long warmupNs,
+      long durationNs,
+      Load load,
+      List<ClockGroup> clockGroups,
+      List<ClockEvent> clockEvents,
+      Participants participants,
+      List<Fault> faults) {
+    this(
+        name,
+        seed,
+        warmupNs,
+        durationNs,
+        load,
+        clockGroups,
+        clockEvents,
+        participants,
+        faults,
+        Misbehaviour.NONE);
+  }
 
   /** Returns this scenario with another seed. */
   public Scenario withSeed(long newSeed) {
     return new Scenario(
-        name, newSeed, warmupNs, durationNs, load, clockGroups, clockEvents, participants, faults);
+        name,
+        newSeed,
+        warmupNs,
+        durationNs,
+        load,
+        clockGroups,
+        clockEvents,
+        participants,
+        faults,
+        misbehaviour);
   }
 
   /** Returns whether a fault destroys a majority of the three disks, which halts the market. */

@@ -2,7 +2,9 @@ package org.bilbrook.bench.scenario;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.bilbrook.bench.scenario.Scenario.ClockEvent;
 import org.bilbrook.bench.scenario.Scenario.ClockGroup;
 import org.bilbrook.bench.scenario.Scenario.Fault;
@@ -30,6 +32,7 @@ public final class ScenarioParser {
   private static final int MAX_BASKET_ORDER_COUNT = 100_000;
   private static final int MAX_FAULT_NODE_COUNT = 16;
   private static final double MAX_RACE_ORDER_COUNT = 5e7;
+  private static final double MAX_CONNECTIONS_PER_SECOND = 10_000;
 
   private final TomlTable root;
   private final double warmupSeconds;
@@ -69,7 +72,10 @@ public final class ScenarioParser {
             new Participants(
                 participantCount,
                 root.getTable("participants").getBoolean("use_clock_groups", false)),
-            root.getTables("faults").stream().map(this::readFault).toList());
+            root.getTables("faults").stream().map(this::readFault).toList(),
+            root.hasKey("misbehaviour")
+                ? readMisbehaviour(root.getTable("misbehaviour"))
+                : Misbehaviour.NONE);
     root.rejectUnknownKeys();
     if (clockTables.isEmpty()) {
       throw root.createError("clocks", "expected at least one [[clocks]] table");
@@ -142,7 +148,7 @@ public final class ScenarioParser {
     if (hasRanks && table.hasKey("gateway_count")) {
       throw table.createError("gateway_count", "give gateway_ranks or gateway_count, not both");
     }
-    List<Integer> ranks = hasRanks ? readRanks(table) : List.of();
+    List<Integer> ranks = hasRanks ? readRanks(table, "gateway_ranks") : List.of();
     return new ClockEvent(
         kind,
         readStartNs(table),
@@ -153,9 +159,9 @@ public final class ScenarioParser {
         hasRanks ? ranks.size() : table.getInt("gateway_count", 0, gatewayCount));
   }
 
-  private List<Integer> readRanks(TomlTable table) {
-    List<Long> ranks = table.getLongs("gateway_ranks");
-    ranks.forEach(rank -> checkLimits(table, "gateway_ranks", (double) rank, 0, gatewayCount - 1));
+  private List<Integer> readRanks(TomlTable table, String key) {
+    List<Long> ranks = table.getLongs(key);
+    ranks.forEach(rank -> checkLimits(table, key, (double) rank, 0, gatewayCount - 1));
     return ranks.stream().map(Long::intValue).toList();
   }
 
@@ -176,6 +182,21 @@ public final class ScenarioParser {
         readStartNs(table),
         readDurationNs(table, "duration_s"),
         table.hasKey("count") ? table.getInt("count", 1, maxCount) : 1);
+  }
+
+  private Misbehaviour readMisbehaviour(TomlTable table) {
+    Map<Misbehaviour.Kind, Double> rates = new EnumMap<>(Misbehaviour.Kind.class);
+    for (Misbehaviour.Kind kind : Misbehaviour.Kind.values()) {
+      String key = kind.getKey() + "_per_second";
+      double rate = table.hasKey(key) ? readNumber(table, key, 0, MAX_CONNECTIONS_PER_SECOND) : 0;
+      if (rate > 0) {
+        rates.put(kind, rate);
+      }
+    }
+    return new Misbehaviour(
+        table.hasKey("over_limit_ranks") ? readRanks(table, "over_limit_ranks") : List.of(),
+        table.hasKey("over_limit_factor") ? readNumber(table, "over_limit_factor", 1, 1e6) : 10,
+        rates);
   }
 
   /** An event after the end would never occur, and the run would pass without testing it. */

@@ -1,8 +1,10 @@
 package org.bilbrook.bench.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.bilbrook.bench.scenario.TestScenarios.createText;
 import static org.bilbrook.bench.scenario.TestScenarios.formatEvent;
 import static org.bilbrook.bench.scenario.TestScenarios.formatFault;
+import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.bilbrook.bench.scenario.Scenario.Fault;
 import org.bilbrook.bench.scenario.Scenario.IntRange;
@@ -36,7 +39,11 @@ class ScenarioParserTest {
           """,
           "offset_us = [-5, 5.5]\njitter_us = 2\njitter_shape = \"skew_late\"",
           formatEvent("backdate", 1, 2, -300, false)
-              + formatFault("wipe_disk", "follower", 2, 3, 1));
+              + formatFault("wipe_disk", "follower", 2, 3, 1)
+              + "[misbehaviour]\n"
+              + "over_limit_ranks = [1]\n"
+              + "idle_tls_per_second = 2.5\n"
+              + "wrong_token_per_second = 0\n");
 
   @Test
   void readsEveryScenarioInTheRepository() throws IOException {
@@ -65,6 +72,17 @@ class ScenarioParserTest {
             new Fault(
                 Fault.Kind.WIPE_DISK, Fault.Target.FOLLOWER, 3_000_000_000L, 1_000_000_000, 2)),
         scenario.faults());
+    assertEquals(
+        new Misbehaviour(List.of(1), 10, Map.of(Misbehaviour.Kind.IDLE_TLS, 2.5)),
+        scenario.misbehaviour());
+  }
+
+  @Test
+  void parsesMutatedScenario() {
+    fuzzParser(
+        TEXT.getBytes(UTF_8),
+        bytes -> ScenarioParser.parseScenario(new String(bytes, UTF_8), "test.toml"),
+        ConfigException.class);
   }
 
   @ParameterizedTest
@@ -89,6 +107,8 @@ class ScenarioParserTest {
           gateway_ranks = [0]      | gateway_ranks = [0]\\ngateway_count = 1 | not both
           count = 2                | count = 3                         | faults.count: expected an integer in [1, 2]
           at_s = 3.0               | at_s = 21                         | faults.at_s: expected a value in [0, 20]
+          over_limit_ranks = [1]   | over_limit_ranks = [10]           | misbehaviour.over_limit_ranks: expected a value in [0, 9]
+          idle_tls_per_second      | idle_per_second                   | misbehaviour.idle_per_second: unknown key
           "wipe_disk"              | "melt"                            | faults.kind: expected one of
           """)
   void namesTheInvalidKey(String original, String replacement, String expectedMessage) {
