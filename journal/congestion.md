@@ -22,6 +22,12 @@ and inverted pair found five other causes.
 The refusals themselves did not recur in our two acceptance runs without clock faults before the change. The
 last row is their mechanism by inference from the recorded corrections.
 
+Acceptance runs with a common offset showed the same in two more places. After a restart of all nodes with an
+offset of 29 ms, 446 orders of reporting gateways were refused: the offset was not fitted yet, and a stalled first
+probe let the posterior take it for asymmetry. And a refuted clock that logged on behind a stall followed its raw
+probes, to -360 ms. So every correction is now kept within the bracket, and a refuted clock's is shrunk too. A run with
+that offset and without clock faults then refused none as `CLOCK_OUT_OF_RANGE`.
+
 ## Results
 
 The fourth change alone, in the replays: the share of probes with over three times the reported bound. The
@@ -44,6 +50,14 @@ All changes together. The runs were not alternated, and the load was the same bu
 
 `simulate` gives the same accuracy, win ratios, calibration and detection times as before on `peak.toml`,
 `cycles.toml`, `degrade.toml` and `asymmetric.toml`.
+
+## Not fixed
+
+One acceptance run had a clock that stepped by 560 µs twice a second, with a true bound, behind queues of up to
+40 ms. Some steps were taken for a change of the path and went uncorrected for half a second. Once, its correction was
+520 µs wrong and it was flagged for 1 s; the replay did not repeat that. No promise was broken. Keeping signalled steps
+out of the baseline would cure the first, but each measured step includes one reading's jitter, and their sum would
+wander into the baseline. It was not built.
 
 ## What did not help
 

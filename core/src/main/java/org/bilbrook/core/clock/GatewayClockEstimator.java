@@ -96,7 +96,8 @@ public final class GatewayClockEstimator {
 
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     double previousErrorNs = errorNs;
-    errorNs = selectErrorNs();
+    // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
+    errorNs = estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
     correctionNs = estimator.getPrior().getMarketOffsetNs() + Math.round(errorNs);
     boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
 
@@ -265,13 +266,13 @@ public final class GatewayClockEstimator {
 
   private double selectErrorNs() {
     if (degradation.isRefuted()) {
-      return estimator.getFollowedErrorNs();
+      return estimator.getRefutedErrorNs();
     }
-    double estimateNs = estimator.getErrorNs();
     double reportedNs = estimator.getReportedBoundNs();
     if (Double.isInfinite(reportedNs)) {
-      return estimator.discountNoise(estimateNs);
+      return estimator.getUnreportedErrorNs();
     }
+    double estimateNs = estimator.getErrorNs();
     if (!settings.strictReportedBounds()) {
       return keepTailsWithinReport(estimateNs, reportedNs);
     }

@@ -28,7 +28,7 @@ final class OffsetEstimator {
   /** The share of a wider bound by which the node's market time can move within seconds. */
   private static final double MARKET_WANDER_SHARE = 0.5;
 
-  /** Typical error of a synchronized clock, for one that reports no bound. */
+  /** Typical error of a synchronized clock, for one without a usable report. */
   private static final double UNREPORTED_DEVIATION_NS = 30_000;
 
   private static final double WARM_SAMPLE_COUNT = 32;
@@ -165,18 +165,26 @@ final class OffsetEstimator {
     return errorNs - coldShare * Numbers.clampMagnitude(errorNs, boundNs);
   }
 
+  /** Returns {@link #getErrorNs()} for a clock that reports no bound. */
+  double getUnreportedErrorNs() {
+    return discountNoise(
+        getErrorNs(), Math.max(link.getDeviationNs(), asymmetry.getBaselineNoiseNs()));
+  }
+
+  /** Returns {@link #getFollowedErrorNs()} for a clock whose report is refuted. */
+  double getRefutedErrorNs() {
+    // Until it settles, the split can rest on probes that were far slower than the latest.
+    double splitNoiseNs = asymmetry.isSettled() ? 0 : asymmetry.getBaselineNoiseNs();
+    return discountNoise(getFollowedErrorNs(), Math.max(link.getDeviationNs(), splitNoiseNs));
+  }
+
   /**
-   * Returns the part of {@code errorNs} that stands out from queueing, within the causal bracket.
-   * It is for a clock without a reported bound, where nothing else keeps half of a stalled probe's
-   * delay out of the correction.
+   * Returns the nearest error that causality allows, with at most {@code maxUncertaintyNs} of the
+   * market-wide offset's uncertainty.
    */
-  double discountNoise(double errorNs) {
-    double noiseNs = Math.max(link.getDeviationNs(), asymmetry.getBaselineNoiseNs());
-    double clockVariance =
-        Numbers.square(UNREPORTED_DEVIATION_NS)
-            + Numbers.square(Math.max(0, Math.abs(errorNs) - 3 * noiseNs));
-    double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs);
-    return Numbers.clamp(clockShare * errorNs, getMinErrorNs(), getMaxErrorNs());
+  double clampToBracket(double errorNs, double maxUncertaintyNs) {
+    double excessNs = Math.max(0, prior.getMarketUncertaintyNs() - maxUncertaintyNs);
+    return Numbers.clamp(errorNs, getMinErrorNs() + excessNs, getMaxErrorNs() - excessNs);
   }
 
   /**
@@ -268,5 +276,16 @@ final class OffsetEstimator {
 
   private double getToleranceNs() {
     return marketBoundNs + prior.getMarketUncertaintyNs();
+  }
+
+  /**
+   * Returns the part of {@code errorNs} that stands out from queueing. Without a usable report,
+   * nothing else keeps half of a stalled probe's delay out of the correction.
+   */
+  private static double discountNoise(double errorNs, double noiseNs) {
+    double clockVariance =
+        Numbers.square(UNREPORTED_DEVIATION_NS)
+            + Numbers.square(Math.max(0, Math.abs(errorNs) - 3 * noiseNs));
+    return errorNs * clockVariance / (clockVariance + noiseNs * noiseNs);
   }
 }

@@ -17,12 +17,35 @@ class CongestionTest {
     for (long seed = 0; seed < 20; seed++) {
       SimulatedGateway gateway = createGateway(seed);
       gateway.reportedBoundUs = timeS -> -1;
-      gateway.uplinkUs = timeS -> Math.max(60, 1e6 * (0.046 - timeS));
+      gateway.uplinkUs = CongestionTest::computeDrainingDelayUs;
       gateway.runUntil(1);
 
       assertTrue(gateway.maxResidualUs < 100, "seed " + seed + ": " + gateway.maxResidualUs);
       assertEquals(0, gateway.violationCount);
     }
+  }
+
+  @Test
+  void stallAtLogonDoesNotMoveRefutedClock() {
+    SimulatedGateway gateway = createGateway(1);
+    int[] knotsNs = gateway.estimator.createSummary().jitterKnotsNs();
+    gateway.estimator.restoreState(
+        new ClockSummary(1, ClockStatus.BOUND_REFUTED, knotsNs, 0, 0, 0, PathEvidence.NONE));
+    gateway.uplinkUs = CongestionTest::computeDrainingDelayUs;
+    gateway.runUntil(0.5);
+
+    assertTrue(gateway.maxResidualUs < 100, "residual " + gateway.maxResidualUs);
+  }
+
+  /** The gateways' common offset is not known yet, and the first probes do not show it. */
+  @Test
+  void stallAtLogonDoesNotPutOrdersAfterTheirArrival() {
+    SimulatedGateway gateway = new SimulatedGateway(1);
+    gateway.offsetUs = timeS -> 29_000;
+    gateway.uplinkUs = CongestionTest::computeDrainingDelayUs;
+    gateway.runUntil(0.046);
+
+    assertEquals(29_000_000, (double) gateway.estimator.getCorrectionNs(), 2_000_000);
   }
 
   @ParameterizedTest
@@ -38,5 +61,10 @@ class CongestionTest {
       assertTrue(gateway.maxResidualUs < 20, "seed " + seed + ": " + gateway.maxResidualUs);
       assertTrue(gateway.getMeanBoundUs() < 70, "seed " + seed + ": " + gateway.getMeanBoundUs());
     }
+  }
+
+  /** The frames of the first 46 ms arrive together. */
+  private static double computeDrainingDelayUs(double timeS) {
+    return Math.max(60, 1e6 * (0.046 - timeS));
   }
 }
