@@ -111,3 +111,6 @@ Refusing when the batch is written is not possible, since a gateway's times have
 then. Reserving the largest value for "no bound" would change every client. So each term has a limit in
 `BoundLimits`, which is enforced where the term arises, and the limits sum to 2,140 ms. The price is paid only
 with a `max_window` far above its default: a backdating excess counts up to 100 ms, and published jitter up to 20 ms.
+
+The first version refused every order of a session's first 3 s under `max_window = "1s"`, because a worker
+without a prior added all of it. That term, and the bracket width that it stands for, now end at 100 ms.

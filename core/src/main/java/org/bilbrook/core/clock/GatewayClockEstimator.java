@@ -13,6 +13,9 @@ public final class GatewayClockEstimator {
   /** Bounds saturate here, far above the largest bound with which an order is accepted. */
   private static final long MAX_BOUND_NS = 2_000_000_000;
 
+  /** Limits {@link #maxTrustedBracketNs}, which enters bounds, under a large max_window. */
+  private static final long MAX_TRUSTED_BRACKET_NS = 100_000_000;
+
   private static final int WARM_PROBE_COUNT = 16;
 
   /** A smaller jump between two readings is taken for noise. */
@@ -22,6 +25,10 @@ public final class GatewayClockEstimator {
 
   private final int gatewayId;
   private final ClockSettings settings;
+
+  /** A report is used alone only while the causal bracket's radius is at most this. */
+  private final long maxTrustedBracketNs;
+
   private final OffsetEstimator estimator = new OffsetEstimator();
   private final MarketOffsetTransition transition = new MarketOffsetTransition();
   private final DegradationDetector degradation;
@@ -45,6 +52,7 @@ public final class GatewayClockEstimator {
   public GatewayClockEstimator(int gatewayId, ClockSettings settings) {
     this.gatewayId = gatewayId;
     this.settings = settings;
+    maxTrustedBracketNs = Math.min(settings.maxWindowNs(), MAX_TRUSTED_BRACKET_NS);
     degradation = new DegradationDetector((double) settings.maxClockDeviationNs());
     backdating = new BackdatingDetector((double) settings.maxWindowNs());
   }
@@ -317,7 +325,7 @@ public final class GatewayClockEstimator {
     double bracketNs =
         Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
     boolean isReportComparable =
-        hasReport && transition.isPriorEverywhere() && bracketNs <= (double) settings.maxWindowNs();
+        hasReport && transition.isPriorEverywhere() && bracketNs <= (double) maxTrustedBracketNs;
     if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
       double jitterNs =
           1.5 * getExtentNs()
@@ -331,11 +339,12 @@ public final class GatewayClockEstimator {
                   + errorChangeNs
                   + backdating.getExcessNs());
     }
-    // Another worker may already trust reports, whose time is then within max_window of this one's.
+    // Another worker may already trust reports, whose time is then within its bracket of this
+    // one's.
     double transitionNs =
         (double)
             (transition.getOffsetChangeNs()
-                + (transition.isOffsetKnown() ? 0 : settings.maxWindowNs()));
+                + (transition.isOffsetKnown() ? 0 : maxTrustedBracketNs));
     double totalNs = Math.ceil(radiusNs + transitionNs) + 1;
     return totalNs < MAX_BOUND_NS ? (long) totalNs : MAX_BOUND_NS;
   }

@@ -37,6 +37,15 @@ class GatewayClockEstimatorTest {
   }
 
   @Test
+  void largestMaxWindowLeavesFirstBoundsAcceptable() {
+    SimulatedGateway gateway =
+        new SimulatedGateway(1, new ClockSettings(60_000, 1_000_000_000, false));
+    gateway.runUntil(1);
+
+    assertEquals(100_000, gateway.getMeanBoundUs(), 5_000);
+  }
+
+  @Test
   void learnsSkewedShape() {
     SimulatedGateway gateway = createGateway(2);
     gateway.jitterShape = random -> Math.min(4, random.nextExponential() - 1);
