@@ -48,7 +48,7 @@ Not built:
 
 ## Choice
 
-Each process runs a `ThreadPinner`. Four times a second it claims a CPU for each polling thread that is
+Each process runs a `ThreadPinner` ([recovery-load.md](recovery-load.md) has its later changes). Four times a second it claims a CPU for each polling thread that is
 busy, and confines its other threads to the CPUs that no process has claimed. Claims are byte-range locks
 on one file, so nodes that share a host need no configuration, and a killed node's claims end with it.
 

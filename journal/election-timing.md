@@ -41,3 +41,31 @@ does not get the long timeout, because it would slow the reaction to a fault tha
 A run of 600 s on the 8-core machine stayed in its first term, with retention keeping each replica
 at a constant size. It wrote about as many bytes as the peak, in fewer and larger orders (144,000 a
 second of 650 bytes). Ten minutes at 2 million orders a second were not run.
+
+## Where an outage goes
+
+One kill of the leader at the peak rate, with the changes in [recovery-load.md](recovery-load.md), in milliseconds:
+
+| Connections close | Elected | First commit of the term | First batch committed | Longest wait of a gateway |
+|---|---|---|---|---|
+| 134 | 152 | 155 | 175 | 211 |
+
+The wait also includes `max_release_delay`. So detection is most of it. Linux frees a killed process's memory before it
+closes its files, which took 95 to 155 ms under load. An idle JVM with one socket, two runs each:
+
+| Memory | Kill to close, ms |
+|---|---|
+| ZGC with 512 MiB touched, 200 MiB direct | 109, 104 |
+| The same heap, no direct memory | 61, 65 |
+| A 32 MiB heap, 200 MiB direct | 62, 59 |
+| The same with huge pages for `malloc` (`glibc.malloc.hugetlb=1`) | 18, 12 |
+| Shenandoah with 512 MiB on huge pages, 200 MiB direct | 66, 57 |
+
+With huge pages for `malloc`, a real leader's connections closed after 94 ms. But a replica then needed 835 ms instead of
+about 400 to allocate and load its log, presumably because the virtual machine's host has to supply each new huge page.
+A hot thread that grows a buffer would pay that too, so it was not kept. ZGC's heap is shared memory, for which huge
+pages are usually off.
+
+The default `election_timeout` is now 150 ms instead of 200, which bounds both cases. It changes nothing on a noisy host:
+one gap of 50 ms already raises the timeout to 200 ms. No run of this work had a needless election, but none was longer
+than a minute.

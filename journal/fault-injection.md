@@ -29,6 +29,6 @@ Retention reused the files of expired segments, which would have overwritten the
 ## Late faults
 
 The admin connections are opened when the load starts, and a lookup of the leader then took 0.7 to 40 ms of the 150 ms
-allowed for it. The 0.9 s did not recur, and its cause is unknown; a node was starting at the time, and the admin threads
-share their CPUs with its compilers (recovery-load.md). A fault can also be late because there is no leader. The checker
+allowed for it. But the first lookup at a restarted leader took 0.4 s, presumably for the handshake and its cold admin
+code, so each lookup is now also made 1.2 s earlier. A fault can also be late because there is no leader. The checker
 therefore opens a window only when the injector reports the real start. Runs on several machines still use the schedule.

@@ -95,3 +95,16 @@ of the network would have been quicker, but would leave the transport cold.
 
 Orders refused in the first seconds of a new cluster at peak were 709,286 and 730,500 with neither warm-up, 93,192 with
 the leader's, and 14,349 and 0 with both and a faster merge. Each figure is one run.
+
+## Through the sequencer
+
+`LeaderWarmUp` used to drive `Leadership` with reflective proxies for the log and the connection. It now sends messages to
+a real `Sequencer`, with the ingress warm-up's log, which also loads the decoding of those messages. This was not measured
+by itself. What made the warm-up effective was that its code is no longer deoptimized (recovery-load.md).
+
+## The first second at peak
+
+The refusals of a cold cluster had two further causes. Pinning starved the compilers (recovery-load.md). And the benchmark
+started its load 0.7 s after the last logon, in the middle of the 600 handshakes of the standby connections, which take
+about 8 s of CPU. It now waits a further 3 ms for each gateway; the cluster still sees no order before the scenario. With
+both changes, two runs refused 390 and 35 orders in warm-up.

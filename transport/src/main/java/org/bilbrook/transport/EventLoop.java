@@ -34,6 +34,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private final ManyToOneConcurrentArrayQueue<Runnable> tasks =
       new ManyToOneConcurrentArrayQueue<>(TASK_QUEUE_CAPACITY);
   private volatile boolean isRunning = true;
+  private volatile boolean isOnStandby;
 
   private EventLoop(
       String name,
@@ -78,6 +79,11 @@ public final class EventLoop implements Executor, AutoCloseable {
     return isRunning;
   }
 
+  /** Returns whether a {@link StandbyAgent} was on standby in the last duty cycle. Thread-safe. */
+  public boolean isOnStandby() {
+    return isOnStandby;
+  }
+
   /** Stops the loop and, unless called from it, waits for its thread to end. */
   @Override
   public void close() {
@@ -115,13 +121,13 @@ public final class EventLoop implements Executor, AutoCloseable {
     NanoClock clock = network.getClock();
     var controller =
         new IdleController(
-            Runtime.getRuntime().availableProcessors(), IS_HOST_SHARED, clock.nanoTime());
+            Processors.getCount(), IS_HOST_SHARED, clock.nanoTime());
     long timeoutNs = 0;
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);
       if (agents.length == 1 && agents[0] instanceof ScheduledAgent scheduledAgent) {
         timeoutNs = scheduledAgent.getIdleTimeoutNs();
-      } else if (idlePolicy == IdlePolicy.BLOCKING || isOnStandby()) {
+      } else if (idlePolicy == IdlePolicy.BLOCKING || updateStandby()) {
         timeoutNs = controller.selectBlockingTimeoutNs(workCount, clock.nanoTime());
       } else {
         timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());
@@ -129,13 +135,15 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
-  private boolean isOnStandby() {
+  private boolean updateStandby() {
+    boolean hasStandbyAgent = false;
     for (Agent agent : agents) {
-      if (agent instanceof StandbyAgent standbyAgent && standbyAgent.isOnStandby()) {
-        return true;
-      }
+      hasStandbyAgent |= agent instanceof StandbyAgent standbyAgent && standbyAgent.isOnStandby();
     }
-    return false;
+    if (isOnStandby != hasStandbyAgent) {
+      isOnStandby = hasStandbyAgent;
+    }
+    return hasStandbyAgent;
   }
 
   private int runDutyCycle(long timeoutNs) throws Exception {

@@ -36,7 +36,7 @@ public final class NioNetwork implements Network {
   /** Its queue is bounded by the number of connections, each of which has at most one task. */
   private static final Executor SHARED_EXECUTOR =
       Executors.newFixedThreadPool(
-          Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 4)),
+          Math.max(2, Math.min(8, Processors.getCount() / 4)),
           task -> {
             var thread = new Thread(task, "tls-handshake");
             thread.setDaemon(true);

@@ -19,6 +19,9 @@ public final class FaultInjector implements AutoCloseable {
   /** The leader is looked up this long before a fault, so that the fault itself is on time. */
   private static final long LEADER_LOOKUP_LEAD_NS = 150_000_000;
 
+  /** A restarted replica needs several times that long for its first reply. */
+  private static final long LOOKUP_WARM_UP_LEAD_NS = 1_200_000_000;
+
   /** Disk images are taken before a fault at time 0 looks up the leader. */
   private static final long IMAGE_TIME_NS = -2 * LEADER_LOOKUP_LEAD_NS;
 
@@ -132,6 +135,8 @@ public final class FaultInjector implements AutoCloseable {
   private void runNodeFault(FaultPlan.Entry entry, int faultIndex, NodeFaults faults)
       throws Exception {
     Fault fault = entry.fault();
+    sleepUntil(fault.startNs() - LOOKUP_WARM_UP_LEAD_NS);
+    faults.warmUpLookup(fault.target());
     sleepUntil(fault.startNs() - LEADER_LOOKUP_LEAD_NS);
     List<String> victimNames = faults.resolveVictims(entry, faultIndex);
     List<FaultableNode> victims = faults.selectOwnNodes(victimNames);

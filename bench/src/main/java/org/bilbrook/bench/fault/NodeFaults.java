@@ -75,6 +75,13 @@ public final class NodeFaults {
     log.collectStatus();
   }
 
+  /** Makes the calls of {@link #resolveVictims}, which reconnects to restarted replicas. */
+  void warmUpLookup(Target target) throws IOException {
+    if (target == Target.LEADER || target == Target.FOLLOWER) {
+      findLeaderName();
+    }
+  }
+
   /** Takes an image of each node of this process that a {@code restore_old_disk} fault can hit. */
   void captureDiskImages(FaultPlan plan) throws IOException {
     for (FaultableNode node : selectNodesToImage(plan)) {

@@ -30,6 +30,9 @@ public final class LocalRun {
   /** Time to set up the checker and the fault threads before the first order. */
   private static final long START_DELAY_NS = 700_000_000;
 
+  /** Each gateway opens its standby connection after its logon, and that handshake is not load. */
+  private static final long START_DELAY_PER_GATEWAY_NS = 3_000_000;
+
   private static final long FIRST_SEQUENCE = 1;
 
   private final Scenario scenario;
@@ -125,7 +128,7 @@ public final class LocalRun {
       misbehavingClients.startClients();
       var plan =
           new RunPlan(
-              clock.nanoTime() + START_DELAY_NS + scenario.warmupNs(),
+              clock.nanoTime() + START_DELAY_NS + START_DELAY_PER_GATEWAY_NS * clients.gateways().size() + scenario.warmupNs(),
               status.gateways().stream().map(ClientStatus::nodeName).toList(),
               status.participants().stream().map(ClientStatus::nodeName).toList());
       long spreadTargetNs =

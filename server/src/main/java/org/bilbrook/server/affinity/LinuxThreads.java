@@ -1,5 +1,6 @@
 package org.bilbrook.server.affinity;
 
+import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -44,10 +45,15 @@ final class LinuxThreads {
     }
   }
 
-  static SchedulerTimes readSchedulerTimes(int threadId) throws IOException {
-    String[] fields =
-        Files.readString(TASK_DIRECTORY.resolve(threadId + "/schedstat")).split(" ", -1);
-    return new SchedulerTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+  /** Returns null if the thread has ended. */
+  static @Nullable SchedulerTimes readSchedulerTimes(int threadId) {
+    try {
+      String[] fields =
+          Files.readString(TASK_DIRECTORY.resolve(threadId + "/schedstat")).split(" ", -1);
+      return new SchedulerTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   /** Returns the CPUs on which a thread may run; none if it has ended. */

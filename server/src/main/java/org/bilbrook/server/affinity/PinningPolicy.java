@@ -14,15 +14,16 @@ final class PinningPolicy {
   /** A pinned thread that waits this much shares its CPU with a program that ignores claims. */
   private static final double MAX_WAIT_SHARE = 0.2;
 
-  /** The other nodes need a period to notice a claim and to leave the CPU. */
-  private static final int MAX_CONTENDED_PERIOD_COUNT = 2;
+  /** A pinned thread keeps its CPU through a failover, and through a burst of another program. */
+  static final long RELEASE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
   static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
   private @Nullable SchedulerTimes previousTimes;
   private long previousTimeNs;
   private long retryTimeNs;
-  private int contendedPeriodCount;
+  private long lastBusyTimeNs;
+  private long lastUncontendedTimeNs;
 
   /** Ends a period, and returns whether the thread should be pinned in the next. */
   boolean shouldPin(boolean isPinned, SchedulerTimes times, long nowNs) {
@@ -35,10 +36,16 @@ final class PinningPolicy {
     double busyShare = (times.runNs() - previousTimes.runNs()) / periodNs + waitShare;
     previousTimes = times;
     previousTimeNs = nowNs;
-    contendedPeriodCount = isPinned && waitShare > MAX_WAIT_SHARE ? contendedPeriodCount + 1 : 0;
-    if (contendedPeriodCount > MAX_CONTENDED_PERIOD_COUNT) {
+    if (!isPinned || waitShare <= MAX_WAIT_SHARE) {
+      lastUncontendedTimeNs = nowNs;
+    } else if (nowNs - lastUncontendedTimeNs >= RELEASE_DELAY_NS) {
       retryTimeNs = nowNs + RETRY_DELAY_NS;
     }
-    return nowNs - retryTimeNs >= 0 && busyShare > (isPinned ? MAX_IDLE_SHARE : MIN_BUSY_SHARE);
+    boolean isBusy = busyShare > (isPinned ? MAX_IDLE_SHARE : MIN_BUSY_SHARE);
+    if (isBusy) {
+      lastBusyTimeNs = nowNs;
+    }
+    return nowNs - retryTimeNs >= 0
+        && (isBusy || (isPinned && nowNs - lastBusyTimeNs < RELEASE_DELAY_NS));
   }
 }

@@ -1,5 +1,9 @@
 package org.bilbrook.server.affinity;
 
+import java.util.function.BooleanSupplier;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.server.affinity.LinuxThreads.SchedulerTimes;
+import org.bilbrook.transport.Processors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,7 +33,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class ThreadPinner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPinner.class);
-  private static final long PERIOD_MS = 250;
+
+  /** Short, because a new leader works off its backlog on the shared CPUs until it is pinned. */
+  private static final long PERIOD_MS = 40;
+
+  /** The unpinned threads are inspected once in this many periods. */
+  private static final int PERIODS_PER_SCAN = 6;
+
   private static final int MIN_CPU_COUNT = 16;
 
   /** At least one CPU in this many stays unclaimed, for all other threads of the host. */
@@ -44,42 +54,60 @@ public final class ThreadPinner implements AutoCloseable {
 
   private static @Nullable ThreadPinner active;
 
+  private record LoopThread(Executor loop, PinningPolicy policy) {
+    /** Such a thread is off the order path, however busy it is. */
+    boolean isOnStandby() {
+      return loop instanceof EventLoop eventLoop && eventLoop.isOnStandby();
+    }
+  }
+
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("cpu-pinning").daemon().factory());
-  private final Map<Integer, PinningPolicy> policiesByThreadId = new ConcurrentHashMap<>();
+  private final Map<Integer, LoopThread> loopThreadsById = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> cpusByThreadId = new HashMap<>();
   private final BitSet allowedCpus;
   private final CpuClaims claims;
+  private final List<? extends Executor> loops;
+  private final BooleanSupplier suspension;
+  private final StarvationDetector starvation = new StarvationDetector(System.nanoTime());
+  private int registeredLoopCount;
+  private BitSet confinementCpus = new BitSet();
+  private long periodCount;
 
-  private ThreadPinner(Path claimFile) throws IOException {
+  private ThreadPinner(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) throws IOException {
+    this.loops = loops;
+    this.suspension = suspension;
     allowedCpus = LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId());
     claims = new CpuClaims(claimFile);
   }
 
   /**
-   * Starts to manage the threads of {@code loops}. Closing the result restores every thread's
-   * affinity. Until then {@link Runtime#availableProcessors()} counts only the caller's CPUs.
+   * Starts to confine this process's threads, and to pin those of {@code loops}. Closing the result
+   * restores every thread's affinity. Until then {@link Runtime#availableProcessors()} counts only
+   * the caller's CPUs, unlike {@link Processors#getCount()}.
+   *
+   * @param loops may grow, if it is thread-safe
+   * @param suspension while it holds, no thread is pinned or confined
    */
-  public static AutoCloseable start(List<? extends Executor> loops) {
+  public static AutoCloseable start(List<? extends Executor> loops, BooleanSupplier suspension) {
     boolean isSupported =
-        Runtime.getRuntime().availableProcessors() >= MIN_CPU_COUNT
+        Processors.getCount() >= MIN_CPU_COUNT
             && Files.exists(Path.of("/proc/thread-self/schedstat"));
-    return isSupported ? start(loops, CLAIM_FILE) : () -> {};
+    return isSupported ? start(loops, suspension, CLAIM_FILE) : () -> {};
   }
 
-  static AutoCloseable start(List<? extends Executor> loops, Path claimFile) {
+  static AutoCloseable start(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) {
     synchronized (LOCK) {
       if (active != null) {
         return () -> {};
       }
       try {
-        var pinner = new ThreadPinner(claimFile);
+        var pinner = new ThreadPinner(loops, suspension, claimFile);
         active = pinner;
-        loops.forEach(loop -> loop.execute(pinner::addCurrentThread));
         var _ =
             pinner.scheduler.scheduleWithFixedDelay(
-                pinner::runPeriod, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+                pinner::runPeriod, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
         return pinner;
       } catch (IOException e) {
         LOG.warn(
@@ -113,14 +141,19 @@ public final class ThreadPinner implements AutoCloseable {
     }
   }
 
-  private void addCurrentThread() {
-    policiesByThreadId.put(LinuxThreads.getCurrentThreadId(), new PinningPolicy());
+  private void registerNewLoops() {
+    while (registeredLoopCount < loops.size()) {
+      Executor loop = loops.get(registeredLoopCount++);
+      loop.execute(
+          () -> loopThreadsById.put(LinuxThreads.getCurrentThreadId(), new LoopThread(loop, new PinningPolicy())));
+    }
   }
 
   private void runPeriod() {
     synchronized (LOCK) {
       try {
         if (!scheduler.isShutdown()) {
+          registerNewLoops();
           updateAffinities();
         }
       } catch (IOException | RuntimeException e) {
@@ -131,11 +164,16 @@ public final class ThreadPinner implements AutoCloseable {
   }
 
   private void updateAffinities() throws IOException {
+    boolean isScanDue = periodCount++ % PERIODS_PER_SCAN == 0;
+    if (isScanDue) {
+      starvation.addSample(readUnpinnedTimes(), System.nanoTime());
+    }
+    boolean isSuspended = starvation.isStarved(System.nanoTime()) || suspension.getAsBoolean();
     int minSharedCount = Math.ceilDiv(allowedCpus.cardinality(), CPUS_PER_SHARED_CPU);
     BitSet sharedCpus = claims.findUnclaimed(allowedCpus);
-    for (int threadId : policiesByThreadId.keySet()) {
+    for (int threadId : loopThreadsById.keySet()) {
       Integer cpu = cpusByThreadId.get(threadId);
-      boolean shouldPin = applyPolicy(threadId, cpu != null);
+      boolean shouldPin = applyPolicy(threadId, cpu != null) && !isSuspended;
       // Processes that claim at the same moment can together take too many.
       if (cpu != null && (!shouldPin || sharedCpus.cardinality() < minSharedCount)) {
         cpusByThreadId.remove(threadId);
@@ -145,19 +183,32 @@ public final class ThreadPinner implements AutoCloseable {
         pinThread(threadId, sharedCpus);
       }
     }
-    confineUnpinnedThreads(sharedCpus.isEmpty() ? allowedCpus : sharedCpus);
+    BitSet cpus = isSuspended || sharedCpus.isEmpty() ? allowedCpus : sharedCpus;
+    if (isScanDue || !cpus.equals(confinementCpus)) {
+      confinementCpus = cpus;
+      confineUnpinnedThreads(cpus);
+    }
   }
 
-  private boolean applyPolicy(int threadId, boolean isPinned) throws IOException {
-    PinningPolicy policy = policiesByThreadId.get(threadId);
-    try {
-      return policy != null
-          && policy.shouldPin(
-              isPinned, LinuxThreads.readSchedulerTimes(threadId), System.nanoTime());
-    } catch (NoSuchFileException e) {
-      policiesByThreadId.remove(threadId);
+  private Map<Integer, SchedulerTimes> readUnpinnedTimes() throws IOException {
+    Map<Integer, SchedulerTimes> timesByThreadId = new HashMap<>();
+    for (int threadId : LinuxThreads.listThreadIds()) {
+      SchedulerTimes times = LinuxThreads.readSchedulerTimes(threadId);
+      if (times != null && !cpusByThreadId.containsKey(threadId)) {
+        timesByThreadId.put(threadId, times);
+      }
+    }
+    return timesByThreadId;
+  }
+
+  private boolean applyPolicy(int threadId, boolean isPinned) {
+    LoopThread thread = loopThreadsById.get(threadId);
+    SchedulerTimes times = LinuxThreads.readSchedulerTimes(threadId);
+    if (thread == null || times == null) {
+      loopThreadsById.remove(threadId);
       return false;
     }
+    return thread.policy().shouldPin(isPinned, times, System.nanoTime()) && !thread.isOnStandby();
   }
 
   /** The CPU is random, so that containers which cannot see each other's claims rarely collide. */
@@ -173,7 +224,7 @@ public final class ThreadPinner implements AutoCloseable {
     }
   }
 
-  /** Runs in every period, because a new thread inherits the affinity of its creator. */
+  /** Is repeated, because a new thread inherits the affinity of its creator. */
   private void confineUnpinnedThreads(BitSet cpus) throws IOException {
     for (int threadId : LinuxThreads.listThreadIds()) {
       if (!cpusByThreadId.containsKey(threadId)

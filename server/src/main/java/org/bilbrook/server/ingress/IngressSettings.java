@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import org.bilbrook.transport.Processors;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.bilbrook.server.config.SettingRanges.checkRange;
@@ -32,7 +33,7 @@ public record IngressSettings(
     long silenceTimeoutNs,
     long maxRetainedBytes) {
   public static final IngressSettings DEFAULTS =
-      createDefaults(Runtime.getRuntime().availableProcessors());
+      createDefaults(Processors.getCount());
 
   private static final int SMALL_HOST_FACTOR = 4;
 

@@ -1,5 +1,6 @@
 package org.bilbrook.server.launch;
 
+import org.bilbrook.server.sequencer.WarmUpLog;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;

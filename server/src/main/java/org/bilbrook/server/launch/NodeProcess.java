@@ -48,8 +48,8 @@ public final class NodeProcess {
             isCreatingCluster,
             () -> networkDecorator.apply(new NioNetwork()),
             (component, cause) -> haltProcess(node, component, cause));
-    NodeServices.startServices(runtime);
     runtime.pinThreads();
+    NodeServices.startServices(runtime);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
     LOG.info(
         "{} started as {} of cluster {} on {} ports {}-{}",

@@ -34,7 +34,7 @@ public record LogSettings(
 
   /** The defaults, which delete nothing. */
   public static final LogSettings DEFAULTS =
-      new LogSettings(200, 1000, 1L << 30, 0, 0, "", 128L << 20);
+      new LogSettings(150, 1000, 1L << 30, 0, 0, "", 128L << 20);
 
   public LogSettings {
     checkMinimum("election_timeout", electionTimeoutMs, 20, "ms");

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node;
 
+import org.bilbrook.transport.Processors;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -21,7 +22,7 @@ public interface NodeContext {
 
   /** Returns whether services run their code on synthetic input when they start. */
   static boolean isWarmUpEnabled() {
-    return Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORE_COUNT;
+    return Processors.getCount() >= MIN_WARM_UP_CORE_COUNT;
   }
 
   ClusterConfig getCluster();
@@ -58,6 +59,9 @@ public interface NodeContext {
 
   /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */
   void addPollingLoop(EventLoop loop);
+
+  /** Lets every thread of this node use every CPU while {@code condition} holds. */
+  void suspendPinningWhile(BooleanSupplier condition);
 
   /** Logs one line and ends the process; for a thread that is not an event loop. */
   void failNode(String component, Throwable cause);

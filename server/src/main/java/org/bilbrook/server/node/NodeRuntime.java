@@ -63,6 +63,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private volatile @Nullable MarketClock marketClock;
   private volatile Runnable drainStart = () -> {};
   private volatile BooleanSupplier drainCondition = () -> true;
+  private volatile BooleanSupplier pinningSuspension = () -> false;
   private volatile boolean isClosing;
 
   /**
@@ -153,6 +154,11 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public void suspendPinningWhile(BooleanSupplier condition) {
+    pinningSuspension = condition;
+  }
+
+  @Override
   public void failNode(String component, Throwable cause) {
     if (isClosing) {
       LOG.warn("{} failed during shutdown: {}", component, cause.toString());
@@ -172,10 +178,10 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     drainCondition = isDrained;
   }
 
-  /** Pins the polling threads if the cluster file asks for it; call it after all services start. */
+  /** Pins the polling threads if the cluster file asks for it. Call it before the services start, so that their start keeps off the CPUs of other nodes. */
   public void pinThreads() {
     if (getSettings(HostSettings.DEFAULTS).pinThreads()) {
-      closeOnShutdown(ThreadPinner.start(pollingLoops));
+      closeOnShutdown(ThreadPinner.start(pollingLoops, () -> pinningSuspension.getAsBoolean()));
     }
   }
 

@@ -34,4 +34,7 @@ public interface BatchDistributor extends Agent {
 
   /** Returns the shortest interval between batches that the relay tree can sustain. */
   long getMinBatchIntervalNs();
+
+  @Override
+  int doWork();
 }

@@ -1,5 +1,10 @@
 package org.bilbrook.server.sequencer;
 
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
+import java.util.Arrays;
 import java.lang.reflect.Array;
 import java.lang.reflect.Proxy;
 import java.util.Map;
@@ -27,112 +32,120 @@ import org.bilbrook.server.time.HostMarketClock;
 import org.bilbrook.transport.Connection;
 
 /**
- * Leads a few terms on synthetic orders, without a log or a network, and discards the result. A
- * follower never runs that code, and would otherwise load and compile it when it takes over under
- * full load. See journal/warm-up.md.
+ * Runs a leading {@link Sequencer} on synthetic orders, without a disk or a network, and discards
+ * the result. A follower never runs that code, and would otherwise load and compile it when it takes
+ * over under full load. See journal/warm-up.md.
  */
 final class LeaderWarmUp {
-  private static final int TERM_COUNT = 5;
-  private static final int SLOTS_PER_TERM = 300;
+  private static final int ROUND_COUNT = 5;
+  private static final int SLOTS_PER_ROUND = 300;
   private static final int GATEWAY_COUNT = 64;
   private static final int MAX_RUN_ORDER_COUNT = 12;
   private static final int MAX_PAYLOAD_LENGTH = 64;
   private static final int SLOT_NS = 500_000;
+  private static final long SESSION_ID = 1;
 
-  /** Each term starts with a handover of this many slots, which takes the paths of a backlog. */
+  /** Each round starts with a handover of this many slots, which takes the paths of a backlog. */
   private static final int HANDOVER_SLOT_COUNT = 60;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final CachedNanoClock clock = new CachedNanoClock();
-  private final ReplicatedState state = new ReplicatedState();
-  private final ModelUpdater models = new ModelUpdater(Runnable::run, Long.MAX_VALUE);
-  private final SequencerCounters counters = new SequencerCounters();
-  private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
+  private final UnsafeBuffer payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH]);
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[128 * 1024]);
   private final UnsafeBuffer records = new UnsafeBuffer(new byte[2048]);
   private final FragmentWriter writer = new FragmentWriter();
-  private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-  private final SourceLink link =
-      new SourceLink(createStub(Connection.class, Map.of("send", _ -> true)));
-  private final Sequencer.Services services =
-      new Sequencer.Services(
-          SequencerSettings.DEFAULTS,
-          createStub(ReplicatedLog.class, Map.of("append", this::appendEntry)),
-          new ImmediateDistributor(),
-          new HostMarketClock(clock, 0),
-          clock,
-          Runnable::run,
-          Runnable::run,
-          random);
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+  private final Connection connection = new DiscardingConnection();
+  private final Sequencer sequencer =
+      new Sequencer(
+          new Sequencer.Services(
+              SequencerSettings.DEFAULTS,
+              new WarmUpLog(),
+              new ImmediateDistributor(),
+              new HostMarketClock(clock, 0),
+              clock,
+              Runnable::run,
+              Runnable::run,
+              random));
+  private final ConnectionHandler handler = sequencer.acceptSource(connection);
   private final long[] nextSequences = new long[GATEWAY_COUNT];
-  private int entryLength;
   private long fragmentNumber;
 
-  private LeaderWarmUp() {}
+  private LeaderWarmUp() {
+    Arrays.fill(nextSequences, 1);
+  }
 
   /** Returns the number of orders that it sequenced. */
   static long runWarmUp() {
     var warmUp = new LeaderWarmUp();
-    warmUp.link.setSourceId(0);
-    for (int term = 1; term <= TERM_COUNT; term++) {
-      warmUp.leadTerm(term);
+    warmUp.connectSource();
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      warmUp.runRound(round);
     }
-    return warmUp.state.getNextSequence() - 1;
+    return warmUp.sequencer.getCounters().committedSequence.get();
   }
 
-  private void leadTerm(int term) {
-    var leadership =
-        new Leadership(term, state, services, models, counters, entry, clock.nanoTime());
-    leadership.getSources().onResume(link, term, 1);
+  private void connectSource() {
+    handler.onConnected(connection);
+    sequencer.doWork();
+    sendMessage(
+        new SourceHeartbeatEncoder().wrapAndApplyHeader(message, 0, header).sourceId(0).limit());
+    sendMessage(
+        new SourceResumeEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .term(WarmUpLog.TERM)
+            .incarnation(1)
+            .limit());
+  }
+
+  private void runRound(int round) {
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
-      nextSequences[gatewayId] = state.getOutcomes().getNextGatewaySequence(gatewayId);
-      models.onSummary(
-          new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary(), 0, false);
-      requestLogon(leadership, gatewayId);
+      sendClockSummary(gatewayId);
+      requestLogon(gatewayId, round);
     }
-    for (int slot = 0; slot < SLOTS_PER_TERM; slot++) {
+    for (int slot = 0; slot < SLOTS_PER_ROUND; slot++) {
       clock.advance(SLOT_NS);
-      sendFragment(leadership, slot == HANDOVER_SLOT_COUNT);
-      leadership.runTimers(clock.nanoTime(), _ -> true);
-      if (leadership.proposeEntry(clock.nanoTime()) > 0) {
-        EntryView committed = new EntryView().wrap(entry, 0, entryLength);
-        state.applyEntry(committed);
-        leadership.onEntryApplied(fragmentNumber, committed);
-      }
-      leadership.releaseEntries();
+      sendFragment(slot == HANDOVER_SLOT_COUNT);
+      sequencer.doWork();
     }
-    leadership.close();
   }
 
-  /** The term serves as the session identifier and the attempt. */
-  private void requestLogon(Leadership leadership, int gatewayId) {
-    new LogonRequestEncoder()
-        .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
-        .gatewayId(gatewayId)
-        .sessionId(leadership.getTerm())
-        .clientInstanceId(1)
-        .attempt(leadership.getTerm())
-        .isReconnect(Flag.NO)
-        .handoverCause(HandoverCause.INVITATION);
-    leadership
-        .getSources()
-        .onLogonRequest(link, new LogonRequestDecoder().wrapAndApplyHeader(message, 0, header));
+  private void sendClockSummary(int gatewayId) {
+    byte[] summary =
+        new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary().encode();
+    sendMessage(
+        new ClockSummaryReportEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .putSummary(summary, 0, summary.length)
+            .limit());
   }
 
-  private void sendFragment(Leadership leadership, boolean isHandoverEnd) {
+  private void requestLogon(int gatewayId, int attempt) {
+    sendMessage(
+        new LogonRequestEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .sessionId(SESSION_ID)
+            .clientInstanceId(1)
+            .attempt(attempt)
+            .isReconnect(Flag.NO)
+            .handoverCause(HandoverCause.INVITATION)
+            .limit());
+  }
+
+  private void sendFragment(boolean isHandoverEnd) {
     writer.startFragment(message, 0);
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       long sequence = nextSequences[gatewayId];
-      writer.startRun(gatewayId, leadership.getTerm(), sequence, sequence - 50);
+      writer.startRun(gatewayId, SESSION_ID, sequence, sequence - 50);
       if (isHandoverEnd) {
         writer.addHandoverEnd();
       } else {
         nextSequences[gatewayId] += completeRun();
       }
     }
-    int length = writer.finishFragment(++fragmentNumber, clock.nanoTime());
-    FragmentDecoder fragment = new FragmentDecoder().wrapAndApplyHeader(message, 0, header);
-    leadership.getSources().onFragment(link, fragment, length, false);
+    sendMessage(writer.finishFragment(++fragmentNumber, clock.nanoTime()));
   }
 
   /** Returns the number of orders in the run. */
@@ -147,34 +160,14 @@ final class LeaderWarmUp {
       int payloadLength = random.nextInt(MAX_PAYLOAD_LENGTH);
       length +=
           OrderRecord.writeRecord(
-              records, length, random.nextInt(2 * SLOT_NS), entry, 0, payloadLength);
+              records, length, random.nextInt(2 * SLOT_NS), payload, 0, payloadLength);
     }
     long baseTimeNs = clock.nanoTime() - SLOT_NS;
     writer.addOrders(count, baseTimeNs, 0, random.nextInt(SLOT_NS), records, 0, length);
     return count;
   }
 
-  /** Implements {@link ReplicatedLog#append}; the entry stays in {@link #entry}. */
-  private boolean appendEntry(Object[] arguments) {
-    entryLength = (int) arguments[3];
-    return true;
-  }
-
-  /** Returns an object whose methods run {@code methods} by name, or return zero, false or null. */
-  private static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, method, arguments) -> {
-              Function<Object[], Object> body = methods.get(method.getName());
-              if (body != null) {
-                return body.apply(arguments);
-              }
-              Class<?> resultType = method.getReturnType();
-              return resultType == void.class
-                  ? null
-                  : Array.get(Array.newInstance(resultType, 1), 0);
-            }));
+  private void sendMessage(int length) {
+    handler.onMessage(connection, message, 0, length, clock.nanoTime());
   }
 }

@@ -38,8 +38,8 @@ public final class ReplicaService {
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
     if (NodeContext.isWarmUpEnabled()) {
-      modelExecutor.execute(BatchCipher::warmUp);
-      modelExecutor.execute(LeaderWarmUp::runWarmUp);
+      // Not on the model thread, which must prepare the logged model meanwhile.
+      Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
     }
     var sequencer =
         new Sequencer(
@@ -58,6 +58,11 @@ public final class ReplicaService {
     return sequencer;
   }
 
+  private static void runWarmUps() {
+    BatchCipher.warmUp();
+    LeaderWarmUp.runWarmUp();
+  }
+
   /** One waiting task suffices, because each orders whichever keys are pending. */
   private static Executor startOrderingThread(NodeContext context) {
     var executor =
@@ -69,6 +74,8 @@ public final class ReplicaService {
             new ArrayBlockingQueue<>(1),
             Thread.ofPlatform().name("ordering").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    // Otherwise the sequencer's thread would create it, and pass on its own CPU.
+    executor.prestartCoreThread();
     context.closeOnShutdown(executor::shutdownNow);
     return executor;
   }

@@ -97,7 +97,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   }
 
   @Override
-  public int doWork() throws Exception {
+  public int doWork() {
     int workCount = services.log().poll(this);
     long nowNs = getNowNs();
     models.updateModel(nowNs, leadership != null, state.getEncodedModel());

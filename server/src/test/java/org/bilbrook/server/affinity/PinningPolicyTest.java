@@ -25,7 +25,18 @@ class PinningPolicyTest {
     assertFalse(runPeriod(0.2, 0));
     assertTrue(runPeriod(0.2, 0.2));
     assertTrue(runPeriod(0.2, 0));
+    assertTrue(runPeriod(0.1, 0));
+    assertTrue(runPeriod(0.1, 0));
     assertFalse(runPeriod(0.1, 0));
+  }
+
+  @Test
+  void keepsCpuThroughAFailover() {
+    assertTrue(runPeriod(1, 0));
+    for (int failover = 0; failover < 3; failover++) {
+      assertTrue(runPeriod(0, 0));
+      assertTrue(runPeriod(1, 0));
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.bilbrook.server.affinity;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -46,7 +48,10 @@ class ThreadPinnerTest {
         EventLoop.start(
             "busy", new NioNetwork(), IdlePolicy.LOW_LATENCY, _ -> {}, List.of(new BusyAgent()))) {
       int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
-      AutoCloseable pinning = ThreadPinner.start(List.of(loop), directory.resolve("claims"));
+      var isSuspended = new AtomicBoolean();
+      List<EventLoop> loops = new CopyOnWriteArrayList<>();
+      AutoCloseable pinning = ThreadPinner.start(loops, isSuspended::get, directory.resolve("claims"));
+      loops.add(loop);
       try {
         assertTrue(
             Poller.waitUntil(
@@ -56,6 +61,15 @@ class ThreadPinnerTest {
         Process child = ThreadPinner.startProcess(new ProcessBuilder("nproc"));
         String output = new String(child.getInputStream().readAllBytes(), UTF_8);
         assertEquals(allCpus.cardinality(), Integer.parseInt(output.strip()));
+
+        isSuspended.set(true);
+        assertTrue(
+            Poller.waitUntil(
+                () -> allCpus.equals(LinuxThreads.getAffinity(loopId)), Duration.ofSeconds(60)));
+        isSuspended.set(false);
+        assertTrue(
+            Poller.waitUntil(
+                () -> LinuxThreads.getAffinity(loopId).cardinality() == 1, Duration.ofSeconds(60)));
       } finally {
         pinning.close();
       }

@@ -62,7 +62,7 @@ final class EarlyDistributor implements BatchDistributor {
   }
 
   @Override
-  public int doWork() throws Exception {
+  public int doWork() {
     return delegate.doWork();
   }
 

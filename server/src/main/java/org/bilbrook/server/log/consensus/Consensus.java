@@ -37,6 +37,7 @@ public final class Consensus implements Agent {
   /**
    * The consensus part of {@link LogStatus}.
    *
+   * @param isClusterCold whether the replicas have started together in the last few seconds
    * @param recoveryDetail why the recovery gate is not open; empty if it is
    */
   public record Summary(
@@ -45,6 +46,7 @@ public final class Consensus implements Agent {
       @Nullable String leaderName,
       boolean isIntact,
       boolean isSpaceExhausted,
+      boolean isClusterCold,
       long electionCount,
       String recoveryDetail,
       List<LogStatus.Follower> followers) {}
@@ -246,6 +248,7 @@ public final class Consensus implements Agent {
         context.state().isIntact(),
         storage.health().get().isSpaceLow()
             || (lowSpaceCount > 0 && usableCount < context.quorumSize()),
+        recovery.isClusterCold(),
         election.getElectionCount(),
         context.gate().isOpen() ? "" : recovery.describeWait(),
         leader.describeFollowers());

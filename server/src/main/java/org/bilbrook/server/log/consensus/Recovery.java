@@ -1,5 +1,6 @@
 package org.bilbrook.server.log.consensus;
 
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -18,11 +19,15 @@ final class Recovery {
   /** Election timeouts after which a floor is learned again, since its only holder may be gone. */
   private static final int FLOOR_TIMEOUT_COUNT = 5;
 
+  /** The replicas' compilers are busy for about this long after all of them have started. */
+  private static final long COLD_PERIOD_NS = TimeUnit.SECONDS.toNanos(4);
+
   private final ConsensusContext context;
   private final RecoveryGate gate;
   private final Follower follower;
   private final Supplier<ReplicaReport> ownReport;
   private long nextDecisionNs;
+  private long coldUntilNs;
   private String obstacle = "";
 
   Recovery(ConsensusContext context, Follower follower, Supplier<ReplicaReport> ownReport) {
@@ -83,6 +88,11 @@ final class Recovery {
     obstacle = "";
   }
 
+  /** Returns whether the gate has recently been passed without a leader, as after a full restart. */
+  boolean isClusterCold() {
+    return context.clock().getNowNs() < coldUntilNs;
+  }
+
   /** Returns why the gate is not open. */
   String describeWait() {
     if (!obstacle.isEmpty() && follower.getLiveLeader() == null) {
@@ -101,6 +111,7 @@ final class Recovery {
     context.state().observeTerm(decision.term());
     context.state().spendVote();
     gate.restrictVotes(decision.floor());
+    coldUntilNs = context.clock().getNowNs() + COLD_PERIOD_NS;
     nextDecisionNs =
         context.clock().getNowNs() + FLOOR_TIMEOUT_COUNT * context.clock().getBaseTimeoutNs();
   }

@@ -121,6 +121,10 @@ public final class LogService implements AutoCloseable {
     return consensusLoop;
   }
 
+  boolean isClusterCold() {
+    return replica.getConsensus().getSummary().isClusterCold();
+  }
+
   public ReplicatedLog getLog() {
     return replica;
   }

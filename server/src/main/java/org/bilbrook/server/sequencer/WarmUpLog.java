@@ -1,4 +1,4 @@
-package org.bilbrook.server.launch;
+package org.bilbrook.server.sequencer;
 
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
@@ -9,10 +9,10 @@ import org.bilbrook.server.log.LogStatus;
 import org.bilbrook.server.log.ReplicatedLog;
 
 /**
- * The log of {@link IngressWarmUp}: leads one term, commits at the next poll and stores nothing.
+ * The log of a warm-up: leads one term, commits at the next poll and stores nothing.
  */
-final class WarmUpLog implements ReplicatedLog {
-  private static final long TERM = 1;
+public final class WarmUpLog implements ReplicatedLog {
+  static final long TERM = 1;
 
   private final ArrayDeque<byte[]> entries = new ArrayDeque<>();
   private long commitIndex;
