@@ -119,9 +119,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private void runDutyCycles() throws Exception {
     NanoClock clock = network.getClock();
-    var controller =
-        new IdleController(
-            Processors.getCount(), IS_HOST_SHARED, clock.nanoTime());
+    var controller = new IdleController(Processors.getCount(), IS_HOST_SHARED, clock.nanoTime());
     long timeoutNs = 0;
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);

@@ -110,7 +110,8 @@ public final class LoadGenerator implements AutoCloseable {
                     gatewayThreads.stream(),
                     participantThreads.stream().limit(participantThreadCount))
                 .<Executor>map(thread -> thread::executeTask)
-                .toList(), () -> false);
+                .toList(),
+            () -> false);
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);

@@ -128,7 +128,10 @@ public final class LocalRun {
       misbehavingClients.startClients();
       var plan =
           new RunPlan(
-              clock.nanoTime() + START_DELAY_NS + START_DELAY_PER_GATEWAY_NS * clients.gateways().size() + scenario.warmupNs(),
+              clock.nanoTime()
+                  + START_DELAY_NS
+                  + START_DELAY_PER_GATEWAY_NS * clients.gateways().size()
+                  + scenario.warmupNs(),
               status.gateways().stream().map(ClientStatus::nodeName).toList(),
               status.participants().stream().map(ClientStatus::nodeName).toList());
       long spreadTargetNs =

@@ -1,12 +1,7 @@
 package org.bilbrook.server.affinity;
 
-import java.util.function.BooleanSupplier;
-import org.bilbrook.transport.EventLoop;
-import org.bilbrook.server.affinity.LinuxThreads.SchedulerTimes;
-import org.bilbrook.transport.Processors;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,7 +13,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
+import org.bilbrook.server.affinity.LinuxThreads.SchedulerTimes;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.Processors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +74,8 @@ public final class ThreadPinner implements AutoCloseable {
   private BitSet confinementCpus = new BitSet();
   private long periodCount;
 
-  private ThreadPinner(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) throws IOException {
+  private ThreadPinner(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile)
+      throws IOException {
     this.loops = loops;
     this.suspension = suspension;
     allowedCpus = LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId());
@@ -97,7 +97,8 @@ public final class ThreadPinner implements AutoCloseable {
     return isSupported ? start(loops, suspension, CLAIM_FILE) : () -> {};
   }
 
-  static AutoCloseable start(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) {
+  static AutoCloseable start(
+      List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) {
     synchronized (LOCK) {
       if (active != null) {
         return () -> {};
@@ -145,7 +146,9 @@ public final class ThreadPinner implements AutoCloseable {
     while (registeredLoopCount < loops.size()) {
       Executor loop = loops.get(registeredLoopCount++);
       loop.execute(
-          () -> loopThreadsById.put(LinuxThreads.getCurrentThreadId(), new LoopThread(loop, new PinningPolicy())));
+          () ->
+              loopThreadsById.put(
+                  LinuxThreads.getCurrentThreadId(), new LoopThread(loop, new PinningPolicy())));
     }
   }
 

@@ -1,11 +1,11 @@
 package org.bilbrook.server.ingress;
 
-import org.bilbrook.transport.Processors;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.bilbrook.server.config.SettingRanges.checkRange;
 
 import org.bilbrook.server.config.HostSize;
+import org.bilbrook.transport.Processors;
 
 /**
  * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
@@ -32,8 +32,7 @@ public record IngressSettings(
     long maxSharedStallNs,
     long silenceTimeoutNs,
     long maxRetainedBytes) {
-  public static final IngressSettings DEFAULTS =
-      createDefaults(Processors.getCount());
+  public static final IngressSettings DEFAULTS = createDefaults(Processors.getCount());
 
   private static final int SMALL_HOST_FACTOR = 4;
 

@@ -1,6 +1,5 @@
 package org.bilbrook.server.launch;
 
-import org.bilbrook.server.sequencer.WarmUpLog;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -29,6 +28,7 @@ import org.bilbrook.server.ingress.IngressWorker;
 import org.bilbrook.server.release.ImmediateDistributor;
 import org.bilbrook.server.sequencer.Sequencer;
 import org.bilbrook.server.sequencer.SequencerSettings;
+import org.bilbrook.server.sequencer.WarmUpLog;
 import org.bilbrook.server.time.HostMarketClock;
 import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.Network;

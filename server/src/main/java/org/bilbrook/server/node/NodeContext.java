@@ -1,6 +1,5 @@
 package org.bilbrook.server.node;
 
-import org.bilbrook.transport.Processors;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -13,6 +12,7 @@ import org.bilbrook.server.time.MarketClock;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Processors;
 import org.bilbrook.transport.TlsMaterial;
 
 /** What the node process offers to the wiring class of each service. Thread-safe. */

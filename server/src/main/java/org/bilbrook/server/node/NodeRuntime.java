@@ -178,7 +178,10 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     drainCondition = isDrained;
   }
 
-  /** Pins the polling threads if the cluster file asks for it. Call it before the services start, so that their start keeps off the CPUs of other nodes. */
+  /**
+   * Pins the polling threads if the cluster file asks for it. Call it before the services start, so
+   * that their start keeps off the CPUs of other nodes.
+   */
   public void pinThreads() {
     if (getSettings(HostSettings.DEFAULTS).pinThreads()) {
       closeOnShutdown(ThreadPinner.start(pollingLoops, () -> pinningSuspension.getAsBoolean()));

@@ -1,40 +1,30 @@
 package org.bilbrook.server.sequencer;
 
-import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
-import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
-import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import java.util.Arrays;
-import java.lang.reflect.Array;
-import java.lang.reflect.Proxy;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.core.clock.GatewayClockEstimator;
-import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FragmentWriter;
-import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
-import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
-import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
-import org.bilbrook.server.log.ReplicatedLog;
+import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
 import org.bilbrook.server.release.ImmediateDistributor;
 import org.bilbrook.server.time.HostMarketClock;
 import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
 
 /**
  * Runs a leading {@link Sequencer} on synthetic orders, without a disk or a network, and discards
- * the result. A follower never runs that code, and would otherwise load and compile it when it takes
- * over under full load. See journal/warm-up.md.
+ * the result. A follower never runs that code, and would otherwise load and compile it when it
+ * takes over under full load. See journal/warm-up.md.
  */
 final class LeaderWarmUp {
   private static final int ROUND_COUNT = 5;

@@ -75,7 +75,8 @@ final class ModelUpdater {
 
   /**
    * Makes {@code loggedModel} the current model, on the calling thread, and discards the pending
-   * computation. The prepared model lags the log after a replay. Call it before a leadership starts.
+   * computation. The prepared model lags the log after a replay. Call it before a leadership
+   * starts.
    *
    * @param loggedModel the committed model, or an empty array
    */

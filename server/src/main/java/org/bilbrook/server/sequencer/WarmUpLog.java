@@ -8,9 +8,7 @@ import org.bilbrook.server.log.LogReader;
 import org.bilbrook.server.log.LogStatus;
 import org.bilbrook.server.log.ReplicatedLog;
 
-/**
- * The log of a warm-up: leads one term, commits at the next poll and stores nothing.
- */
+/** The log of a warm-up: leads one term, commits at the next poll and stores nothing. */
 public final class WarmUpLog implements ReplicatedLog {
   static final long TERM = 1;
 

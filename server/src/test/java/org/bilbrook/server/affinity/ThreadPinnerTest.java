@@ -1,7 +1,5 @@
 package org.bilbrook.server.affinity;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,6 +12,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -50,7 +50,8 @@ class ThreadPinnerTest {
       int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
       var isSuspended = new AtomicBoolean();
       List<EventLoop> loops = new CopyOnWriteArrayList<>();
-      AutoCloseable pinning = ThreadPinner.start(loops, isSuspended::get, directory.resolve("claims"));
+      AutoCloseable pinning =
+          ThreadPinner.start(loops, isSuspended::get, directory.resolve("claims"));
       loops.add(loop);
       try {
         assertTrue(

@@ -1,8 +1,8 @@
 package org.bilbrook.server.log.consensus;
 
-import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.bilbrook.server.log.consensus.RecoveryGate.Decision;
 import org.bilbrook.server.log.consensus.RecoveryGate.State;
@@ -88,7 +88,9 @@ final class Recovery {
     obstacle = "";
   }
 
-  /** Returns whether the gate has recently been passed without a leader, as after a full restart. */
+  /**
+   * Returns whether the gate has recently been passed without a leader, as after a full restart.
+   */
   boolean isClusterCold() {
     return context.clock().getNowNs() < coldUntilNs;
   }
