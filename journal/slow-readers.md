@@ -55,7 +55,8 @@ moves about five times the live rate for all its readers together.
 One run with 32 participants on 4 workers and the same fault: all were live at every one-second sample,
 and the latency's maximum outside the fault window was 24 ms. In that run one participant was disconnected
 for 3 s and live 0.93 s after its return, 4.2 times the live rate. Many participants of one worker that
-are all more than 1.5 s behind at the peak rate still share its replay thread, and may not catch up.
+are all more than 1.5 s behind at the peak rate still share its replay thread, and may not catch up; see
+[the order of replay](replay-order.md).
 
 ## Resuming at an old batch
 

@@ -56,12 +56,15 @@ public final class TreeBenchmark {
     TWO_LEVELS_SINGLE_PARENT,
     /** Like {@link #TWO_LEVELS}, with root relays that stall for 1 ms about 20 times a second. */
     STALLING_HEDGED,
-    STALLING_SINGLE_PARENT
+    STALLING_SINGLE_PARENT,
+    /** All participants pause for 3 s after the warm-up, and must catch up under load. */
+    PAUSED_PARTICIPANTS
   }
 
   private static final long COMMIT_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(1200);
   private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_STALL_GAP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(3);
   private static final String TOKEN = "benchmark";
 
   private final ReleaseLoad load;
@@ -77,6 +80,8 @@ public final class TreeBenchmark {
   private final List<RelayReplayAgent> replayAgents = new ArrayList<>();
   private final long[] proposeTimesNs = new long[DeliveryTimes.MAX_BATCH_COUNT];
   private volatile int committedCount;
+  private volatile long pauseEndNs = System.nanoTime();
+  private volatile long lastReplayTimeNs;
 
   private TreeBenchmark(ReleaseLoad load, Variant variant, BenchmarkThreads threads) {
     this.load = load;
@@ -112,13 +117,17 @@ public final class TreeBenchmark {
             0, IntStream.range(0, load.participantCount()).mapToObj(this::createFirm).toList());
     cluster.getNodes(NodeRole.RELAY).forEach(relay -> startRelay(relay, registry));
     X509Certificate caCertificate = threads.loadCaCertificate();
-    for (int i = 0; i < load.workerCount(); i++) {
-      startParticipants(i, caCertificate);
+    // Twice the threads, so that the relay limits the replay, as with a host per participant.
+    int threadCount = (variant == Variant.PAUSED_PARTICIPANTS ? 2 : 1) * load.workerCount();
+    for (int i = 0; i < threadCount; i++) {
+      startParticipants(i, threadCount, caCertificate);
     }
     threads.waitUntil(() -> clients.stream().allMatch(c -> c.getState() == FeedState.LIVE));
 
     publishBatches(leader, load.warmupNs());
     int firstBatch = committedCount + 1;
+    boolean isPausing = variant == Variant.PAUSED_PARTICIPANTS;
+    pauseEndNs = System.nanoTime() + (isPausing ? PAUSE_NS : 0);
     publishBatches(leader, load.durationNs());
     String timing = leader.getStatus().timing().toString();
     threads.waitUntil(() -> clients.stream().allMatch(c -> c.getNextSequence() > committedCount));
@@ -130,7 +139,9 @@ public final class TreeBenchmark {
             batch -> proposeTimesNs[batch] + COMMIT_DELAY_NS)
         + "; replayed "
         + replayAgents.stream().mapToLong(RelayReplayAgent::getReplayedBatchCount).sum()
-        + "; "
+        + (isPausing
+            ? ", until %.1f s after the pause; ".formatted((lastReplayTimeNs - pauseEndNs) / 1e9)
+            : "; ")
         + timing;
   }
 
@@ -203,18 +214,22 @@ public final class TreeBenchmark {
         });
   }
 
-  private void startParticipants(int threadIndex, X509Certificate caCertificate) {
+  private void startParticipants(int threadIndex, int threadCount, X509Certificate caCertificate) {
     var network = new NioNetwork();
     var decryptor = new BatchDecryptor();
     DeliveryTimes.Recorder recorder = times.addRecorder();
     FeedListener listener =
-        delivery ->
-            recorder.recordDelivery(
-                delivery.getBatch().getBatchNumber(),
-                delivery.getDeliveryTimeNs(),
-                delivery.isLate());
+        delivery -> {
+          if (delivery.getReleaseTimeNs() == 0) {
+            lastReplayTimeNs = delivery.getDeliveryTimeNs();
+          }
+          recorder.recordDelivery(
+              delivery.getBatch().getBatchNumber(),
+              delivery.getDeliveryTimeNs(),
+              delivery.isLate());
+        };
     List<ParticipantClient> own = new ArrayList<>();
-    for (int id = threadIndex; id < load.participantCount(); id += load.workerCount()) {
+    for (int id = threadIndex; id < load.participantCount(); id += threadCount) {
       var credentials =
           new Credentials(
               "firm-" + id,
@@ -234,6 +249,9 @@ public final class TreeBenchmark {
         IdlePolicy.LOW_LATENCY,
         () -> {
           long nowNs = System.nanoTime();
+          for (; nowNs - pauseEndNs < 0; nowNs = System.nanoTime()) {
+            LockSupport.parkNanos(pauseEndNs - nowNs);
+          }
           int workCount = 0;
           for (int i = 0; i < own.size(); i++) {
             workCount += own.get(i).doWork(nowNs);

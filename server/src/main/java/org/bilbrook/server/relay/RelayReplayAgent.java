@@ -58,7 +58,8 @@ public final class RelayReplayAgent implements Agent {
   public int doWork() {
     long nowNs = node.getMonotonicTimeNs();
     acceptor.closeExpired(nowNs);
-    return server.doWork() + source.doWork(nowNs);
+    int sendCount = server.doWork();
+    return sendCount + source.doWork(nowNs, sendCount > 0);
   }
 
   @Override
@@ -69,6 +70,7 @@ public final class RelayReplayAgent implements Agent {
   private final class FirmAccount implements ReplayAccount {
     private final int firmId;
     private long nextSendTimeNs = node.getMonotonicTimeNs();
+    private long highestBatchNumber;
 
     FirmAccount(int firmId) {
       this.firmId = firmId;
@@ -83,6 +85,16 @@ public final class RelayReplayAgent implements Agent {
     public void chargeBytes(int byteCount, long nowNs) {
       long costNs = byteCount * TimeUnit.SECONDS.toNanos(1) / node.settings().replayRateBytes();
       nextSendTimeNs = (nextSendTimeNs - nowNs > 0 ? nextSendTimeNs : nowNs) + costNs;
+    }
+
+    @Override
+    public void recordBatch(long batchNumber) {
+      highestBatchNumber = Math.max(highestBatchNumber, batchNumber);
+    }
+
+    @Override
+    public long getHighestBatchNumber() {
+      return highestBatchNumber;
     }
 
     @Override

@@ -21,9 +21,21 @@ import org.jspecify.annotations.Nullable;
  * Released batches, fetched from the replicas' logs and cached. One fetch is in flight at a time,
  * so the many participants that miss the same batches cost the replicas one read.
  */
-final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
+final class ReplicaBatchSource implements BatchSource {
   private static final int FETCH_LENGTH = 4 << 20;
+
+  /**
+   * For a reader that gets few turns, in whose time a longer fetch would leave the cache unread.
+   */
+  private static final int SHORT_FETCH_LENGTH = 1 << 20;
+
   private static final long FETCH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A replica that has not begun its reply by then may be the leader that was just lost. */
+  private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Keeps hedging from multiplying the load of replicas that are all slow. */
+  private static final long MIN_HEDGE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final TreeNode node;
   private final ReleasedWatermark watermark;
@@ -33,6 +45,14 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
   private @Nullable BatchLookup currentLookup;
   private int replicaIndex;
   private boolean isFetching;
+  private boolean hasReplyBegun;
+  private long fetchStartNs;
+  private long lastHedgeTimeNs;
+
+  /** Whether the thread has sent in every duty cycle since it selected the last lookup. */
+  private boolean isSendingSaturated;
+
+  private int fetchLength;
   private int attemptCount;
   private int expiredCount;
   private int laggingCount;
@@ -41,6 +61,7 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
   ReplicaBatchSource(TreeNode node, ReleasedWatermark watermark) {
     this.node = node;
     this.watermark = watermark;
+    lastHedgeTimeNs = node.getMonotonicTimeNs() - MIN_HEDGE_INTERVAL_NS;
     cache = new BatchCache((int) node.settings().replayCacheBytes());
     List<NodeConfig> candidates = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));
     Collections.rotate(candidates, -node.cluster().getRoleIndex(node.config()));
@@ -53,7 +74,7 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
               Security.forClient(node.tlsMaterial(), replica.name()),
               _ -> {},
               FETCH_TIMEOUT_NS,
-              this));
+              new ReplyReceiver(replicas.size())));
     }
   }
 
@@ -77,14 +98,23 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     lookups.add(lookup);
   }
 
-  int doWork(long nowNs) {
+  /** {@code hasSent} is false if no reader could be served in this duty cycle. */
+  int doWork(long nowNs, boolean hasSent) {
+    isSendingSaturated &= hasSent;
     int workCount = 0;
     for (ReplayClient replica : replicas) {
       workCount += replica.doWork(nowNs);
     }
+    if (isHedgeDue(nowNs)) {
+      lastHedgeTimeNs = nowNs;
+      endFetch(Status.UNAVAILABLE, 0, "");
+    }
     while (!isFetching && (currentLookup != null || !lookups.isEmpty())) {
       if (currentLookup == null) {
-        currentLookup = lookups.removeNext();
+        currentLookup = lookups.removeNext(isSendingSaturated);
+        boolean isShort = isSendingSaturated && !currentLookup.isPreferred();
+        fetchLength = isShort ? SHORT_FETCH_LENGTH : FETCH_LENGTH;
+        isSendingSaturated = true;
       }
       advanceLookup(currentLookup);
       workCount++;
@@ -92,14 +122,14 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     return workCount;
   }
 
-  @Override
-  public void onReplayBatch(BatchView batch) {
-    cache.add(batch);
-    lookups.completeLookups(batch.getBatchNumber());
+  private boolean isHedgeDue(long nowNs) {
+    return isFetching
+        && !hasReplyBegun
+        && nowNs - fetchStartNs > HEDGE_DELAY_NS
+        && nowNs - lastHedgeTimeNs > MIN_HEDGE_INTERVAL_NS;
   }
 
-  @Override
-  public void onReplayEnd(Status status, long nextBatchNumber, String reason) {
+  private void endFetch(Status status, long nextBatchNumber, String reason) {
     isFetching = false;
     BatchLookup lookup = Objects.requireNonNull(currentLookup);
     switch (status) {
@@ -138,8 +168,10 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
           batchNumber,
           lookup.getSequence(),
           isLocating ? lookup.getLastBatchNumber() : getLastBatchNumber(),
-          isLocating ? 0 : FETCH_LENGTH);
+          isLocating ? 0 : fetchLength);
       isFetching = true;
+      hasReplyBegun = false;
+      fetchStartNs = node.getMonotonicTimeNs();
     } else {
       selectNextReplica();
     }
@@ -157,5 +189,28 @@ final class ReplicaBatchSource implements BatchSource, ReplayClient.Receiver {
     BatchLookup lookup = Objects.requireNonNull(currentLookup);
     currentLookup = null;
     return lookup;
+  }
+
+  /** Receives one replica's replies, of which an abandoned one only fills the cache. */
+  private final class ReplyReceiver implements ReplayClient.Receiver {
+    private final int index;
+
+    ReplyReceiver(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void onReplayBatch(BatchView batch) {
+      hasReplyBegun |= index == replicaIndex;
+      cache.add(batch);
+      lookups.completeLookups(batch.getBatchNumber());
+    }
+
+    @Override
+    public void onReplayEnd(Status status, long nextBatchNumber, String reason) {
+      if (isFetching && index == replicaIndex) {
+        endFetch(status, nextBatchNumber, reason);
+      }
+    }
   }
 }

@@ -8,6 +8,7 @@ public final class BatchLookup {
   private final long sequence;
   private final long lastBatchNumber;
   private long batchNumber;
+  private boolean isPreferred;
   private @Nullable Status status;
   private String reason = "";
 
@@ -34,6 +35,15 @@ public final class BatchLookup {
 
   public long getLastBatchNumber() {
     return lastBatchNumber;
+  }
+
+  /** Returns whether the {@link ReplayServer} prefers the reader. */
+  public boolean isPreferred() {
+    return isPreferred;
+  }
+
+  public void setPreferred(boolean preferred) {
+    isPreferred = preferred;
   }
 
   /** Completes the lookup with the batch that was loaded or located. */

@@ -11,6 +11,13 @@ public interface ReplayAccount {
 
   default void chargeBytes(int byteCount, long nowNs) {}
 
+  default void recordBatch(long batchNumber) {}
+
+  /** Returns the highest {@code batchNumber} passed to {@link #recordBatch}, or 0. */
+  default long getHighestBatchNumber() {
+    return 0;
+  }
+
   /** Records a finished reply, which may have no batch. */
   default void recordReply(long firstBatchNumber, long batchCount) {}
 }

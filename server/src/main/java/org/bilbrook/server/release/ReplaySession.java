@@ -34,6 +34,7 @@ final class ReplaySession implements ConnectionHandler {
   private final Connection connection;
   private final BatchSource source;
   private final ReplayAccount account;
+  private final ReplayCapacity capacity;
   private final Consumer<ReplaySession> onRequest;
   private final FeedCodec codec = new FeedCodec();
   private final ReplayRequestDecoder request = new ReplayRequestDecoder();
@@ -41,6 +42,7 @@ final class ReplaySession implements ConnectionHandler {
   private final ReplayEndEncoder endEncoder = new ReplayEndEncoder();
 
   private boolean isActive;
+  private boolean isPreferred;
   private long firstBatchNumber;
   private long nextBatchNumber;
   private long fromSequence;
@@ -58,10 +60,12 @@ final class ReplaySession implements ConnectionHandler {
       Connection connection,
       BatchSource source,
       ReplayAccount account,
+      ReplayCapacity capacity,
       Consumer<ReplaySession> onRequest) {
     this.connection = connection;
     this.source = source;
     this.account = account;
+    this.capacity = capacity;
     this.onRequest = onRequest;
   }
 
@@ -93,9 +97,34 @@ final class ReplaySession implements ConnectionHandler {
     return isActive && !connection.isClosed();
   }
 
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
+  /** A replica has no watermark, but a relay's request names the relay's. */
+  long getWatermark() {
+    long watermark = source.getLastBatchNumber();
+    return watermark == Long.MAX_VALUE ? lastBatchNumber : watermark;
+  }
+
+  /**
+   * Returns false for a firm that rereads batches, which could otherwise stay preferred forever.
+   */
+  boolean isAdvancing() {
+    return nextBatchNumber > account.getHighestBatchNumber();
+  }
+
+  boolean isPreferred() {
+    return isPreferred;
+  }
+
+  void setPreferred(boolean preferred) {
+    isPreferred = preferred;
+  }
+
   /** Takes one turn, and returns the work count. */
   int serveRequest(long nowNs) {
-    if (connection.getQueuedBytes() >= TURN_LENGTH || !account.hasAllowance(nowNs)) {
+    if (!isActive() || connection.getQueuedBytes() >= TURN_LENGTH || !account.hasAllowance(nowNs)) {
       return 0;
     }
     int workCount = nextBatchNumber == 0 ? locateSequence(nowNs) : sendBatches(nowNs);
@@ -161,6 +190,8 @@ final class ReplaySession implements ConnectionHandler {
         break;
       }
       account.chargeBytes(length, nowNs);
+      account.recordBatch(nextBatchNumber);
+      capacity.countSentBatch();
       sentLength += length;
       remainingLength -= length;
       nextBatchNumber++;
@@ -187,6 +218,7 @@ final class ReplaySession implements ConnectionHandler {
   /** A lookup can cost a search on disk, so it is charged like a full turn. */
   private BatchLookup startLookup(long batchNumber, long limit, long nowNs) {
     var started = new BatchLookup(batchNumber, fromSequence, limit);
+    started.setPreferred(isPreferred);
     account.chargeBytes(TURN_LENGTH, nowNs);
     source.startLookup(started);
     return started;

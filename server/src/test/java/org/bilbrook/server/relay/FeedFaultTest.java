@@ -101,6 +101,21 @@ class FeedFaultTest {
   }
 
   @Test
+  void replaysBatchOfPausedLeaderWithoutAwaitingTheFetchTimeout() throws IOException {
+    startDefaultTree();
+    byte[] batch = tree.proposeBatch();
+    tree.simulation.runFor(MILLISECOND_NS);
+    tree.setPaused("replica-1", true);
+    tree.log.appendBatch(batch);
+
+    tree.electLeader(1);
+    tree.runBatches(200);
+
+    tree.participants.forEach(participant -> assertTrue(participant.getLastBatchNumber() > 201));
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void deliversSecondProposalOfSameBatchNumber() throws IOException {
     startDefaultTree();
     tree.proposeBatch();

@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.release.BatchLookup;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,7 @@ class LookupQueueTest {
     assertEquals(Status.OK, first.getStatus());
     assertEquals(Status.OK, second.getStatus());
     assertNull(other.getStatus());
-    assertSame(other, queue.removeNext());
+    assertSame(other, queue.removeNext(false));
     assertTrue(queue.isEmpty());
   }
 
@@ -36,9 +39,9 @@ class LookupQueueTest {
     addLookup(40);
     BatchLookup lowest = addLookup(30);
 
-    assertSame(oldest, queue.removeNext());
-    assertSame(lowest, queue.removeNext());
-    assertSame(secondOldest, queue.removeNext());
+    assertSame(oldest, queue.removeNext(false));
+    assertSame(lowest, queue.removeNext(false));
+    assertSame(secondOldest, queue.removeNext(false));
   }
 
   @Test
@@ -49,11 +52,23 @@ class LookupQueueTest {
     Set<BatchLookup> served = new HashSet<>();
 
     for (int fetchCount = 0; fetchCount < 5; fetchCount++) {
-      served.add(queue.removeNext());
+      served.add(queue.removeNext(false));
       addLookup(3 + fetchCount);
     }
 
     assertTrue(served.contains(recent));
+  }
+
+  @Test
+  void fetchesThreeOfFourForPreferredReadersWhileSendingIsSaturated() {
+    addLookup(10);
+    addLookup(99);
+    LongStream.of(50, 60, 70, 80).forEach(batchNumber -> addLookup(batchNumber).setPreferred(true));
+
+    List<Long> batchNumbers =
+        Stream.generate(() -> queue.removeNext(true).getBatchNumber()).limit(5).toList();
+
+    assertEquals(List.of(50L, 60L, 70L, 10L, 80L), batchNumbers);
   }
 
   private BatchLookup addLookup(long batchNumber) {
