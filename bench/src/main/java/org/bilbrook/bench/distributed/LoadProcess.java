@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.bench.distributed.CoordinationCodec.Logons;
@@ -166,6 +167,7 @@ public final class LoadProcess {
         zipEntries(gatewayIds, credentials),
         zipEntries(participantIndexes, credentials.subList(gatewayIds.size(), credentials.size())),
         FaultPlan.drawNamedParticipants(workload),
+        Set.of(),
         ParticipantSettings.LIVE_END);
   }
 

@@ -72,6 +72,15 @@ public record FaultPlan(List<Entry> entries) {
     return indexes;
   }
 
+  /** Returns those of {@code relayNames} that a fault hits. */
+  public static Set<String> drawFaultyRelays(Workload workload, Collection<String> relayNames) {
+    Set<String> names = new HashSet<>();
+    drawPlan(workload, List.of(), relayNames)
+        .entries()
+        .forEach(entry -> names.addAll(entry.nodeNames()));
+    return names;
+  }
+
   /** Returns the faults that name the client at {@code index} of {@code target}. */
   public List<Fault> getClientFaults(Target target, int index) {
     return entries.stream()

@@ -24,8 +24,10 @@ import org.bilbrook.bench.check.RunRecorder;
 import org.bilbrook.bench.scenario.Scenario.Fault;
 import org.bilbrook.bench.scenario.Workload;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.affinity.DescriptorTable;
 import org.bilbrook.server.affinity.ThreadPinner;
 import org.bilbrook.transport.NioNetwork;
 
@@ -39,12 +41,14 @@ public final class LoadGenerator implements AutoCloseable {
    * @param gateways credentials by gateway identifier
    * @param participants credentials by participant index
    * @param participantsNamedByFault indexes of participants that get a separate thread
+   * @param faultyRelays names of relays whose participants get separate threads
    * @param startSequence where participants start; see {@code ParticipantSettings}
    */
   public record Clients(
       Map<Integer, Credentials> gateways,
       Map<Integer, Credentials> participants,
       Set<Integer> participantsNamedByFault,
+      Set<String> faultyRelays,
       long startSequence) {}
 
   private record Placement(LoadThread<?> thread, SimulatedClient client) {}
@@ -58,7 +62,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final BlockingQueue<String> clientErrors =
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
-  private final int participantThreadCount;
+  private final int pinnedParticipantThreadCount;
   private volatile AutoCloseable pinning = () -> {};
 
   /** Starts the threads, on which all clients start to log on. */
@@ -70,11 +74,22 @@ public final class LoadGenerator implements AutoCloseable {
       int participantThreadCount) {
     this.workload = workload;
     this.trueClock = trueClock;
-    this.participantThreadCount = participantThreadCount;
+    DescriptorTable.reserveCapacity();
+    Map<Integer, Endpoint> workers = new HashMap<>();
+    clients.participants().forEach((index, firm) -> workers.put(index, firm.relays().getFirst()));
+    workers.keySet().removeAll(clients.participantsNamedByFault());
+    List<Integer> named =
+        clients.participants().keySet().stream()
+            .filter(clients.participantsNamedByFault()::contains)
+            .sorted()
+            .toList();
     try {
-      ThreadAssignment.assignParticipants(
-              clients.participants(), clients.participantsNamedByFault(), participantThreadCount)
+      ThreadAssignment.assignParticipants(workers, clients.faultyRelays(), participantThreadCount)
           .forEach(indexes -> startParticipantThread(clients, indexes));
+      pinnedParticipantThreadCount = participantThreads.size();
+      if (!named.isEmpty()) {
+        startParticipantThread(clients, named);
+      }
       ThreadAssignment.assignGateways(workload, clients.gateways().keySet(), gatewayThreadCount)
           .forEach(gatewayIds -> startGatewayThread(clients, gatewayIds));
     } catch (RuntimeException e) {
@@ -108,7 +123,7 @@ public final class LoadGenerator implements AutoCloseable {
         ThreadPinner.start(
             Stream.concat(
                     gatewayThreads.stream(),
-                    participantThreads.stream().limit(participantThreadCount))
+                    participantThreads.stream().limit(pinnedParticipantThreadCount))
                 .<Executor>map(thread -> thread::executeTask)
                 .toList(),
             () -> false);

@@ -9,7 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import org.bilbrook.bench.scenario.Workload;
-import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
 
 /** Divides clients among load threads. No result has an empty list. */
 public final class ThreadAssignment {
@@ -66,36 +66,45 @@ public final class ThreadAssignment {
 
   /**
    * Gives every thread about equally many participants, of as few relay workers as possible, so
-   * that it reads each key while the worker sends the next. Participants that a fault names get a
-   * thread of their own: on separate machines, their replay and TLS handshakes would not delay the
-   * others.
+   * that it reads each key while the worker sends the next. Participants of {@code faultyRelays}
+   * share no thread with the others, which can take one thread beyond {@code threadCount}: on
+   * separate machines, their replay and TLS handshakes would not delay a healthy participant.
    */
   static List<List<Integer>> assignParticipants(
-      Map<Integer, Credentials> participants, Set<Integer> namedByFault, int threadCount) {
-    Map<String, List<Integer>> indexesByWorker = new TreeMap<>();
-    new TreeMap<>(participants)
+      Map<Integer, Endpoint> workerByParticipant, Set<String> faultyRelays, int threadCount) {
+    Map<String, List<Integer>> healthy = new TreeMap<>();
+    Map<String, List<Integer>> displaced = new TreeMap<>();
+    new TreeMap<>(workerByParticipant)
         .forEach(
-            (index, credentials) -> {
-              if (!namedByFault.contains(index)) {
-                String worker = credentials.relays().getFirst().toString();
-                indexesByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(index);
-              }
+            (index, worker) -> {
+              (faultyRelays.contains(worker.node()) ? displaced : healthy)
+                  .computeIfAbsent(worker.toString(), _ -> new ArrayList<>())
+                  .add(index);
             });
-    // Each worker has an equal share of the threads, however many participants it has left, so that
-    // with equal counts no healthy participant waits behind the reconnections of a dead relay's.
+    int workerCount = Math.max(1, healthy.size() + displaced.size());
+    List<List<Integer>> threads = new ArrayList<>();
+    for (Map<String, List<Integer>> group : List.of(healthy, displaced)) {
+      threads.addAll(
+          divideWorkers(group.values(), Math.ceilDiv(threadCount * group.size(), workerCount)));
+    }
+    threads.removeIf(List::isEmpty);
+    return threads;
+  }
+
+  /** Each worker has an equal share of the threads, however many participants it has. */
+  private static List<List<Integer>> divideWorkers(
+      Collection<List<Integer>> workers, int threadCount) {
     List<List<Integer>> threads = createLists(threadCount);
     int workerIndex = 0;
-    for (List<Integer> indexes : indexesByWorker.values()) {
+    for (List<Integer> indexes : workers) {
       for (int position = 0; position < indexes.size(); position++) {
         long scaledPosition = ((long) workerIndex * indexes.size() + position) * threadCount;
         threads
-            .get((int) (scaledPosition / indexes.size() / indexesByWorker.size()))
+            .get((int) (scaledPosition / indexes.size() / workers.size()))
             .add(indexes.get(position));
       }
       workerIndex++;
     }
-    threads.add(participants.keySet().stream().filter(namedByFault::contains).sorted().toList());
-    threads.removeIf(List::isEmpty);
     return threads;
   }
 

@@ -99,8 +99,14 @@ public final class LocalRun {
         participants.put(index - gatewayCount, credentials.get(index));
       }
     }
+    List<String> relayNames =
+        participants.values().stream().map(firm -> firm.relays().getFirst().node()).toList();
     return new LoadGenerator.Clients(
-        gateways, participants, FaultPlan.drawNamedParticipants(workload), FIRST_SEQUENCE);
+        gateways,
+        participants,
+        FaultPlan.drawNamedParticipants(workload),
+        FaultPlan.drawFaultyRelays(workload, relayNames),
+        FIRST_SEQUENCE);
   }
 
   private RunResult runLoad(

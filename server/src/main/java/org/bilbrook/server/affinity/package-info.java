@@ -1,2 +1,4 @@
-/** Gives each busy-polling thread a CPU of its own, in cooperation with the host's other nodes. */
+/**
+ * Keeps Linux from stalling the busy-polling threads, above all by giving each a CPU of its own.
+ */
 package org.bilbrook.server.affinity;

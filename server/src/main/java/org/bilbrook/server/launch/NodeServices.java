@@ -1,6 +1,7 @@
 package org.bilbrook.server.launch;
 
 import java.io.IOException;
+import org.bilbrook.server.admin.CertificateStore;
 import org.bilbrook.server.admin.ConfigurationStore;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
@@ -20,18 +21,25 @@ final class NodeServices {
     switch (runtime.getNode().role()) {
       case REPLICA -> store = ReplicaService.start(runtime);
       case INGRESS -> startIngress(runtime);
-      case RELAY -> RelayService.start(runtime);
+      case RELAY -> startRelay(runtime);
     }
     ControlService.start(runtime, store);
   }
 
   private static void startIngress(NodeRuntime runtime) {
     IngressService.start(runtime);
+    startWarmUp(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
+  }
+
+  private static void startRelay(NodeRuntime runtime) {
+    RelayService.start(runtime);
+    var certificates = new CertificateStore(runtime.getCluster());
+    startWarmUp(() -> RelayWarmUp.runWarmUp(runtime.getTlsMaterial(), certificates));
+  }
+
+  private static void startWarmUp(Runnable warmUp) {
     if (NodeContext.isWarmUpEnabled()) {
-      Thread.ofPlatform()
-          .name("warm-up")
-          .daemon()
-          .start(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
+      Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
     }
   }
 }

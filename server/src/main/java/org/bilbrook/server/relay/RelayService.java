@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.bilbrook.server.affinity.DescriptorTable;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.release.ReleaseSettings;
@@ -15,6 +16,7 @@ public final class RelayService {
 
   /** Starts all threads, and registers the relay's status, metrics and readiness. */
   public static void start(NodeContext context) {
+    DescriptorTable.reserveCapacity();
     int workerCount = context.getNode().threadCount();
     List<DeliveryRecorder> recorders = new ArrayList<>();
     for (int i = 0; i < 2 * workerCount; i++) {
