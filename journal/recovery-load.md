@@ -29,7 +29,7 @@ Each row includes those above it. Drain is the time from a leader's kill until l
 |---|---|---|---|
 | None | 60 | 2.9 | 391 / 383 |
 | The pinner starts before the services | 21 | 2.5 | 278 / 405 |
-| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 36 | 0.86 | 293 / not run |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` (later removed) | 36 | 0.86 | 293 / not run |
 | No type speculation, four compiler threads, [a shorter timeout](election-timing.md), and huge pages (later removed) | 66 (at most 32 in each second, except while the other program had the leader's CPU) | 0.93 | 266 / 255 |
 | The pinner runs every 40 ms; the warm-up has its own thread; starvation suspends pinning | 35 | 0.67 | 211 / 218 |
 | Threads on standby are not pinned | 23 | under 1 | 204 / not run |
@@ -56,7 +56,7 @@ its start, it spent 146 ms on that before it led.
 **Skipping zero filling while the writer is behind** did not speed up the drain after a full restart (2.6 and 2.7 million
 orders a second, against 2.2 and 2.8), and was removed.
 
-## The trap limits in normal operation
+## The trap limits were removed again
 
 Code that contains every branch could be slower. `peak.toml` for 8 s with a surge in the last 3 s, alternating:
 
@@ -67,4 +67,18 @@ Code that contains every branch could be slower. `peak.toml` for 8 s with a surg
 
 The merge seems to be about a quarter slower. Latency was worse too, but so was the steal in each pair.
 
-Hosts with fewer than six cores keep the JVM's defaults, because the options have not been measured there.
+Meanwhile faster pinning had taken over most of their gain, since a deoptimized leader with CPUs of its own is fast
+enough. Runs with under 0.1 cores of steal:
+
+| | Outage after a kill, ms | After a pause, ms | Median latency in the second after the kill, ms |
+|---|---|---|---|
+| The JVM's defaults | 225, 193, 210 | 226, 239, 241 | 10, 48, 103 |
+| Limits of 0, no type speculation | 211, 198 | 218, 224 | 42, 7 |
+
+About 15 ms of a rare outage is not worth a slower leader at all times, so the JVM's defaults stay.
+
+## Result
+
+One run of the whole `faults.toml`, without steal: p99 outside the windows 13 ms (worst second 39), outages of 171 ms after
+the leader's kill, 225 after its partition and 223 after its pause, a full restart of 1.85 s, and 25 refusals in warm-up.
+Only the full restart refused orders.

@@ -100,7 +100,7 @@ the leader's, and 14,349 and 0 with both and a faster merge. Each figure is one 
 
 `LeaderWarmUp` used to drive `Leadership` with reflective proxies for the log and the connection. It now sends messages to
 a real `Sequencer`, with the ingress warm-up's log, which also loads the decoding of those messages. This was not measured
-by itself. What made the warm-up effective was that its code is no longer deoptimized (recovery-load.md).
+by itself. A new leader still deoptimizes much of that code (recovery-load.md).
 
 ## The first second at peak
 

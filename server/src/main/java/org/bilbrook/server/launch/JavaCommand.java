@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.bilbrook.transport.Processors;
 
 /** Builds the command line of a node's JVM from this JVM and the option files of the launcher. */
 public final class JavaCommand {
@@ -19,7 +20,7 @@ public final class JavaCommand {
 
   /** Returns whether the JVMs of a local cluster need shared-host.options on this host. */
   public static boolean isHostShared() {
-    return Runtime.getRuntime().availableProcessors() < MIN_UNSHARED_CORE_COUNT;
+    return Processors.getCount() < MIN_UNSHARED_CORE_COUNT;
   }
 
   /** Returns the command up to the main class; the option files are copied to {@code directory}. */

@@ -3,6 +3,7 @@ package org.bilbrook.server.sequencer;
 import static org.bilbrook.server.config.SettingRanges.checkMinimum;
 
 import org.bilbrook.server.config.HostSize;
+import org.bilbrook.transport.Processors;
 
 /**
  * Settings of the leader.
@@ -15,8 +16,7 @@ import org.bilbrook.server.config.HostSize;
  */
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
-  public static final SequencerSettings DEFAULTS =
-      createDefaults(Runtime.getRuntime().availableProcessors());
+  public static final SequencerSettings DEFAULTS = createDefaults(Processors.getCount());
 
   public SequencerSettings {
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
