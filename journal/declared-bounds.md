@@ -114,3 +114,12 @@ with a `max_window` far above its default: a backdating excess counts up to 100 
 
 The first version refused every order of a session's first 3 s under `max_window = "1s"`, because a worker
 without a prior added all of it. That term, and the bracket width that it stands for, now end at 100 ms.
+
+## Steps that no probe shows
+
+The acceptance check found orders 2.55 ms early with a bound of 34 µs. Their clock stepped by that much and back every
+36 ms, with a true bound, and the gateway's thread had stalled for longer. The client read the bound only for each
+probe, so our reading is that it saw neither step; `ClockStepTest` reproduces that case. Reading the bound at each
+submission would not do, since an order can be stamped earlier and on another thread. The client now reports a
+bound beyond every window if the step count has risen by two, which refuses that frame. It also reads the bound
+again once the frame's orders are fixed, because a step can fall between the probe and the last order.

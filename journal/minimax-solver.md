@@ -90,3 +90,9 @@ orders were up to 8% further from true time than their reported bound. Each came
 offset opposes its skewed jitter, such as an offset of +14 µs with jitter down to -38 µs under a
 bound of 35 µs. Removing the offset exposes the whole tail, so subtracting the true offset would do
 the same. Only `strict_reported_bounds` excludes this, and the declared bounds cover it.
+
+## Rounding beyond the threshold
+
+The acceptance check found a threshold of 0.539917 that equal keys overrode by 5e-9. The solver holds quantiles as
+floats and rounds them with a tolerance of 0.001 ns, which is up to 1e-6 of probability for the narrowest shapes.
+Rounding the threshold up to parts per million usually hid that. It is now published 2 parts per million higher.

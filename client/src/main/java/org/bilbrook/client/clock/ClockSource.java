@@ -16,7 +16,7 @@ public interface ClockSource {
   /** Returns the largest possible error of a reading taken now, or {@link #NO_BOUND}. */
   long getBoundNs();
 
-  /** Returns a counter that changes whenever the clock is stepped instead of slewed. */
+  /** Returns a counter that increases by one whenever the clock is stepped instead of slewed. */
   default int getStepCount() {
     return 0;
   }

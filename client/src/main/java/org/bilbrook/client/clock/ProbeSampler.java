@@ -8,16 +8,21 @@ public final class ProbeSampler {
   private static final long MAX_READ_NS = 2_000;
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** Above every max_window, so that the service refuses the frame's orders. */
+  private static final long UNOBSERVED_BOUND_NS = 3_600_000_000_000L;
+
   private final ClockSource source;
   private final NanoClock monotonicClock;
   private final Probe probe = new Probe();
   private long echoNs = Probe.NO_ECHO;
   private long echoReceiveTimeNs;
   private long previousBoundNs;
+  private int coveredStepCount;
 
   public ProbeSampler(ClockSource source, NanoClock monotonicClock) {
     this.source = source;
     this.monotonicClock = monotonicClock;
+    coveredStepCount = source.getStepCount();
   }
 
   /**
@@ -44,8 +49,7 @@ public final class ProbeSampler {
   public Probe sampleProbe() {
     long boundNs = source.getBoundNs();
     // The frame's orders were stamped since the previous probe, possibly under a larger bound.
-    long frameBoundNs =
-        boundNs < 0 || previousBoundNs < 0 ? Probe.NO_BOUND : Math.max(boundNs, previousBoundNs);
+    long frameBoundNs = combineBounds(boundNs, previousBoundNs);
     previousBoundNs = boundNs;
     // The monotonic clock is read first, so that a stall cannot overstate the held time. A stall
     // would still look like jitter, so the pair is read again and the fastest attempt is kept.
@@ -64,5 +68,28 @@ public final class ProbeSampler {
     }
     long heldNs = echoNs == Probe.NO_ECHO ? 0 : monotonicNs - echoReceiveTimeNs;
     return probe.set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount());
+  }
+
+  /**
+   * Widens the last probe's bound to cover every order stamped since the previous call. Call it
+   * once the frame's orders are fixed, since the clock can be stepped after its reading.
+   *
+   * @param hasOrders whether any order waits to be sent
+   */
+  public void coverOrders(boolean hasOrders) {
+    int stepCount = source.getStepCount();
+    long boundNs = source.getBoundNs();
+    // Between two steps the clock had an error for which no bound was read.
+    boolean isObserved = Integer.compareUnsigned(source.getStepCount() - coveredStepCount, 1) <= 0;
+    coveredStepCount = stepCount;
+    previousBoundNs = combineBounds(boundNs, previousBoundNs);
+    probe.setReportedBoundNs(
+        hasOrders && !isObserved
+            ? UNOBSERVED_BOUND_NS
+            : combineBounds(boundNs, probe.getReportedBoundNs()));
+  }
+
+  private static long combineBounds(long firstNs, long secondNs) {
+    return firstNs < 0 || secondNs < 0 ? Probe.NO_BOUND : Math.max(firstNs, secondNs);
   }
 }

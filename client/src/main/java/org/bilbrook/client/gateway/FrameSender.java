@@ -110,6 +110,7 @@ final class FrameSender {
     supplier.submitPendingOrders();
     Probe probe = sampler.sampleProbe();
     supplier.submitPendingOrders();
+    sampler.coverOrders(orders.hasUnsentOrders());
     bounds.recordBound(probe.getReportedBoundNs());
     if (!isCaughtUp && orders.hasUnsentOrders()) {
       probe.setReportedBoundNs(bounds.getMaxBoundNs());

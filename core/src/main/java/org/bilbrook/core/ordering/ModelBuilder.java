@@ -44,6 +44,9 @@ public final class ModelBuilder {
   /** Limits how far one gateway can steer the others' offsets by sending most of the orders. */
   private static final double MAX_RATE_SHARE = 0.15;
 
+  /** Covers the solver's rounding of quantiles, at the narrowest shapes that are published. */
+  private static final int THRESHOLD_MARGIN_PPM = 2;
+
   private static final int MIN_PENALTY_ERROR_NS = 500;
 
   private final Map<Integer, Residual> residualByGateway = new HashMap<>();
@@ -175,7 +178,7 @@ public final class ModelBuilder {
               solution.locationsNs()[i]));
     }
     applyPenalties(entries, defaultEntry, residuals.values());
-    int thresholdPpm = (int) Math.ceil(solution.threshold() * 1e6);
+    int thresholdPpm = (int) Math.ceil(solution.threshold() * 1e6) + THRESHOLD_MARGIN_PPM;
     var prepared = new PreparedModel(new Model(thresholdPpm, defaultEntry, entries), table);
     BoundLimits.checkShapeMovements(prepared);
     return prepared;

@@ -120,6 +120,23 @@ class ModelBuilderTest {
   }
 
   @Test
+  void publishedThresholdCoversRoundingOfNarrowShapes() {
+    var random = new SplittableRandom(3);
+    for (int trial = 0; trial < 4000; trial++) {
+      List<ClockSummary> narrow = new ArrayList<>();
+      for (int gatewayId = 0; gatewayId < 3; gatewayId++) {
+        narrow.add(
+            createSummary(gatewayId, ClockStatus.HEALTHY, TestClocks.drawKnots(random, 500)));
+      }
+
+      PreparedModel model = TestClocks.buildModel(narrow);
+
+      double excess = model.computeMaxOverriddenProbability() - model.getModel().getThreshold();
+      assertTrue(excess <= 0, "trial " + trial + " exceeds the threshold by " + excess);
+    }
+  }
+
+  @Test
   void anySummariesStayWithinBoundLimits() {
     var random = new SplittableRandom(7);
     for (int trial = 0; trial < 200; trial++) {

@@ -36,6 +36,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   final EmbeddedGatewayClient client;
   long clockErrorNs;
   long maxJitterNs;
+  int stepCount;
   long reportedBoundNs = 50_000;
   int payloadLength = 32;
   long firstGatewaySequence;
@@ -125,6 +126,11 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   @Override
   public long getBoundNs() {
     return reportedBoundNs;
+  }
+
+  @Override
+  public int getStepCount() {
+    return stepCount;
   }
 
   @Override
