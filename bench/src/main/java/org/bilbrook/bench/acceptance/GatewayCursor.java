@@ -75,7 +75,13 @@ final class GatewayCursor implements Closeable {
    */
   boolean advanceTo(long target) throws IOException {
     while (true) {
-      instanceIndex = findInstanceIndex(gatewaySequence + 1);
+      for (int next = findInstanceIndex(gatewaySequence + 1);
+          instanceIndex < next;
+          instanceIndex++) {
+        while (orders[instanceIndex].readRow()) {
+          refusalCheck.addDiscardedOrder(gatewayId);
+        }
+      }
       if (!orders[instanceIndex].readRow()) {
         return false;
       }

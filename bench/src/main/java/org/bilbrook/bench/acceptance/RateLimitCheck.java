@@ -1,9 +1,9 @@
 package org.bilbrook.bench.acceptance;
 
 /**
- * Checks one gateway against its rate limit, with a burst of one second at each ingress. An order
- * was admitted at some time between its true time and its outcome, so only what no such times could
- * explain is a violation.
+ * Checks one gateway against its rate limit, with a burst of one second at each ingress process. An
+ * order was admitted at some time between its true time and its outcome, so only what no such times
+ * could explain is a violation.
  */
 final class RateLimitCheck {
   /** Orders of tolerance for the rounding of the rate and the burst. */
@@ -11,6 +11,7 @@ final class RateLimitCheck {
 
   private final Timeline.RateLimit limit;
   private final Findings findings;
+  private long gatewaySequence;
   private long submittedCount;
   private long acknowledgedCount;
 
@@ -30,6 +31,7 @@ final class RateLimitCheck {
     int burst = limit.ordersPerSecond();
     minSubmittedExcess =
         Math.min(minSubmittedExcess, submittedCount - convertToOrders(outcomeTimeNs));
+    gatewaySequence++;
     submittedCount++;
     if (isLimited
         && submittedCount - convertToOrders(trueTimeNs) - minSubmittedExcess < burst - TOLERANCE) {
@@ -47,6 +49,11 @@ final class RateLimitCheck {
     }
   }
 
+  /** A discarded order may have reached an ingress, and so have counted against the limit. */
+  void addDiscardedOrder() {
+    submittedCount++;
+  }
+
   private double convertToOrders(long timeNs) {
     return timeNs * 1e-9 * limit.ordersPerSecond();
   }
@@ -60,6 +67,6 @@ final class RateLimitCheck {
     findings.reportViolation(
         Violation.RATE_LIMIT,
         "order %d of gateway %d %s of %d a second"
-            .formatted(submittedCount, limit.gatewayId(), evidence, limit.ordersPerSecond()));
+            .formatted(gatewaySequence, limit.gatewayId(), evidence, limit.ordersPerSecond()));
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.transport.Poller;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +82,19 @@ public final class Recorder {
   }
 
   /** The firm's first gateway sends three times its share of the limit, and any other half. */
-  private void addLimitedFirm(Credentials firm) {
+  private void addLimitedFirm(Credentials issued) {
+    // Each worker grants its own burst, but a client names only its node. So that every move is
+    // visible, the firm uses one worker of each node.
+    Map<String, Endpoint> ingresses = new LinkedHashMap<>();
+    issued.ingresses().forEach(endpoint -> ingresses.putIfAbsent(endpoint.node(), endpoint));
+    var firm =
+        new Credentials(
+            issued.firm(),
+            issued.token(),
+            issued.caCertificate(),
+            issued.gatewayIds(),
+            List.copyOf(ingresses.values()),
+            issued.relays());
     int share = LIMITED_FIRM_RATE / firm.gatewayIds().size();
     for (int id : firm.gatewayIds()) {
       double rate = id == firm.gatewayIds().getFirst() ? 3.0 * share : 0.5 * share;

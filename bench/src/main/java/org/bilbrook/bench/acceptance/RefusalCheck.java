@@ -71,6 +71,14 @@ final class RefusalCheck {
     }
   }
 
+  /** Takes an order that a restart discarded, before the orders of the new client. */
+  void addDiscardedOrder(int gatewayId) {
+    RateLimitCheck rateLimit = rateLimitChecks.get(gatewayId);
+    if (rateLimit != null) {
+      rateLimit.addDiscardedOrder();
+    }
+  }
+
   void finishCheck() {
     List<Timeline.FullDisk> fullDisks = timeline.fullDisks();
     int index = haltedPeriodIndexes.nextClearBit(0);

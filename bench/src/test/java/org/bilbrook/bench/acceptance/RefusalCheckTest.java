@@ -38,6 +38,18 @@ class RefusalCheckTest {
   }
 
   @Test
+  void countsDiscardedOrdersAgainstTheLimit() {
+    var findings = new Findings();
+    var check = new RefusalCheck(createLimit(), findings);
+    check.checkOutcome(0, 0, 0, null);
+    for (int index = 1; index < 500; index++) {
+      check.addDiscardedOrder(0);
+    }
+    check.checkOutcome(0, 0, 0, LIMITED);
+    assertEquals(Set.of(), findings.getViolationKinds());
+  }
+
+  @Test
   void acceptsSecondBurstOnlyAfterMove() {
     LongFunction<@Nullable RefusalReason> reasons = timeMs -> limitAfter(1000, timeMs % 10_000);
     assertEquals(Set.of(), listViolations(createLimit(10_000 * MILLISECOND_NS), reasons));
