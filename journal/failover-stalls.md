@@ -33,8 +33,13 @@ One run a row.
 | Before | Yes | 2.7 / 22 / 54 | 22% | 618; 86 |
 | Descriptor table and separate threads, not measured apart | Yes | 1.6 / 19 / 40 | 4.0% | 301; 29 |
 | With the warm-up | No | 1.75 / 8.9 / 15 | 4.2% | 50; 0 |
+| With a new process confined from its start, fewer compiler threads and [other JIT options](recovery-load.md) | No | 1.52 / 3.1 / 9.6 | 0.6% | 7; 33 |
 
-In the last row, 163 of the 241 batches over 4 ms were in the five seconds after the relay's restart. Once a relay is dead, each
+In the last row, the p99 was 1.9 ms from the first slow reader to the relay's kill, 4.0 ms in the 3 s before and 6.9 ms after.
+The kill's second remains: its 500 TLS handshakes fill the CPUs that are not pinned, and safepoints took up to 11 ms in a relay.
+Fewer handshake threads were not tried.
+
+In the third row, 163 of the 241 batches over 4 ms were in the five seconds after the relay's restart. Once a relay is dead, each
 worker has 167 participants instead of 125, and its keys alone take 2 ms; most late marks are from then.
 
 The warm-up releases 6,000 batches to six real clients over loopback, on ephemeral ports, in about 3 s of one thread. It does not

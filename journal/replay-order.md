@@ -49,6 +49,10 @@ later fault. The other 16 were live at every one-second sample, also while the b
 The named ones ran on two threads without CPUs of their own, fell behind during the warm-up, and never caught up under load.
 Those threads were their limit, and giving them more threads than one was therefore not kept.
 
+One run of the final version killed all replicas, disconnected four participants for 3 s, paused the leader, and paused a relay for
+0.9 s. All 32 participants were live at every sample of the restart. The four, which share one thread without a CPU of its own,
+were live 8.0 s after their return, and the paused relay's 1.1 s after it resumed.
+
 ## Keys without ciphertext
 
 A relay whose parent is behind gets keys on time and no ciphertext. The client waited 250 ms for the first key's ciphertext,
@@ -61,6 +65,7 @@ advanced by four batches a second. All queued keys now time out together. This w
 After a leader's pause of 1 s at the peak rate, acknowledgements resumed after 255 ms, but the feed's p99 in that second was
 860 to 1,060 ms. A relay fetched the batches without a key from the paused replica, and waited 500 ms for the timeout. It now
 asks the next replica as well after 50 ms without a reply, at most once in 2 s, so that slow replicas do not get every fetch twice.
+In one run since, the outage was 216 ms and that second's p99 220 ms.
 
 ## Not built
 
