@@ -44,6 +44,7 @@ All changes together. The runs were not alternated, and the load was the same bu
 | Run | Inversions, before | After | False flags | Bound ratio p99, before | After |
 |---|---|---|---|---|---|
 | `overload.toml` cut to 11 s, 32 cores | 3,445,848 | 0 | 1, then 0 | 1.53 | 1.52 |
+| The whole `overload.toml`, 32 cores, on a quieter host | | 0 | 0 | | 1.52 |
 | The twentyfold surge, 8 cores | 202; 20,462 | 0; 0 | 0 | 482; 613 | 1.50; 1.50 |
 | `faults.toml` at 200,000 a second, 8 cores | 4,912 | 0 | 0 | 557 | 1.52 |
 | `smoke.toml` on two cores | 344; 0; 11,906 | 0; 0; 0 | 0 | 602; 502; 1.50 | 1.53; 1.47; 1.46 |
