@@ -16,7 +16,7 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
-import org.bilbrook.server.audit.RecordingWriter;
+import org.bilbrook.server.audit.FeedRecordingWriter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -96,10 +96,10 @@ final class TailCommand implements Callable<Integer> {
   private final class Output implements FeedListener, AutoCloseable {
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final FeedPrinter printer = new FeedPrinter(format, System.out);
-    private @Nullable RecordingWriter recording;
+    private @Nullable FeedRecordingWriter recording;
 
     Output(@Nullable Path file) throws IOException {
-      recording = file == null ? null : new RecordingWriter(file);
+      recording = file == null ? null : new FeedRecordingWriter(file);
     }
 
     @Override
@@ -137,7 +137,7 @@ final class TailCommand implements Callable<Integer> {
 
     @Override
     public synchronized void close() {
-      try (RecordingWriter _ = recording) {
+      try (FeedRecordingWriter _ = recording) {
         recording = null;
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -61,7 +61,7 @@ final class TestHistory {
   }
 
   Path writeRecording(Path file, IntStream batchNumbers) throws IOException {
-    try (var writer = new RecordingWriter(file)) {
+    try (var writer = new FeedRecordingWriter(file)) {
       for (int batchNumber : batchNumbers.toArray()) {
         writer.appendBatch(getBatch(batchNumber), models.get(batchNumber - 1));
       }

@@ -22,7 +22,7 @@ import org.bilbrook.protocol.Model;
  * Writes delivered batches to a file that {@link OrderVerifier} and {@link OrderExplainer} read.
  * Each batch is written at once, so a killed recorder leaves a readable file. Not thread-safe.
  */
-public final class RecordingWriter implements Closeable {
+public final class FeedRecordingWriter implements Closeable {
   private static final byte[] NO_MODEL = new byte[0];
 
   private final FileChannel channel;
@@ -36,7 +36,7 @@ public final class RecordingWriter implements Closeable {
   private long modelPosition;
 
   /** Creates {@code file}, which must not exist. */
-  public RecordingWriter(Path file) throws IOException {
+  public FeedRecordingWriter(Path file) throws IOException {
     channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     output.putLong(RecordingFormat.MAGIC).putInt(RecordingFormat.VERSION).putLong(syncMarker);
     writeOutput(FILE_HEADER_LENGTH);
