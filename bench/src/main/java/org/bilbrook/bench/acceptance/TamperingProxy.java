@@ -15,12 +15,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.Listener;
+import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
 import org.slf4j.Logger;
@@ -31,22 +29,21 @@ import org.slf4j.LoggerFactory;
  * second, the proxy corrupts, drops or repeats a ciphertext, or delays it until another session has
  * received its key and then forges a batch under that key.
  */
-final class TamperingProxy implements Network {
+final class TamperingProxy extends ForwardingNetwork {
   private static final Logger LOGGER = LoggerFactory.getLogger(TamperingProxy.class);
   private static final Duration KEY_TIMEOUT = Duration.ofMillis(100);
   private static final int CONNECT_TIMEOUT_MS = 1000;
   private static final long MAX_FAULT_INTERVAL_NS = 1_000_000_000;
 
   private final RecordingContext context;
-  private final Network network;
   private final SplittableRandom random;
   private final KeyCollector keys;
   private final Thread keyThread;
 
   /** Takes ownership of {@code network}; {@code credentials} are for the proxy's own session. */
   TamperingProxy(RecordingContext context, Network network, Credentials credentials) {
+    super(network);
     this.context = context;
-    this.network = network;
     random = new SplittableRandom(Payloads.mixBits(~context.getOptions().seed()));
     keys = new KeyCollector(credentials);
     keyThread = Thread.startVirtualThread(keys);
@@ -55,7 +52,7 @@ final class TamperingProxy implements Network {
   @Override
   public Connection connect(
       InetSocketAddress address, Security security, ConnectionHandler handler) {
-    return network.connect(
+    return super.connect(
         Security.PLAIN.equals(security) ? startProxy(address) : address, security, handler);
   }
 
@@ -140,38 +137,8 @@ final class TamperingProxy implements Network {
   }
 
   @Override
-  public Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
-    return network.listen(address, security, acceptor);
-  }
-
-  @Override
-  public int poll() {
-    return network.poll();
-  }
-
-  @Override
-  public int awaitAndPoll(long timeoutNs) {
-    return network.awaitAndPoll(timeoutNs);
-  }
-
-  @Override
-  public void flush() {
-    network.flush();
-  }
-
-  @Override
-  public void wakeup() {
-    network.wakeup();
-  }
-
-  @Override
-  public NanoClock getClock() {
-    return network.getClock();
-  }
-
-  @Override
   public void close() {
     keyThread.interrupt();
-    network.close();
+    super.close();
   }
 }

@@ -9,8 +9,8 @@ import org.agrona.concurrent.NanoClock;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.Listener;
-import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
@@ -19,11 +19,10 @@ import org.bilbrook.transport.TlsMaterial;
  * A network whose connections reach only its own listeners. Each configured port is replaced by an
  * ephemeral one on the loopback interface, so that no port of a real node is bound or contacted.
  */
-final class PrivateNetwork implements Network {
+final class PrivateNetwork extends ForwardingNetwork {
   private static final InetSocketAddress LOOPBACK_ADDRESS =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-  private final Network network;
   private final Security clientSecurity;
   private final Map<Integer, InetSocketAddress> addressByPort = new HashMap<>();
 
@@ -32,16 +31,16 @@ final class PrivateNetwork implements Network {
 
   /** Every TLS connection has {@code material} at both ends. */
   PrivateNetwork(NanoClock clock, TlsMaterial material) {
-    network = new NioNetwork(clock, Runnable::run);
+    super(new NioNetwork(clock, Runnable::run));
     clientSecurity = Security.forClient(material, Objects.requireNonNull(material.getName()));
     sink =
-        network.listen(
+        super.listen(
             LOOPBACK_ADDRESS, Security.forMutualServer(material), _ -> (_, _, _, _, _) -> {});
   }
 
   @Override
   public Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
-    Listener listener = network.listen(LOOPBACK_ADDRESS, security, acceptor);
+    Listener listener = super.listen(LOOPBACK_ADDRESS, security, acceptor);
     addressByPort.put(address.getPort(), listener.getLocalAddress());
     return listener;
   }
@@ -49,39 +48,9 @@ final class PrivateNetwork implements Network {
   @Override
   public Connection connect(
       InetSocketAddress address, Security security, ConnectionHandler handler) {
-    return network.connect(
+    return super.connect(
         addressByPort.getOrDefault(address.getPort(), sink.getLocalAddress()),
         security.equals(Security.PLAIN) ? security : clientSecurity,
         handler);
-  }
-
-  @Override
-  public int poll() {
-    return network.poll();
-  }
-
-  @Override
-  public int awaitAndPoll(long timeoutNs) {
-    return network.awaitAndPoll(timeoutNs);
-  }
-
-  @Override
-  public void flush() {
-    network.flush();
-  }
-
-  @Override
-  public void wakeup() {
-    network.wakeup();
-  }
-
-  @Override
-  public NanoClock getClock() {
-    return network.getClock();
-  }
-
-  @Override
-  public void close() {
-    network.close();
   }
 }

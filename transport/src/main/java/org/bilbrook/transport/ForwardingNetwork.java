@@ -1,0 +1,54 @@
+package org.bilbrook.transport;
+
+import java.net.InetSocketAddress;
+import org.agrona.concurrent.NanoClock;
+
+/** The base of a decorator: it forwards every call to another network, which it owns. */
+public abstract class ForwardingNetwork implements Network {
+  private final Network network;
+
+  protected ForwardingNetwork(Network network) {
+    this.network = network;
+  }
+
+  @Override
+  public Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
+    return network.listen(address, security, acceptor);
+  }
+
+  @Override
+  public Connection connect(
+      InetSocketAddress address, Security security, ConnectionHandler handler) {
+    return network.connect(address, security, handler);
+  }
+
+  @Override
+  public int poll() {
+    return network.poll();
+  }
+
+  @Override
+  public int awaitAndPoll(long timeoutNs) {
+    return network.awaitAndPoll(timeoutNs);
+  }
+
+  @Override
+  public void flush() {
+    network.flush();
+  }
+
+  @Override
+  public void wakeup() {
+    network.wakeup();
+  }
+
+  @Override
+  public NanoClock getClock() {
+    return network.getClock();
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+}
