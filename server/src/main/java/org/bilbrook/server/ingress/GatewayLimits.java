@@ -34,6 +34,9 @@ final class GatewayLimits {
   private final TokenBucket orders;
   private boolean hasOrderLimit;
 
+  /** The gateway's next sequence number at the end of its last session at this worker. */
+  private long endSequence = Long.MAX_VALUE;
+
   GatewayLimits(long nowNs) {
     logons = new TokenBucket(MAX_LOGONS_PER_SECOND, LOGON_BURST_COUNT, nowNs);
     expectedSessions =
@@ -55,6 +58,17 @@ final class GatewayLimits {
       double ordersPerSecond = (double) firm.maxOrdersPerSecond() / firm.gatewayIds().size();
       orders.setRate(ordersPerSecond, Math.max(1, ordersPerSecond * ORDER_BURST_SECONDS));
     }
+  }
+
+  /**
+   * Charges the orders that the gateway sent elsewhere, so that moving does not raise its limit.
+   */
+  void startSession(long nextGatewaySequence, long nowNs) {
+    orders.refillTokens(Math.max(0, nextGatewaySequence - endSequence), nowNs);
+  }
+
+  void endSession(long nextGatewaySequence) {
+    endSequence = nextGatewaySequence;
   }
 
   /** Returns how many of {@code orderCount} orders the rate limit admits. */

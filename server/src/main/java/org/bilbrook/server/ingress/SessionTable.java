@@ -122,6 +122,7 @@ final class SessionTable {
     session.isEstablished = true;
     session.nextGatewaySequence = message.nextGatewaySequence();
     session.logonGatewaySequence = session.nextGatewaySequence;
+    session.limits.startSession(session.nextGatewaySequence, nowNs);
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
@@ -251,6 +252,7 @@ final class SessionTable {
     endHandover(session, session.lastFrameTimeNs);
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
+      session.limits.endSession(session.nextGatewaySequence);
     }
     return true;
   }

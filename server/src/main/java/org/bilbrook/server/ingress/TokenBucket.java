@@ -20,14 +20,21 @@ final class TokenBucket {
 
   /** Takes up to {@code count} whole tokens, and returns how many it took. */
   long takeTokens(long count, long nowNs) {
+    refillTokens(0, nowNs);
+    long takenCount = Math.min(count, (long) tokens);
+    tokens -= takenCount;
+    return takenCount;
+  }
+
+  /**
+   * Adds the tokens earned since the last call, less {@code spentCount} that were used meanwhile.
+   */
+  void refillTokens(long spentCount, long nowNs) {
     if (nowNs - refillTimeNs > 0) {
       tokens += (nowNs - refillTimeNs) * tokensPerNs;
       refillTimeNs = nowNs;
     }
-    tokens = Math.min(tokens, capacity);
-    long takenCount = Math.min(count, (long) tokens);
-    tokens -= takenCount;
-    return takenCount;
+    tokens = Math.clamp(tokens - spentCount, 0, capacity);
   }
 
   boolean tryTakeToken(long nowNs) {

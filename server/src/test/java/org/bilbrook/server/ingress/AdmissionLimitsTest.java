@@ -54,6 +54,24 @@ class AdmissionLimitsTest {
   }
 
   @Test
+  void limitsGatewayThatAlternatesBetweenWorkers() {
+    var twoWorkers = new OrderEntryFixture(2);
+    twoWorkers.updateFirm(0, 1000, false);
+    twoWorkers.startTrading(1, 10_000);
+    SimulatedGateway gateway = twoWorkers.gateways.getFirst();
+    for (int second = 0; second < 10; second++) {
+      twoWorkers.runMilliseconds(1000);
+      String ingressName = gateway.client.getIngressName();
+      twoWorkers.simulation.resetConnections("gateway0", ingressName);
+      twoWorkers.runUntil(() -> !gateway.client.getIngressName().equals(ingressName));
+    }
+    twoWorkers.drainAndVerify();
+
+    // Ten seconds at the limit, and one burst at each worker.
+    assertEquals(12_000, gateway.sequencesByGatewaySequence.size(), 200);
+  }
+
+  @Test
   void limitsFirmAtTenTimesItsRate() {
     fixture.updateFirm(0, 1000, false);
     fixture.startTrading(2, 10_000);
