@@ -67,5 +67,7 @@ A hot thread that grows a buffer would pay that too, so it was not kept. ZGC's h
 pages are usually off.
 
 The default `election_timeout` is now 150 ms instead of 200, which bounds both cases. It changes nothing on a noisy host:
-one gap of 50 ms already raises the timeout to 200 ms. No run of this work had a needless election, but none was longer
-than a minute.
+one gap of 50 ms already raises the timeout to 200 ms. The whole `faults.toml` had no needless election; a run of ten minutes
+was not repeated.
+
+On two cores, `every-fault.toml` needed the same five terms with either timeout (four runs at 150 ms, two at 200 ms).

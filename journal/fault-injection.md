@@ -32,3 +32,10 @@ The admin connections are opened when the load starts, and a lookup of the leade
 allowed for it. But the first lookup at a restarted leader took 0.4 s, presumably for the handshake and its cold admin
 code, so each lookup is now also made 1.2 s earlier. A fault can also be late because there is no leader. The checker
 therefore opens a window only when the injector reports the real start. Runs on several machines still use the schedule.
+
+## A foreign write on the log's disk
+
+The copy stalled the service because all three replicas share one disk here. Writing 1.5 GB with `dd conv=fsync` at the
+peak rate held commits for 706 ms: a write took 20 to 27 ms instead of 0.2, behind the write-back's requests. No order was
+refused and no election took place. The service cannot get ahead of that queue without a real-time I/O priority, which
+needs a privilege. With a disk for each replica, the other two commit meanwhile.
