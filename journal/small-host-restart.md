@@ -61,3 +61,21 @@ certificates is class loading like the rest.
 `OrderEntryClusterTest` expects no refusal among 10,000 orders, and failed on a busy four-core host. Its `ingress.slack`, and
 that of `FeedClusterTest`, was raised from 200 to 900 ms. That was wrong: the refusals were defects of the ingress. Both
 tests are back at 200 ms; see journal/window-closing.md.
+
+## A second look
+
+Three runs at a time on an 8-vCPU machine. `every-fault.toml` had a full restart of 11.5 and 12.1 s with 0.1.0, and 11.7
+and 15.0 s after the changes in recovery-load.md. Six earlier runs of the new code took 15.0 to 18.6 s. In those, the
+second follower fault came before the first follower had restarted, so the market had already stopped; 0.1.0 was not run
+beside them.
+
+In 11 s of a restart, the three replicas got 7.4 s of CPU, 2.4 s of it on their main threads. The nodes and clients that
+only waited for them used the rest.
+
+| Option | Full restart, s | Without it |
+|---|---|---|
+| Ingresses and relays at nice 8 from the kill on | 8.7, 12.2 | 15.0, 11.7 |
+| No bytecode verification, in a scenario with only the restart | 10.6 | 11.4 |
+| C1's thresholds about three times higher again, in the same scenario | 14.0 | 11.4 |
+
+None is a certain gain, so none was kept.
