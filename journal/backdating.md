@@ -50,3 +50,12 @@ carried orders from before the previous probe, and no fresh order was accepted f
 watermark and with at least 8 KiB of orders now excuses the next probe's orders. The Java client's frames are
 16 KiB when it is behind. Excusing every frame without a watermark would undo the section above. A firm can pad
 its frames to get the excuse, but gains only what a delayed frame already does.
+
+## Jitter that looked like backdating
+
+In 2 of 5 overloaded acceptance runs, an honest clock with 500 µs of jitter was flagged `BACKDATING`, and still was
+15 s after it had recovered. The overlap allowed for only one deviation of jitter, and a flag ended only after 40
+intervals with an order under 50 µs old, which a light gateway with long frame intervals almost never has. An overlap
+now counts only beyond the jitter's extent, as for the floor. And 120 intervals without one end a flag. The price: a
+firm that fakes jitter in its probes can shift all its stamps by that extent unflagged, and a light backdater whose
+orders rarely overlap a frame can lose its flag for a while.

@@ -14,7 +14,12 @@ final class BackdatingDetector {
   private static final double INTERVAL_NS = 25e6;
   private static final double TOLERANCE_NS = 50_000;
   private static final int FLAG_INTERVAL_COUNT = 5;
-  private static final int RECOVERY_INTERVAL_COUNT = 40;
+
+  /** A flag ends at this score, to which each interval that is not suspect adds 1. */
+  private static final int RECOVERY_SCORE = 120;
+
+  /** A fresh order is stronger evidence, but a gateway that batches few orders rarely has one. */
+  private static final int FRESH_INTERVAL_SCORE = 3;
 
   private final double maxAgeNs;
   private final double[] recentExcessesNs = new double[8];
@@ -23,7 +28,7 @@ final class BackdatingDetector {
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
   private int suspectCount;
-  private int freshCount;
+  private int recoveryScore;
   private double excessNs;
 
   /** Orders older than {@code maxAgeNs} are ignored, since their windows have closed. */
@@ -35,15 +40,17 @@ final class BackdatingDetector {
    * Adds a frame that has orders.
    *
    * @param ageNs the frame's reading minus its newest stamp
-   * @param overlapNs the previous frame's reading minus this frame's oldest stamp, less jitter
+   * @param overlapNs the previous frame's reading minus this frame's oldest stamp, less the
+   *     jitter's deviation
+   * @param jitterTailNs how far jitter can exceed its deviation
    */
-  void addFrame(long nowNs, double ageNs, double overlapNs) {
+  void addFrame(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
     if (nowNs - intervalStartNs >= INTERVAL_NS) {
       closeInterval();
       intervalStartNs = nowNs;
     }
     minAgeNs = Math.min(minAgeNs, ageNs);
-    if (overlapNs < maxAgeNs) {
+    if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
       maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
     }
   }
@@ -61,11 +68,11 @@ final class BackdatingDetector {
   private void closeInterval() {
     if (minAgeNs < TOLERANCE_NS) {
       suspectCount = 0;
-      if (excessNs > 0 && ++freshCount >= RECOVERY_INTERVAL_COUNT) {
-        restoreState(0);
-      }
-    } else if (minAgeNs < maxAgeNs && maxOverlapNs > TOLERANCE_NS) {
-      freshCount = 0;
+      addRecoveryScore(FRESH_INTERVAL_SCORE);
+    } else if (minAgeNs >= maxAgeNs || maxOverlapNs == 0) {
+      addRecoveryScore(1);
+    } else {
+      recoveryScore = 0;
       // The youngest order's age is the shift plus any wait; the overlap is the shift less a gap.
       recentExcessesNs[excessIndex++ & 7] =
           Math.min(minAgeNs, maxOverlapNs + TOLERANCE_NS) + TOLERANCE_NS / 2;
@@ -78,5 +85,14 @@ final class BackdatingDetector {
     }
     minAgeNs = Double.POSITIVE_INFINITY;
     maxOverlapNs = 0;
+  }
+
+  private void addRecoveryScore(int score) {
+    recoveryScore += score;
+    if (recoveryScore >= RECOVERY_SCORE) {
+      recoveryScore = 0;
+      suspectCount = 0;
+      restoreState(0);
+    }
   }
 }

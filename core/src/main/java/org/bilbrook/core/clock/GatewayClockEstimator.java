@@ -122,7 +122,10 @@ public final class GatewayClockEstimator {
       double overlapNs =
           (double) (previousMeanReadingNs - minStampNs) - estimator.jitter.getDeviationNs();
       backdating.addFrame(
-          nowNs, (double) (meanReadingNs - maxStampNs), wasCaughtUp ? overlapNs : 0);
+          nowNs,
+          (double) (meanReadingNs - maxStampNs),
+          wasCaughtUp ? overlapNs : 0,
+          getExtentNs() - estimator.jitter.getDeviationNs());
     }
   }
 

@@ -351,6 +351,33 @@ class ClockDegradationTest {
     assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
   }
 
+  /** Each order waits for most of a frame interval, so none is fresh at sending. */
+  @Test
+  void jitterOfBatchedOrdersIsNotBackdating() {
+    SimulatedGateway gateway = createGateway(8);
+    gateway.jitterUs = timeS -> 300;
+    gateway.reportedBoundUs = timeS -> 1_300;
+    gateway.frameIntervalUs = 4_000;
+    gateway.maxOrderPhase = 0.25;
+    gateway.runUntil(30);
+
+    assertEquals(
+        Set.of(ClockStatus.COLD, ClockStatus.HEALTHY, ClockStatus.HIGH_DEVIATION),
+        gateway.statuses);
+  }
+
+  @Test
+  void backdatingFlagEndsWithoutFreshOrders() {
+    SimulatedGateway gateway = createGateway(9);
+    gateway.maxOrderPhase = 0.5;
+    gateway.backdatingUs = timeS -> timeS < 8 ? -300 : 0;
+    gateway.runUntil(8);
+    assertEquals(ClockStatus.BACKDATING, gateway.estimator.getStatus());
+    gateway.runUntil(11.5);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+  }
+
   @Test
   void stallsAndBacklogAreNotBackdating() {
     SimulatedGateway gateway = createGateway(7);

@@ -26,6 +26,10 @@ final class SimulatedGateway {
   DoubleUnaryOperator downlinkQueueingUs = timeS -> 40;
   ToDoubleFunction<Random> jitterShape = source -> Numbers.clampMagnitude(source.nextGaussian(), 4);
   double frameIntervalUs = 1_000;
+
+  /** The share of each frame interval, from its start, in which the order occurs. */
+  double maxOrderPhase = 1;
+
   double monotonicRateError = 37e-6;
   long monotonicOriginNs = 123_456_789_000L;
 
@@ -123,7 +127,7 @@ final class SimulatedGateway {
   }
 
   private void sendFrame() {
-    double orderTimeS = timeS + random.nextDouble() * frameIntervalUs / 1e6;
+    double orderTimeS = timeS + maxOrderPhase * random.nextDouble() * frameIntervalUs / 1e6;
     timeS += frameIntervalUs / 1e6;
     if (replyArrivalS <= timeS) {
       echoTimeS = replyTimeS;
