@@ -97,7 +97,15 @@ Gateways can be handed over only until the leader evicts their worker. Two failu
 
 ## The Python client
 
-It follows the same rules, with one task for each connection.
+It follows the same rules, with one task for each connection. On a local cluster on 8 cores, it submitted 1,000 orders
+a millisecond apart while its ingress got a signal. One run each:
+
+| Refused | SIGKILL | SIGSTOP | SIGTERM |
+|---|---|---|---|
+| Without a standby connection | 159 | 239 | 0 |
+| With it | 0 | 0 | 0 |
+
+The drain lasts up to 1.5 s, so the orders probably ended before the first client lost its connection to SIGTERM.
 
 ## What remains
 

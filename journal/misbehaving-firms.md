@@ -5,6 +5,34 @@
 Simulated tests showed that each kind of bad input gets its error. They have no TLS and no processor cost, so
 they could not show that other firms keep their latency. The `[misbehaviour]` table of a scenario measures that.
 
+## Measured
+
+`misbehaving-firms.toml` on 8 virtual cores, with steal below 0.4%: 50,000 orders a second from 16 gateways, beside 200
+misbehaving connections a second, half of them with a TLS handshake. Latency is that of the other firms, in ms.
+The three pairs after the change alternated.
+
+| Version | Misbehaviour | p50 | p99 | Refused |
+|---|---|---|---|---|
+| Before the change below | None | 4.3 | 15.3 | 0 |
+| | Ten times the rate limit | 3.9 | 15.0 | 0 |
+| | Bad frames and the reconnect loop | 4.4 | 17.0 | 0 |
+| | Bad tokens and idle connections | 4.4 | 19.8 | 0 |
+| | All | 5.5 | 27.7 | 0 |
+| After it | None | 4.0, 3.4, 3.4 | 14.6, 11.7, 11.5 | 0 |
+| | All | 5.8, 4.0, 4.9 | 27.3, 22.4, 21.1 | 0.003%, 0, 0 |
+| | None, but two busy loops at the clients' priority | 3.6, 3.4 | 13.5, 12.5 | 0 |
+
+No promise was broken, and refusals stayed under the target of 0.01%. **The other firms' p99 nearly doubled.** The host has no
+spare core: its hot threads waited for one 20 to 55% of the time, and even the baseline is far from the latency target.
+
+The first suspect was handshakes on a worker's thread, but every step of them already runs on a pool. They still cost
+processor time. In a sample of 5 s the two ingresses used 0.3 cores for handshakes and 0.4 for compiling, and the misbehaving
+clients 1.6. The clients ran under `nice` at first and in the idle scheduling class afterwards; the last row suggests that
+their share is not the cause. Whether the cost disappears on a host with spare cores was not measured.
+
+A lower priority for handshakes was not built. Workers busy-poll, so it would starve the handshakes of a failover on
+exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.
+
 ## The reconnect loop
 
 A slot waits for a late gateway as long as its firm has credit, which is 0.5% of the time at each worker. That

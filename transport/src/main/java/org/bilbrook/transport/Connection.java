@@ -13,6 +13,9 @@ public interface Connection {
   /** Length of the frame header that precedes each message. */
   int FRAME_HEADER_LENGTH = Integer.BYTES;
 
+  /** How the close reason starts if the peer's host refused the connection, in any locale. */
+  String REFUSED_REASON = "Connection refused";
+
   /** Default limit for inbound messages. */
   int DEFAULT_MAX_MESSAGE_LENGTH = 1 << 20;
 

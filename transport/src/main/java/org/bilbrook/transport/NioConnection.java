@@ -1,6 +1,7 @@
 package org.bilbrook.transport;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -217,7 +218,7 @@ final class NioConnection extends FramedConnection {
     // A connect to an unused local port can pick that same port as its source, and succeed.
     if (Objects.equals(channel.getLocalAddress(), channel.getRemoteAddress())) {
       channel.setOption(StandardSocketOptions.SO_LINGER, 0);
-      throw new IOException("Connection refused");
+      throw new ConnectException();
     }
     startSession();
   }
@@ -364,7 +365,9 @@ final class NioConnection extends FramedConnection {
 
   private String describeError(IOException error) {
     InetSocketAddress address = getRemoteAddress();
-    return Objects.requireNonNullElse(error.getMessage(), error.toString())
+    // The kernel's connect timeout, which has the same type, is far above CONNECT_TIMEOUT_NS.
+    String message = error instanceof ConnectException ? REFUSED_REASON : error.getMessage();
+    return Objects.requireNonNullElse(message, error.toString())
         + " ("
         + address.getHostString()
         + ":"

@@ -147,7 +147,7 @@ final class SimulatedConnection extends FramedConnection {
       return 0;
     }
     if (listener == null) {
-      close("Connection refused");
+      close(REFUSED_REASON);
       return 1;
     }
     var localAddress = InetSocketAddress.createUnresolved(host, simulation.allocatePort());

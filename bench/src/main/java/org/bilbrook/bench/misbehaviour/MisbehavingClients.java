@@ -13,6 +13,7 @@ import org.bilbrook.server.admin.FirmSpec;
 import org.bilbrook.server.admin.SecretFiles;
 import org.bilbrook.server.config.HostSize;
 import org.bilbrook.server.launch.LocalCluster;
+import org.bilbrook.transport.Processors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class MisbehavingClients implements AutoCloseable {
     }
     List<String> command = new ArrayList<>();
     // A small host has no idle time, so the process would never run.
-    if (!HostSize.isSmall(Runtime.getRuntime().availableProcessors())) {
+    if (!HostSize.isSmall(Processors.getCount())) {
       command.addAll(List.of("chrt", "--idle", "0"));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

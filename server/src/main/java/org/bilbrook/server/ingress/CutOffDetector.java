@@ -77,16 +77,10 @@ final class CutOffDetector implements ConnectionHandler {
   public void onMessage(
       Connection probe, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {}
 
-  /**
-   * A refusal or a reset comes from the replica's host; a timeout or a routing error does not. Only
-   * the C library's text tells them apart, so under a locale that translates it a refusal counts as
-   * no answer.
-   */
+  /** A refusal comes from the replica's host; a timeout or a routing error does not. */
   @Override
   public void onClosed(Connection probe, String reason) {
-    isProbeAnswered |=
-        probes.contains(probe)
-            && (reason.contains("Connection refused") || reason.contains("Connection reset"));
+    isProbeAnswered |= probes.contains(probe) && reason.startsWith(Connection.REFUSED_REASON);
   }
 
   private boolean isAnyLinkConnected() {
