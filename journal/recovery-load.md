@@ -81,4 +81,5 @@ About 15 ms of a rare outage is not worth a slower leader at all times, so the J
 
 One run of the whole `faults.toml`, without steal: p99 outside the windows 13 ms (worst second 39), outages of 171 ms after
 the leader's kill, 225 after its partition and 223 after its pause, a full restart of 1.85 s, and 25 refusals in warm-up.
-Only the full restart refused orders.
+Only the full restart refused orders. A second run, with another seed and 0.2 cores of steal, gave 23 ms (45); 212, 254
+and 276 ms; 2.54 s; and 178 refusals in warm-up.
