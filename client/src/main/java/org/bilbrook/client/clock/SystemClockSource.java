@@ -33,9 +33,14 @@ public final class SystemClockSource implements ClockSource {
     return new SystemClockSource(HostClocks.SYSTEM, bound.toNanos());
   }
 
+  /** Also looks for a step, so that one that is undone before the next probe is counted. */
   @Override
   public long getTimeNs() {
-    return clocks.realTimeClock().nanoTime();
+    long timeNs = clocks.realTimeClock().nanoTime();
+    if (Math.abs(timeNs - clocks.monotonicClock().nanoTime() - offsetNs) > MIN_STEP_NS) {
+      confirmStep();
+    }
+    return timeNs;
   }
 
   @Override
@@ -45,9 +50,7 @@ public final class SystemClockSource implements ClockSource {
 
   @Override
   public int getStepCount() {
-    if (Math.abs(getTimeNs() - clocks.monotonicClock().nanoTime() - offsetNs) > MIN_STEP_NS) {
-      confirmStep();
-    }
+    getTimeNs();
     return stepCount;
   }
 

@@ -70,4 +70,15 @@ class ProbeSamplerTest {
         IllegalArgumentException.class,
         () -> SystemClockSource.createWithFixedBound(Duration.ZERO));
   }
+
+  @Test
+  void countsStepThatOnlyAnOrderStampObserves() {
+    SystemClockSource source = new SystemClockSource(host.clocks, 1);
+
+    host.offsetNs += 2_500_000;
+    source.getTimeNs();
+    host.offsetNs -= 2_500_000;
+
+    assertEquals(2, source.getStepCount());
+  }
 }
