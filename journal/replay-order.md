@@ -38,6 +38,9 @@ The runs of 4.3, 26.9, 5.1 and 37.2 s had one participant thread, and the others
   behind](slow-readers.md) had rejected this on paper, for that growth.
 - A firm that rereads the latest batches would always be nearest. A firm is therefore preferred only for batches beyond
   the highest that it has replayed, which in the long run is the feed's rate.
+- A request that waits at the live end, or whose socket is full, would occupy a preferred position without using it, and
+  leave the others with equal turns. It is not preferred while it waits. With this rule, one further run each took
+  5.5 s for 8 readers and 7.0 s for 14.
 - A replica serves its relays in the same order.
 
 `ReplayServerTest` has eight readers and a thread that sends six times the feed. With equal turns none becomes live.
@@ -50,7 +53,7 @@ The named ones ran on two threads without CPUs of their own, fell behind during 
 Those threads were their limit, and giving them more threads than one was therefore not kept.
 
 One run of the final version killed all replicas, disconnected four participants for 3 s, paused the leader, and paused a relay for
-0.9 s. All 32 participants were live at every sample of the restart. The four, which share one thread without a CPU of its own,
+0.9 s. All 32 participants were live at every sample of the restart. The four, which share one thread that often waited for a CPU,
 were live 8.0 s after their return, and the paused relay's 1.1 s after it resumed.
 
 ## Keys without ciphertext

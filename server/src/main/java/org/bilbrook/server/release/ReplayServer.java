@@ -82,15 +82,16 @@ public final class ReplayServer implements Agent {
 
   private void selectPreferredSessions() {
     preferredSessions.clear();
+    long nowNs = clock.nanoTime();
     long watermark = 0;
     for (ReplaySession session : activeSessions) {
       watermark = Math.max(watermark, session.getWatermark());
       session.setPreferred(false);
-      if (session.isAdvancing()) {
+      if (session.isAdvancing() && session.isReady(nowNs)) {
         preferredSessions.add(session);
       }
     }
-    capacity.addSample(watermark, clock.nanoTime());
+    capacity.addSample(watermark, nowNs);
     preferredSessions.sort(NEAREST_FIRST);
     int preferredCount = capacity.selectPreferredCount(preferredSessions.size());
     while (preferredSessions.size() > preferredCount) {

@@ -114,6 +114,11 @@ final class ReplaySession implements ConnectionHandler {
     return nextBatchNumber > account.getHighestBatchNumber();
   }
 
+  /** Returns false for a reader that would occupy a preferred position without using it. */
+  boolean isReady(long nowNs) {
+    return canSend(nowNs) && nextBatchNumber <= getWatermark();
+  }
+
   boolean isPreferred() {
     return isPreferred;
   }
@@ -124,12 +129,16 @@ final class ReplaySession implements ConnectionHandler {
 
   /** Takes one turn, and returns the work count. */
   int serveRequest(long nowNs) {
-    if (!isActive() || connection.getQueuedBytes() >= TURN_LENGTH || !account.hasAllowance(nowNs)) {
+    if (!canSend(nowNs)) {
       return 0;
     }
     int workCount = nextBatchNumber == 0 ? locateSequence(nowNs) : sendBatches(nowNs);
     connection.flush();
     return workCount;
+  }
+
+  private boolean canSend(long nowNs) {
+    return isActive() && connection.getQueuedBytes() < TURN_LENGTH && account.hasAllowance(nowNs);
   }
 
   private int locateSequence(long nowNs) {

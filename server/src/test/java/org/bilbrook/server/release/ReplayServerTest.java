@@ -82,6 +82,19 @@ class ReplayServerTest {
     repeaters.forEach(repeater -> assertTrue(repeater.batchCount > 50));
   }
 
+  @Test
+  void doesNotPreferRequestsThatWaitBeyondTheWatermark() {
+    List<Reader> readers = addReaders(8, 400);
+    List<Reader> waitingReaders =
+        Stream.generate(() -> new Reader(feed.getLastBatchNumber() + 1_000_000, false))
+            .limit(5)
+            .toList();
+
+    runUntilLive(readers, waitingReaders);
+
+    waitingReaders.forEach(reader -> assertEquals(0, reader.batchCount));
+  }
+
   private List<Reader> addReaders(int count, long lagBatchCount) {
     return IntStream.range(0, count)
         .mapToObj(_ -> new Reader(feed.getLastBatchNumber() - lagBatchCount, false))
@@ -173,8 +186,9 @@ class ReplayServerTest {
 
     @Override
     public void onReplayEnd(Status status, long endBatchNumber, String reason) {
-      assertEquals(Status.OK, status, reason);
-      isLive = endBatchNumber < requestEndBatchNumber;
+      boolean isAhead = nextBatchNumber > feed.getLastBatchNumber() + 1;
+      assertEquals(isAhead ? Status.BEYOND_END : Status.OK, status, reason);
+      isLive = !isAhead && endBatchNumber < requestEndBatchNumber;
     }
 
     @Override
