@@ -45,6 +45,33 @@ limit. The 17 runs of `79d16ef` had no violation, which does not mean that it is
 A gateway's record is one pair of files for each of its clients. The payload includes the client's
 index, so a discarded order cannot pass for its successor's order of the same number.
 
+## Revocation, rate limits, full disks and tampering
+
+These promises had only tests that were written with the service. Each now has a check from outside.
+
+| Promise | Choice | Rejected |
+|---|---|---|
+| Rate limit | An order is admitted between its true time and its outcome. Running minima over both give an upper and a lower limit that hold for every interval, whatever the delays | Counting orders in each second, which a backlog breaks in both directions |
+| Revocation | The firm's payload is its true time, and the feed is the evidence. New clients try every endpoint until the end, so restored disks and restarted nodes are covered | Judging by outcomes, which a revocation cuts off |
+| Full disk | A high `reserved_space_bytes` and one `fallocate` file. `run-with-faults` also fills a dedicated file system completely | A loop device, which needs root |
+| Tampering | A proxy with a second feed session, written from the protocol page. It delays a ciphertext until it has the key, and encrypts an altered batch | Only flipping bits, which AES-GCM alone detects |
+| No firm is reliably first | At most 90% for each pair on one thread, polled in random order. The limit was set before the first run | Pairs across threads, which measure the scheduler |
+| A failover refuses nothing | Figures for each fault, with an interval without a fault as the control | A violation, since a host's stall also refuses orders |
+| Faults on separate hosts | Every host derives the schedule from one seed | A controller with remote shells, which a partition also cuts off |
+
+The new events are in a file of their own, so records of release 0.1.0 can still be checked.
+
+| Finding | Evidence | Resolution |
+|---|---|---|
+| A holder of the batch key could forge a live batch | Seed 915294875: all 32 forged batches were delivered | `748b9ff`: the key carries the ciphertext's digest |
+| Orders were 2.5 ms early with a bound of 34 µs | Seed 723303558, 100 orders against true time; seed 791988554, 2,764. Each had a clock that stepped away and back within 35 ms, on a host so overloaded that no probe fell in between | `c04142c`: such a frame is refused |
+| A model's threshold was 5e-9 too low | Seed 185894007, two models | `c04142c`: the published threshold has a margin |
+| An honest clock with wide jitter was flagged as backdating, and stayed so for over 15 s | Seeds 398119141 and 366584947, at 200,000 orders a second on 8 cores | `94c7b7f` |
+| A gateway got a new burst at every ingress worker, so moving could multiply its rate | Seed 490735243 | `4efa5f7`: a worker charges what the gateway sent elsewhere |
+
+All but the first and the third needed a host that was far overloaded. The earlier runs on small hosts had
+at most 50,000 orders a second.
+
 ## The peak rate
 
 Seven gateway threads offer 2 million orders a second, and the checker needs no special mode: a run of
@@ -70,3 +97,9 @@ time source, and the service's estimate of that source's offset has its own erro
 that reports no bound gets one around market time. With those gateways alone, the same record has no
 violation, and the record of the first finding keeps all 99. On one host without an offset, every
 gateway is still used.
+
+`RATE_LIMIT` was wrong twice. It first ignored the orders that a fenced client had sent and the log had
+discarded, which still count against the limit (seed 245191276). After `4efa5f7` it allowed no burst on a
+return to an ingress, but the promise is one burst for each worker in use, and a gateway spent both within
+about a second (seed 441104504). It allows a burst for each move again, so it does not show that a gateway
+which keeps moving is held to its rate.

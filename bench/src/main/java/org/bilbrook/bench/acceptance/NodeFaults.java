@@ -22,11 +22,11 @@ final class NodeFaults {
       RecordingContext context, FaultKind kind, List<ClusterNode> nodes, long durationMs)
       throws IOException, InterruptedException {
     switch (kind) {
-      case KILL -> restartNodes(context, nodes, durationMs, List.of());
+      case KILL -> restartNodes(nodes, durationMs, List.of());
       case TERMINATE -> terminateAndRestartNodes(context, nodes, durationMs);
       case PAUSE -> pauseNodes(nodes, durationMs);
-      case WIPE -> restartNodes(context, nodes, durationMs, nodes);
-      case OLD_DISK -> restoreOldDisks(context, nodes, durationMs);
+      case WIPE -> restartNodes(nodes, durationMs, nodes);
+      case OLD_DISK -> restoreOldDisks(nodes, durationMs);
       default -> throw new IllegalArgumentException(kind + " is no fault of single nodes");
     }
   }
@@ -38,8 +38,7 @@ final class NodeFaults {
     return exited.isEmpty();
   }
 
-  private static void restoreOldDisks(
-      RecordingContext context, List<ClusterNode> nodes, long durationMs)
+  private static void restoreOldDisks(List<ClusterNode> nodes, long durationMs)
       throws IOException, InterruptedException {
     for (ClusterNode node : nodes) {
       node.setPaused(true);
@@ -51,7 +50,7 @@ final class NodeFaults {
     for (ClusterNode node : nodes) {
       node.restoreDisk();
     }
-    startNodes(context, nodes);
+    startNodes(nodes);
   }
 
   private static void pauseNodes(List<ClusterNode> nodes, long durationMs)
@@ -65,12 +64,11 @@ final class NodeFaults {
     }
   }
 
-  static void restartNodes(
-      RecordingContext context, List<ClusterNode> nodes, long durationMs, List<ClusterNode> wiped)
+  static void restartNodes(List<ClusterNode> nodes, long durationMs, List<ClusterNode> wiped)
       throws IOException, InterruptedException {
     killNodes(nodes, durationMs);
     wiped.forEach(ClusterNode::wipeDisk);
-    startNodes(context, nodes);
+    startNodes(nodes);
   }
 
   private static void terminateAndRestartNodes(
@@ -83,7 +81,7 @@ final class NodeFaults {
       }
     }
     Thread.sleep(durationMs);
-    startNodes(context, nodes);
+    startNodes(nodes);
   }
 
   private static void killNodes(List<ClusterNode> nodes, long durationMs)
@@ -92,12 +90,8 @@ final class NodeFaults {
     Thread.sleep(durationMs);
   }
 
-  private static void startNodes(RecordingContext context, List<ClusterNode> nodes)
-      throws IOException {
+  private static void startNodes(List<ClusterNode> nodes) throws IOException {
     for (ClusterNode node : nodes) {
-      if (node.getRole().equals("ingress")) {
-        context.reportIngressRestart();
-      }
       node.startProcess(false);
     }
   }

@@ -1,9 +1,9 @@
 package org.bilbrook.bench.acceptance;
 
 /**
- * Checks one gateway against its rate limit, with a burst of one second at each ingress process. An
- * order was admitted at some time between its true time and its outcome, so only what no such times
- * could explain is a violation.
+ * Checks one gateway against its rate limit, with a burst of one second for each move. An order was
+ * admitted at some time between its true time and its outcome, so only what no such times could
+ * explain is a violation.
  */
 final class RateLimitCheck {
   /** Orders of tolerance for the rounding of the rate and the burst. */

@@ -3,9 +3,7 @@ package org.bilbrook.bench.acceptance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
@@ -23,7 +21,6 @@ final class RecordingGateway implements Closeable {
   private final NoisyClock clock;
   private final List<GatewayInstance> instances = new ArrayList<>();
   private final List<Long> moveTimesNs = new ArrayList<>();
-  private final Map<String, Integer> generationsByIngress = new HashMap<>();
   private GatewayInstance current;
   private String ingressName = "";
 
@@ -112,16 +109,12 @@ final class RecordingGateway implements Closeable {
     CloseHelper.closeAll(instances);
   }
 
-  /** A return to an ingress that has not restarted grants no further burst. */
   private void recordMove(long nowNs) {
     EmbeddedGatewayClient client = current.getClient();
     if (client.getState() == GatewayState.LOGGED_ON
         && !ingressName.equals(client.getIngressName())) {
       ingressName = client.getIngressName();
-      Integer generation = context.getIngressGeneration();
-      if (!generation.equals(generationsByIngress.put(ingressName, generation))) {
-        moveTimesNs.add(nowNs);
-      }
+      moveTimesNs.add(nowNs);
     }
   }
 }

@@ -30,7 +30,7 @@ record Timeline(
   /**
    * One gateway's share of its firm's limit.
    *
-   * @param moveTimesNs when the gateway logged on at an ingress process that it may not have used
+   * @param moveTimesNs when the gateway logged on at an ingress other than its previous one
    */
   record RateLimit(int gatewayId, int ordersPerSecond, List<Long> moveTimesNs) {}
 
