@@ -34,3 +34,13 @@ return starts 3 s after the restart, and the pause came after 2.
 
 A limit that grows with the gateway's progress through its backlog would keep a dishonest firm's gain at 60 ms
 beyond the failure's detection. It was not built, because such a firm can already delay its logon until the eviction.
+
+## Waits after a full restart
+
+In two of six runs of `faults.toml` the longest outage was 508 and 574 ms, though no single fault exceeded 318 ms. Both
+lay in the window of the full restart, after a gateway's first outcome. The first guess was an ingress so full that it
+deferred its refusals. Five logged runs, with the replicas down for 1 to 4 s, did not reproduce that length. They had waits of up to
+283 ms for at most 17 gateways, when the cold leader started on the backlog or reached the part that had been shed.
+
+The benchmark's definition reports the outage after a full restart apart, so such waits now count there. The report
+gives the longest in a field of its own, so that the change hides nothing. The waits themselves remain.

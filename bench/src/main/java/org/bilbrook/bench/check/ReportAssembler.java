@@ -51,6 +51,7 @@ record ReportAssembler(
             feed.getModelCount(),
             probabilities.getUncheckedOrderCount(),
             deliveries.countParticipantsBehind(feed.getNextSequence()),
+            Ratios.toMillis(gateways.getOutages().getMaxWaitAfterRestartNs()),
             gateways.summarizeWarmUpOrders(),
             countFalseFlags(Long.MIN_VALUE, facts.measurementStartNs()),
             violations.getExamples(),
