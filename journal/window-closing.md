@@ -85,6 +85,11 @@ cold clock's uncertainty would delay the whole market at each logon. Raising giv
 stamped the order at its watermark. Neither cause is cured by a longer `slack`. The estimator has since learned to discount a
 stall at logon, which makes such jumps rarer; a clock that is really off still has them.
 
+After the changes, each of the two tests passed 19 of 19 runs, as four loops at once on an 8-core host: on two cores, on two
+beside a busy loop, on four and on all. The six new clients had no refusal in 120 bursts on four cores. On two cores they had
+refusals in 7 of 78, each where the ingress's wait had run out, with frames 0.7 to 1 s late in the cases logged. That is the
+rule working, but the 48 earlier bursts on two cores had no such case, and the reason for the difference is not known.
+
 ## What remains
 
 A firm can fake a long path or a noisy clock, and so delay the market by up to `max_window` without a
