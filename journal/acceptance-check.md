@@ -101,5 +101,5 @@ gateway is still used.
 `RATE_LIMIT` was wrong twice. It first ignored the orders that a fenced client had sent and the log had
 discarded, which still count against the limit (seed 245191276). After `4efa5f7` it allowed no burst on a
 return to an ingress, but the promise is one burst for each worker in use, and a gateway spent both within
-about a second (seed 441104504). It allows a burst for each move again, so it does not show that a gateway
-which keeps moving is held to its rate.
+about a second (seed 441104504). It now allows one burst for each ingress process in an interval. A burst
+for each move would be simpler, but passes the defect that `4efa5f7` fixed.

@@ -22,11 +22,11 @@ final class NodeFaults {
       RecordingContext context, FaultKind kind, List<ClusterNode> nodes, long durationMs)
       throws IOException, InterruptedException {
     switch (kind) {
-      case KILL -> restartNodes(nodes, durationMs, List.of());
+      case KILL -> restartNodes(context, nodes, durationMs, List.of());
       case TERMINATE -> terminateAndRestartNodes(context, nodes, durationMs);
       case PAUSE -> pauseNodes(nodes, durationMs);
-      case WIPE -> restartNodes(nodes, durationMs, nodes);
-      case OLD_DISK -> restoreOldDisks(nodes, durationMs);
+      case WIPE -> restartNodes(context, nodes, durationMs, nodes);
+      case OLD_DISK -> restoreOldDisks(context, nodes, durationMs);
       default -> throw new IllegalArgumentException(kind + " is no fault of single nodes");
     }
   }
@@ -38,7 +38,8 @@ final class NodeFaults {
     return exited.isEmpty();
   }
 
-  private static void restoreOldDisks(List<ClusterNode> nodes, long durationMs)
+  private static void restoreOldDisks(
+      RecordingContext context, List<ClusterNode> nodes, long durationMs)
       throws IOException, InterruptedException {
     for (ClusterNode node : nodes) {
       node.setPaused(true);
@@ -50,7 +51,7 @@ final class NodeFaults {
     for (ClusterNode node : nodes) {
       node.restoreDisk();
     }
-    startNodes(nodes);
+    startNodes(context, nodes);
   }
 
   private static void pauseNodes(List<ClusterNode> nodes, long durationMs)
@@ -64,11 +65,12 @@ final class NodeFaults {
     }
   }
 
-  static void restartNodes(List<ClusterNode> nodes, long durationMs, List<ClusterNode> wiped)
+  static void restartNodes(
+      RecordingContext context, List<ClusterNode> nodes, long durationMs, List<ClusterNode> wiped)
       throws IOException, InterruptedException {
     killNodes(nodes, durationMs);
     wiped.forEach(ClusterNode::wipeDisk);
-    startNodes(nodes);
+    startNodes(context, nodes);
   }
 
   private static void terminateAndRestartNodes(
@@ -81,7 +83,7 @@ final class NodeFaults {
       }
     }
     Thread.sleep(durationMs);
-    startNodes(nodes);
+    startNodes(context, nodes);
   }
 
   private static void killNodes(List<ClusterNode> nodes, long durationMs)
@@ -90,8 +92,12 @@ final class NodeFaults {
     Thread.sleep(durationMs);
   }
 
-  private static void startNodes(List<ClusterNode> nodes) throws IOException {
+  private static void startNodes(RecordingContext context, List<ClusterNode> nodes)
+      throws IOException {
     for (ClusterNode node : nodes) {
+      if (node.getRole().equals("ingress")) {
+        context.reportIngressRestart();
+      }
       node.startProcess(false);
     }
   }

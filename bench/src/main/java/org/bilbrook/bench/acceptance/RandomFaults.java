@@ -136,13 +136,16 @@ final class RandomFaults implements Recorder.FaultSource {
                 (isWholeRole ? replicas : minority).stream().map(ClusterNode::getName).toList(),
                 durationMs));
     switch (fault) {
-      case KILL_ALL -> NodeFaults.restartNodes(replicas, durationMs, List.of());
-      case KILL_ALL_AND_WIPE -> NodeFaults.restartNodes(replicas, durationMs, minority);
+      case KILL_ALL -> NodeFaults.restartNodes(context, replicas, durationMs, List.of());
+      case KILL_ALL_AND_WIPE -> NodeFaults.restartNodes(context, replicas, durationMs, minority);
       case FULL_DISK -> diskFiller.fillDisk(context, durationMs);
       case KILL_CLUSTER -> {
         synchronized (edgeNodes) {
           NodeFaults.restartNodes(
-              Stream.concat(replicas.stream(), edgeNodes.stream()).toList(), durationMs, List.of());
+              context,
+              Stream.concat(replicas.stream(), edgeNodes.stream()).toList(),
+              durationMs,
+              List.of());
         }
       }
       default -> NodeFaults.injectFault(context, fault, minority, durationMs);

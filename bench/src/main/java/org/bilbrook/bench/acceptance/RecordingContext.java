@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class RecordingContext {
   private final List<Timeline.SingleFault> singleFaults = new CopyOnWriteArrayList<>();
   private final List<Timeline.FullDisk> fullDisks = new CopyOnWriteArrayList<>();
   private final List<Timeline.RateLimit> rateLimits = new CopyOnWriteArrayList<>();
+  private final AtomicInteger ingressRestartCount = new AtomicInteger();
   private final long startNs = System.nanoTime();
   private volatile Phase phase = Phase.CONNECTING;
 
@@ -89,6 +91,19 @@ final class RecordingContext {
   /** Reports that the disks have been full from {@code fullSinceNs} until now. */
   void reportFullDisk(long fullSinceNs) {
     fullDisks.add(new Timeline.FullDisk(fullSinceNs, System.nanoTime()));
+  }
+
+  void reportIngressRestart() {
+    ingressRestartCount.incrementAndGet();
+  }
+
+  /**
+   * Returns a number that differs from every earlier one if an ingress may have restarted since.
+   */
+  int getIngressGeneration() {
+    return options.isOnClusterHost()
+        ? ingressRestartCount.get()
+        : ingressRestartCount.incrementAndGet();
   }
 
   void reportRateLimit(Timeline.RateLimit limit) {

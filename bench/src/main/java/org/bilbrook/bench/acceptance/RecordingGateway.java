@@ -3,7 +3,9 @@ package org.bilbrook.bench.acceptance;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.CloseHelper;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
@@ -21,6 +23,8 @@ final class RecordingGateway implements Closeable {
   private final NoisyClock clock;
   private final List<GatewayInstance> instances = new ArrayList<>();
   private final List<Long> moveTimesNs = new ArrayList<>();
+  private final List<Long> firstUseTimesNs = new ArrayList<>();
+  private final Map<String, Integer> generationsByIngress = new HashMap<>();
   private GatewayInstance current;
   private String ingressName = "";
 
@@ -104,7 +108,12 @@ final class RecordingGateway implements Closeable {
   public void close() {
     if (rateLimit > 0) {
       context.reportRateLimit(
-          new Timeline.RateLimit(settings.gatewayId(), rateLimit, List.copyOf(moveTimesNs)));
+          new Timeline.RateLimit(
+              settings.gatewayId(),
+              rateLimit,
+              generationsByIngress.size(),
+              List.copyOf(moveTimesNs),
+              List.copyOf(firstUseTimesNs)));
     }
     CloseHelper.closeAll(instances);
   }
@@ -115,6 +124,10 @@ final class RecordingGateway implements Closeable {
         && !ingressName.equals(client.getIngressName())) {
       ingressName = client.getIngressName();
       moveTimesNs.add(nowNs);
+      Integer generation = context.getIngressGeneration();
+      if (!generation.equals(generationsByIngress.put(ingressName, generation))) {
+        firstUseTimesNs.add(nowNs);
+      }
     }
   }
 }

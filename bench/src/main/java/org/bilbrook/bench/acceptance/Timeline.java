@@ -31,8 +31,14 @@ record Timeline(
    * One gateway's share of its firm's limit.
    *
    * @param moveTimesNs when the gateway logged on at an ingress other than its previous one
+   * @param firstUseTimesNs those of the moves that may have gone to a process not used before
    */
-  record RateLimit(int gatewayId, int ordersPerSecond, List<Long> moveTimesNs) {}
+  record RateLimit(
+      int gatewayId,
+      int ordersPerSecond,
+      int ingressCount,
+      List<Long> moveTimesNs,
+      List<Long> firstUseTimesNs) {}
 
   /**
    * What the revoked firm's clients observed.

@@ -57,6 +57,15 @@ class RefusalCheckTest {
   }
 
   @Test
+  void detectsThirdBurstFromTwoIngresses() {
+    assertEquals(
+        Set.of(Violation.RATE_LIMIT),
+        listViolations(
+            createLimit(8000 * MILLISECOND_NS, 16_000 * MILLISECOND_NS),
+            timeMs -> limitAfter(1000, timeMs % 8000)));
+  }
+
+  @Test
   void detectsLimitingOfFirmWithoutLimit() {
     assertEquals(
         Set.of(Violation.RATE_LIMIT),
@@ -128,7 +137,8 @@ class RefusalCheckTest {
   }
 
   private static Timeline createLimit(Long... moveTimesNs) {
-    return createTimeline(List.of(), List.of(new Timeline.RateLimit(0, 500, List.of(moveTimesNs))));
+    return createTimeline(
+        List.of(), List.of(new Timeline.RateLimit(0, 500, 2, List.of(moveTimesNs), List.of())));
   }
 
   private static Timeline createTimeline(
