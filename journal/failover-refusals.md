@@ -42,5 +42,5 @@ lay in the window of the full restart, after a gateway's first outcome. The firs
 deferred its refusals. Five logged runs, with the replicas down for 1 to 4 s, did not reproduce that length. They had waits of up to
 283 ms for at most 17 gateways, when the cold leader started on the backlog or reached the part that had been shed.
 
-The benchmark's definition reports the outage after a full restart apart, so such waits now count there. The report
-gives the longest in a field of its own, so that the change hides nothing. The waits themselves remain.
+Commit `9e11800` counted such waits with the full restart. A review rejected that, because they then counted against
+neither target. They are in `max_outage_ms` again, and their cause is open.

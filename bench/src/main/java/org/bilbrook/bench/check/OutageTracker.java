@@ -17,7 +17,6 @@ final class OutageTracker {
   private final BitSet unrecoveredFaults = new BitSet();
   private long maxOutageNs = NO_DATA;
   private long maxFullRestartNs = NO_DATA;
-  private long maxWaitAfterRestartNs = NO_DATA;
 
   OutageTracker(RunFacts facts) {
     faults = facts.faults();
@@ -38,11 +37,6 @@ final class OutageTracker {
     return unrecoveredFaults.isEmpty() ? maxFullRestartNs : NO_DATA;
   }
 
-  /** Returns the longest wait in the window of a full restart, after a gateway's first outcome. */
-  long getMaxWaitAfterRestartNs() {
-    return maxWaitAfterRestartNs;
-  }
-
   long getMaxOutageNs(int faultIndex) {
     return unrecoveredFaults.get(faultIndex) ? NO_DATA : maxOutageByFaultNs[faultIndex];
   }
@@ -58,7 +52,6 @@ final class OutageTracker {
         maxOutageByFaultNs, i -> Math.max(maxOutageByFaultNs[i], other.maxOutageByFaultNs[i]));
     maxOutageNs = Math.max(maxOutageNs, other.maxOutageNs);
     maxFullRestartNs = Math.max(maxFullRestartNs, other.maxFullRestartNs);
-    maxWaitAfterRestartNs = Math.max(maxWaitAfterRestartNs, other.maxWaitAfterRestartNs);
   }
 
   /** Called when a gateway with no outstanding order submits one. */
@@ -106,8 +99,6 @@ final class OutageTracker {
       return;
     }
     long outageNs = nowNs - startNs;
-    boolean isAfterFullRestart = false;
-    boolean hasOtherFault = false;
     for (int i = 0; i < faults.size(); i++) {
       RunFacts.Fault fault = faults.get(i);
       if (nowNs < fault.startNs() || startNs >= Math.max(fault.endNs(), fault.windowEndNs())) {
@@ -121,14 +112,7 @@ final class OutageTracker {
         return;
       }
       maxOutageByFaultNs[i] = Math.max(maxOutageByFaultNs[i], outageNs);
-      isAfterFullRestart |= fault.fullRestart() && nowNs <= fault.windowEndNs();
-      hasOtherFault |= !fault.fullRestart();
     }
-    if (isAfterFullRestart && !hasOtherFault) {
-      maxWaitAfterRestartNs = Math.max(maxWaitAfterRestartNs, outageNs);
-      maxFullRestartNs = Math.max(maxFullRestartNs, outageNs);
-    } else {
-      maxOutageNs = Math.max(maxOutageNs, outageNs);
-    }
+    maxOutageNs = Math.max(maxOutageNs, outageNs);
   }
 }

@@ -51,7 +51,6 @@ record ReportAssembler(
             feed.getModelCount(),
             probabilities.getUncheckedOrderCount(),
             deliveries.countParticipantsBehind(feed.getNextSequence()),
-            Ratios.toMillis(gateways.getOutages().getMaxWaitAfterRestartNs()),
             gateways.summarizeWarmUpOrders(),
             countFalseFlags(Long.MIN_VALUE, facts.measurementStartNs()),
             violations.getExamples(),

@@ -100,7 +100,6 @@ public record Report(
    * @param ordersWithoutModel orders whose model was published before the recording began, so that
    *     their probabilities were not checked
    * @param participantsBehind participants that had not reached the end of the feed
-   * @param maxWaitAfterRestartMs the longest outage in the catch-up after a full restart
    * @param leadsUs the median lead of each healthy participant
    */
   public record Details(
@@ -111,7 +110,6 @@ public record Report(
       long modelCount,
       long ordersWithoutModel,
       long participantsBehind,
-      @Nullable Double maxWaitAfterRestartMs,
       Orders warmupOrders,
       long warmupFalseFlagCount,
       Map<String, List<String>> violationExamples,

@@ -115,7 +115,6 @@ final class SummaryFormatter {
         "Outage",
         "longest " + formatMillis(report.maxOutageMs()),
         "full restart " + formatMillis(report.fullRestartMs()),
-        "longest after it " + formatMillis(report.details().maxWaitAfterRestartMs()),
         "catch-up " + formatMillis(report.maxCatchUpMs()));
     for (Report.Fault fault : report.details().faults()) {
       appendLine(

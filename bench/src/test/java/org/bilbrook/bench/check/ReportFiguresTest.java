@@ -167,24 +167,6 @@ class ReportFiguresTest {
   }
 
   @Test
-  void reportsLaterWaitWithFullRestartOnlyInsideItsWindow() {
-    history.faults.add(createFault(SECOND, true));
-    long[] submitTimesMs = {1_000, 5_000, 8_800};
-    long[] outcomeTimesMs = {4_000, 5_600, 9_200};
-    for (int i = 0; i < submitTimesMs.length; i++) {
-      Order order = history.submitOrder(0, submitTimesMs[i] * MS);
-      history.releaseBatch(order);
-      order.outcomeTimeNs = START_NS + outcomeTimesMs[i] * MS;
-    }
-
-    Report report = history.checkHistory();
-
-    assertEquals(2_000, report.fullRestartMs());
-    assertEquals(600, report.details().maxWaitAfterRestartMs());
-    assertEquals(400, report.maxOutageMs());
-  }
-
-  @Test
   void reportsNoFullRestartDurationWithoutRecovery() {
     history.faults.add(createFault(5 * SECOND, true));
     history.releaseBatch(history.submitOrder(0, SECOND));
