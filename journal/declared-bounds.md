@@ -123,3 +123,13 @@ probe, so our reading is that it saw neither step; `ClockStepTest` reproduces th
 submission would not do, since an order can be stamped earlier and on another thread. The client now reports a
 bound beyond every window if the step count has risen by two, which refuses that frame. It also reads the bound
 again once the frame's orders are fixed, because a step can fall between the probe and the last order.
+
+## A step between stamping and resending
+
+The acceptance check found orders acknowledged 37 s from their true time with a bound of 80 ms. Their clock reported no bound
+and was 37 s ahead, an outage lasted as long, and the clock stepped back before they were resent. The new session's probes
+described the clock after the step. A reported bound would have covered the old error, but an unknown one covers nothing.
+
+The client now marks a backlog as unobserved if the clock was stepped while any order had no outcome. This also applies with a
+reported bound, because the ingress cuts a report by the causal bracket of the clock after the step. Refusing only the orders
+before the step would need a probe for each frame of a write, for an event that is rare.

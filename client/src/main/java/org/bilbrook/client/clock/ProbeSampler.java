@@ -9,7 +9,7 @@ public final class ProbeSampler {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** Above every max_window, so that the service refuses the frame's orders. */
-  private static final long UNOBSERVED_BOUND_NS = 3_600_000_000_000L;
+  public static final long UNOBSERVED_BOUND_NS = 3_600_000_000_000L;
 
   private final ClockSource source;
   private final NanoClock monotonicClock;
@@ -75,18 +75,21 @@ public final class ProbeSampler {
    * once the frame's orders are fixed, since the clock can be stepped after its reading.
    *
    * @param hasOrders whether any order waits to be sent
+   * @return whether the clock was stepped since the previous call
    */
-  public void coverOrders(boolean hasOrders) {
+  public boolean coverOrders(boolean hasOrders) {
     int stepCount = source.getStepCount();
     long boundNs = source.getBoundNs();
     // Between two steps the clock had an error for which no bound was read.
-    boolean isObserved = Integer.compareUnsigned(source.getStepCount() - coveredStepCount, 1) <= 0;
+    int newStepCount = source.getStepCount() - coveredStepCount;
+    boolean isObserved = Integer.compareUnsigned(newStepCount, 1) <= 0;
     coveredStepCount = stepCount;
     previousBoundNs = combineBounds(boundNs, previousBoundNs);
     probe.setReportedBoundNs(
         hasOrders && !isObserved
             ? UNOBSERVED_BOUND_NS
             : combineBounds(boundNs, probe.getReportedBoundNs()));
+    return newStepCount != 0;
   }
 
   private static long combineBounds(long firstNs, long secondNs) {

@@ -1,5 +1,6 @@
 package org.bilbrook.client.gateway;
 
+import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.Probe;
 
 /**
@@ -9,7 +10,8 @@ import org.bilbrook.core.clock.Probe;
  * <p>It keeps the maxima of two periods, and drops the older once all its orders have outcomes.
  */
 final class BoundHistory {
-  private static final long UNKNOWN_NS = Long.MAX_VALUE;
+  /** Outranks a reported bound, but not a step. */
+  private static final long UNKNOWN_NS = ProbeSampler.UNOBSERVED_BOUND_NS - 1;
 
   private long currentMaxNs;
   private long previousMaxNs;
@@ -18,6 +20,13 @@ final class BoundHistory {
   /** Records a bound, which is negative if unknown. */
   void recordBound(long boundNs) {
     currentMaxNs = Math.max(currentMaxNs, boundNs < 0 ? UNKNOWN_NS : boundNs);
+  }
+
+  /**
+   * Records a step. A probe after it says nothing about the stamps before it, so they get no bound.
+   */
+  void recordStep() {
+    recordBound(ProbeSampler.UNOBSERVED_BOUND_NS);
   }
 
   /** Forgets the bounds that only orders up to {@code confirmedSequence} were stamped under. */

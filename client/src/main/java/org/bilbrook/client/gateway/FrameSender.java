@@ -110,7 +110,10 @@ final class FrameSender {
     supplier.submitPendingOrders();
     Probe probe = sampler.sampleProbe();
     supplier.submitPendingOrders();
-    sampler.coverOrders(orders.hasUnsentOrders());
+    if (sampler.coverOrders(orders.hasUnsentOrders())
+        && confirmedSequence < orders.getNextSequence() - 1) {
+      bounds.recordStep();
+    }
     bounds.recordBound(probe.getReportedBoundNs());
     if (!isCaughtUp && orders.hasUnsentOrders()) {
       probe.setReportedBoundNs(bounds.getMaxBoundNs());

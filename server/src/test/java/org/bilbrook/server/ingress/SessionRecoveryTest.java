@@ -12,12 +12,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every order has exactly one outcome, whatever fails. All durations are virtual. */
 class SessionRecoveryTest {
@@ -56,6 +58,31 @@ class SessionRecoveryTest {
 
     assertEquals(1000, gateway.refusals.size());
     assertEquals(Set.of(1001L), gateway.sequencesByGatewaySequence.keySet());
+  }
+
+  /** Without a reported bound, nothing but the step count shows that the old stamps are wrong. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesResentOrderThatWasStampedBeforeStep(boolean isFirstStepProbed) {
+    fixture.startTrading(1, 0);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    gateway.reportedBoundNs = ClockSource.NO_BOUND;
+    gateway.stepCount += isFirstStepProbed ? 1 : 0;
+    fixture.runMilliseconds(100);
+    fixture.simulation.partitionHosts("gateway0", "ingress0");
+    fixture.simulation.partitionHosts("gateway0", "ingress1");
+    fixture.runMilliseconds(200);
+    gateway.stepCount += isFirstStepProbed ? 0 : 1;
+    for (int aheadMs = 0; aheadMs < 2000; aheadMs++) {
+      gateway.submitOrder(aheadMs * MILLISECOND_NS);
+    }
+    gateway.stepCount++;
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(2200);
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(2001L), gateway.sequencesByGatewaySequence.keySet());
   }
 
   @Test
