@@ -140,6 +140,8 @@ inject_node_fault() {
     signal_nodes STOP "$node"
     cp -a "$directory" "$directory.old"
     signal_nodes CONT "$node"
+    # The node synced the originals, so a later power loss must not drop the copies.
+    sync --file-system "$directory.old"
     sleep_ms $((1000 + duration_ms))
   fi
   if [[ $kind/$node =~ ^(wipe|old_disk)/replica ]] && ! wait_until_ready "$deadline_ms"; then
