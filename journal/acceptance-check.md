@@ -39,8 +39,8 @@ addition, 15 runs of the same build had passed.
 | After a restart of all replicas, the first model could be empty | 213,000 orders of the backlog were ordered under the default entry, so two flagged clocks had no penalty. Three of about 14 runs with such restarts failed `CLOCK_FLAG` | `47d8b2f`: a leader starts from the last logged model. A clock that degrades during the outage still has no penalty in the backlog (seed 571045191, 8 s of orders) |
 
 Of 18 runs of `9f89d77`, which has all four fixes, two failed `CLOCK_FLAG` in that remaining way (the
-other is seed 234101194, with three clocks). The check was left as it is, and the guarantees state the
-limit. The 17 runs of `79d16ef` had no violation, which does not mean that it is gone.
+other is seed 234101194, with three clocks). The check was left as it is. `1850e11` applies flags
+within a backlog, and no run has failed in that way since.
 
 A gateway's record is one pair of files for each of its clients. The payload includes the client's
 index, so a discarded order cannot pass for its successor's order of the same number.
@@ -68,6 +68,13 @@ The new events are in a file of their own, so records of release 0.1.0 can still
 | A model's threshold was 5e-9 too low | Seed 185894007, two models | `c04142c`: the published threshold has a margin |
 | An honest clock with wide jitter was flagged as backdating, and stayed so for over 15 s | Seeds 398119141 and 366584947, at 200,000 orders a second on 8 cores | `94c7b7f` |
 | A gateway got a new burst at every ingress worker, so moving could multiply its rate | Seed 490735243 | `4efa5f7`: a worker charges what the gateway sent elsewhere |
+| Orders were acknowledged 37 s from true time with a bound of 80 to 117 ms | Seeds 892932786 and 731095180. A clock without a reported bound was 37 s ahead during an outage of about that length, so the resent stamps fell into the open window | `65d591e`: the client refuses a backlog that spans a step |
+| After a restart of all nodes, the ingresses were ready 18 s after the replicas | Seed 892932786, 600 gateways on 8 cores. An ingress's TLS handshake with a replica timed out after 10 s | Not fixed |
+
+The 37 s case first showed only as `LATE_MARK`, because no later order followed. The first guess, that
+something held a future stamp, was wrong. Three reproductions with a stalled client or a paused ingress were
+refused correctly. Killing the ingress, with a step of 4.5 or 6 s, gave 28 wrong acknowledgements at
+`c6352f1`, and none at `65d591e`.
 
 All but the first and the third needed a host that was far overloaded. The earlier runs on small hosts had
 at most 50,000 orders a second.
@@ -83,6 +90,23 @@ faults hit a recovery.
 That has a cost: `--faults TERMINATE` is no longer a strict rolling restart. With the waits, three runs
 of 60 s at 20,000 orders a second on 6 cores refused 14, 18 and 40 orders. Without them, one run of 90 s
 on 8 cores refused 25,555.
+
+## The check of `65d591e`
+
+The 71 runs had no violation; `docs/guarantees.md` has the totals. Three results need an explanation.
+
+**Two of five disks failed `verify` after a run on separate hosts.** Both had been replaced by an unsynced
+`cp -a` 55 s before a power loss. One of them had already noticed a damaged segment during a replay. The disks
+were deleted before anyone looked, so the cause is inferred. A deliberate unsynced copy followed by a power
+loss also left a damaged log, which the replica repaired from its peers. With a `sync` in the script, the same
+seed passed on all five disks, of which one had been restored before the power loss.
+
+**Fewer orders are acknowledged at the peak rate under overlapping faults:** 43% and 37% with three replicas
+and 22% with five, against 61% with either at `79d16ef`. The run with 37% had no proxy and no revocation, so those are not
+the cause. The seeds differ and the two commits were not run alternately, so a regression is likely but not shown.
+
+**A leader's failure refused 0.8 to 2.4 million orders at the peak rate,** in one run with one fault of each
+kind. Whether the recorder's load, the topology or the restarting node's start causes that is not known.
 
 ## Wrong guesses in the checker
 
