@@ -79,3 +79,7 @@ only waited for them used the rest.
 | C1's thresholds about three times higher again, in the same scenario | 14.0 | 11.4 |
 
 None is a certain gain, so none was kept.
+
+Six further pairs ran side by side on two vCPUs each, with the CPUs swapped in each pair. The full restart took 7.7, 9.9, 10.1,
+11.2, 14.5 and 14.6 s with 0.1.0, and 11.7, 12.6, 12.9, 13.6, 14.7 and 15.4 s after the changes. The new code was slower in five
+pairs, by 0.8 to 4.9 s; the longer warm-ups are the suspect. All twelve runs passed.
