@@ -44,3 +44,20 @@ deferred its refusals. Five logged runs, with the replicas down for 1 to 4 s, di
 
 Commit `9e11800` counted such waits with the full restart. A review rejected that, because they then counted against
 neither target. They are in `max_outage_ms` again, and their cause is open.
+
+## Result, and what remains
+
+In ten runs of `faults.toml`, 28 of 30 leader failovers refused nothing in their window, and two refused 4 and 87 orders. That is
+91 orders in 90 s of windows, against 508 in the 230 s outside any window.
+
+The acceptance tool at the peak rate is another matter. With one fault at a time, a leader's pause refused 815,305 orders in one
+run and 541,926 in another, all but a few as overload. In the second, a follower's pause refused 873,710 and a relay's kill 2.1 million,
+and neither is a failover. The host was about 85% busy with 4 to 10% steal, so that set-up has no capacity for a catch-up.
+
+| Acceptance run at the peak rate, same seed | `65d591e` | 0.1.0 |
+|---|---|---|
+| Kills only, 26 s: acknowledged | 98% | 95% |
+| All kinds of node, client and clock faults, 35 s: acknowledged | 43% | 69% |
+
+The second pair is no fair comparison: the timing differs, and only the first of its runs drew a kill of all replicas with a wiped disk.
+It does not exclude a regression. The next option to try is a catch-up that lasts while the backlog shrinks, instead of 3 s.

@@ -28,7 +28,8 @@ spare core: its hot threads waited for one 20 to 55% of the time, and even the b
 The first suspect was handshakes on a worker's thread, but every step of them already runs on a pool. They still cost
 processor time. In a sample of 5 s the two ingresses used 0.3 cores for handshakes and 0.4 for compiling, and the misbehaving
 clients 1.6. The clients ran under `nice` at first and in the idle scheduling class afterwards; the last row suggests that
-their share is not the cause. Whether the cost disappears on a host with spare cores was not measured.
+their share is not the cause. On 32 cores the same scenario had a p99 of 2.6 ms. Beside the load of `peak.toml`, p99 was 22 and 18 ms,
+against 4.1 and 6.8 ms in the runs that followed each without them; the window's p50 rose from 2.2 ms to 5.2 and 2.9. That cause is open.
 
 A lower priority for handshakes was not built. Workers busy-poll, so it would starve the handshakes of a failover on
 exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.

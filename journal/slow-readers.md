@@ -64,3 +64,13 @@ The acceptance check saw a participant resume at batch 40 instead of 1,514 while
 up. The search by sequence number ended at that replica's last entry, the log grew, and the next batch was
 returned because only its first sequence number was checked. Both ends are checked now, and the client
 ends the feed if its first batch lacks the start sequence number.
+
+## Open: long runs fall into replay
+
+Ten minutes of `peak.toml` at `65d591e` had 18% late deliveries and a p99 of 10 s. At `157a69e` the same run had a p99 of 12 ms.
+Each was run once. Two runs of ten minutes at 3 million orders a second ended with status 2. In the one whose output was kept, 28
+participants were no longer live, and those listed had fallen behind the retained log from 96 s on. Neither run printed a summary.
+
+`large-payloads.toml` had a p99 of 2.7 s and then 13 ms at `65d591e`, and 7.6 ms with 0.1.0 directly afterwards. Since 0.1.0 a
+participant thread also hashes each ciphertext and retains 16 MiB of them, and replay prefers the nearest readers. The guess,
+which is not tested, is that the readers in replay saturate their shared thread, so that each one that becomes live falls behind again.
