@@ -49,3 +49,13 @@ the options of `bench`. The peer's client always had its own JVM, with ZGC.
 With that change, the service's p99 at the peak rate was 6.8, 5.0 and 4.2 ms. Its three searches ended at 7.4, 5.9 and 3.8
 million orders a second: the first held 7.4 million with a p99 of 7.1 ms, and the third failed at 4.2 million with 26 ms.
 The trials at 9.3 and 11.5 million were marked invalid; `bench` at 11.5 million was void, with no violation.
+
+## Two comparisons that disagree
+
+| Commit and machine | p99 at 2 million a second, ms: ours; the peer's | Highest rate, millions: ours; the peer's |
+|---|---|---|
+| 0.1.0, trials of 5 s | 6.8, 5.0, 4.2; 3.8, 2.1, 2.1 | 7.4, 5.9, 3.8; 3.1, 3.9, under 3.9 |
+| `65d591e`, a second machine, trials of 3 s | 27, 21, 8.2; twice without a finite figure, once 5,763 | 3.5, 4.8, 4.8; 2.2, 2.2, 2.5 |
+
+Both systems were slower on the second machine. The peer kept up with 2 million a second there for 3 s but not for a full-length
+run, and the cause was not found. The documented ratio uses its short trials, which favours the peer.
