@@ -18,6 +18,8 @@ Timestamps on each step of a handover at the peak rate, and the ingresses' logs,
 | Load was shed before the outage was recognized | With the other four changes, a leader's pause still refused 39,448 and 121,221 orders in two of three runs, nearly all as overload. The backlog was over 50 ms old before the pause, so it passed 250 ms before the 200 ms that define an outage | The admitted share does not fall during a gap in progress | 116, 0 |
 | The catch-up delays the gateways | Their frames were 5 to 28 ms late in the seconds after a failover, while they read its outcomes | Lateness is judged 50 ms later, falling to 0 in 3 s | Some, 0 |
 
+The changes were measured by themselves only in those tests, and the last test checks the reason for a refusal, not a count.
+
 The first guess was that the leader's pause overlapped the return of gateways to a restarted ingress. That
 return starts 3 s after the restart, and the pause came after 2.
 
