@@ -3,18 +3,22 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.bilbrook</groupId>
   <artifactId>bilbrook</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Bilbrook sequencer</name>
 
   <modules>
     <module>protocol</module>
     <module>transport</module>
+    <module>test-support</module>
     <module>core</module>
     <module>client</module>
+    <module>log</module>
     <module>server</module>
-    <module>bench</module>
+    <module>audit</module>
+    <module>local</module>
     <module>cli</module>
+    <module>tools</module>
   </modules>
 
   <properties>
@@ -24,6 +28,7 @@
     <jackson.version>2.23.0</jackson.version>
     <prometheus.version>1.10.0</prometheus.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <nullaway.severity>ERROR</nullaway.severity>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=org.bilbrook</errorprone.options>
   </properties>
 
@@ -228,7 +233,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:ERROR</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:${nullaway.severity}</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

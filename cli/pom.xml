@@ -4,21 +4,25 @@
   <parent>
     <groupId>org.bilbrook</groupId>
     <artifactId>bilbrook</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>bilbrook-cli</artifactId>
 
   <dependencies>
     <dependency>
       <groupId>org.bilbrook</groupId>
-      <artifactId>bilbrook-bench</artifactId>
+      <artifactId>bilbrook-local</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.bilbrook</groupId>
-      <artifactId>bilbrook-transport</artifactId>
+      <artifactId>bilbrook-audit</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-test-support</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -28,12 +32,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 
@@ -53,22 +51,15 @@
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
           <execution>
-            <id>copy-peer</id>
-            <phase>package</phase>
             <goals>
-              <goal>copy</goal>
+              <goal>test-jar</goal>
             </goals>
-            <configuration>
-              <artifactItems>
-                <artifactItem>
-                  <groupId>io.aeron</groupId>
-                  <artifactId>aeron-all</artifactId>
-                  <version>${aeron.version}</version>
-                </artifactItem>
-              </artifactItems>
-              <outputDirectory>${project.build.directory}/lib/peer</outputDirectory>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.bilbrook</groupId>
     <artifactId>bilbrook</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>bilbrook-client</artifactId>
 
@@ -25,9 +25,8 @@
     </dependency>
     <dependency>
       <groupId>org.bilbrook</groupId>
-      <artifactId>bilbrook-transport</artifactId>
+      <artifactId>bilbrook-test-support</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.bilbrook</groupId>
     <artifactId>bilbrook</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>bilbrook-server</artifactId>
 
@@ -12,6 +12,11 @@
     <dependency>
       <groupId>org.bilbrook</groupId>
       <artifactId>bilbrook-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-log</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -37,7 +42,13 @@
     </dependency>
     <dependency>
       <groupId>org.bilbrook</groupId>
-      <artifactId>bilbrook-transport</artifactId>
+      <artifactId>bilbrook-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-log</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
@@ -48,4 +59,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -5,7 +5,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts {@code HOST:PORT}. */
-final class AddressConverter implements ITypeConverter<InetSocketAddress> {
+public final class AddressConverter implements ITypeConverter<InetSocketAddress> {
   @Override
   public InetSocketAddress convert(String text) {
     int colonIndex = text.lastIndexOf(':');

@@ -6,9 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
-import org.bilbrook.server.config.ConfigException;
-import org.bilbrook.server.log.CorruptLogException;
+import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.server.node.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -20,16 +21,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "bilbrook",
     description = "Fair sequencing and simultaneous release for an exchange.",
-    version = "bilbrook 0.1.0",
+    version = "bilbrook 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class BilbrookCommand {
   /** Exit status for bad input or an unusable environment; 1 is reserved for a failed check. */
-  static final int ERROR_EXIT_STATUS = 2;
+  public static final int ERROR_EXIT_STATUS = 2;
 
-  /** In the order of the help text: first steps, firms, operators, audits and measurements. */
+  /** In the order of the help text: first steps, firms, operators and audits. */
   private static final Class<?>[] SUBCOMMANDS = {
-    DemoCommand.class,
     LocalCommand.class,
     SubmitCommand.class,
     TailCommand.class,
@@ -43,14 +43,6 @@ public final class BilbrookCommand {
     ExplainCommand.class,
     VerifyCommand.class,
     DeliveriesCommand.class,
-    BenchCommand.class,
-    BenchCoordinatorCommand.class,
-    BenchLoadCommand.class,
-    BenchReleaseCommand.class,
-    CompareCommand.class,
-    SimulateCommand.class,
-    AcceptanceCommand.class,
-    CommandLine.HelpCommand.class,
   };
 
   static {
@@ -66,8 +58,16 @@ public final class BilbrookCommand {
   }
 
   static int executeCommand(String... arguments) {
+    return executeCommand(List.of(), arguments);
+  }
+
+  /** Runs a command of this module or one of {@code extraSubcommands}; returns the exit status. */
+  public static int executeCommand(List<Class<?>> extraSubcommands, String... arguments) {
+    List<Class<?>> subcommands = new ArrayList<>(List.of(SUBCOMMANDS));
+    subcommands.addAll(extraSubcommands);
+    subcommands.add(CommandLine.HelpCommand.class);
     CommandLine root = new CommandLine(new BilbrookCommand());
-    selectSubcommands(arguments).forEach(root::addSubcommand);
+    selectSubcommands(subcommands, arguments).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
         .setExecutionExceptionHandler(BilbrookCommand::reportException)
@@ -75,14 +75,14 @@ public final class BilbrookCommand {
   }
 
   /** Returns only the named subcommand if there is one, because building each delays the start. */
-  private static List<Class<?>> selectSubcommands(String[] arguments) {
-    for (Class<?> subcommand : SUBCOMMANDS) {
+  private static List<Class<?>> selectSubcommands(List<Class<?>> subcommands, String[] arguments) {
+    for (Class<?> subcommand : subcommands) {
       Command command = subcommand.getAnnotation(Command.class);
       if (arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand()) {
         return List.of(subcommand);
       }
     }
-    return List.of(SUBCOMMANDS);
+    return subcommands;
   }
 
   /** Prints the usage text only if a subcommand is missing, since it would hide any other error. */

@@ -2,13 +2,13 @@ package org.bilbrook.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.bilbrook.server.admin.AdminClient;
-import org.bilbrook.server.config.ClusterConfig;
-import org.bilbrook.server.launch.SettingsTables;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.setup.SettingsTables;
 import picocli.CommandLine.Option;
 
 /** The option that names the cluster file. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Option(
       names = {"-c", "--config"},
       paramLabel = "FILE",
@@ -16,11 +16,11 @@ final class ClusterOptions {
       description = "The cluster file (default: BILBROOK_CONFIG, or cluster.toml).")
   private Path file = Path.of("");
 
-  ClusterConfig loadCluster() {
+  public ClusterConfig loadCluster() {
     return SettingsTables.loadCluster(file);
   }
 
-  AdminClient openAdminClient() throws IOException {
+  public AdminClient openAdminClient() throws IOException {
     return AdminClient.open(loadCluster());
   }
 }

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.bilbrook.server.admin.AdminClient;
-import org.bilbrook.server.admin.NodeHealth;
-import org.bilbrook.server.config.NodeConfig;
-import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.NodeHealth;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.jspecify.annotations.Nullable;
 
 /**

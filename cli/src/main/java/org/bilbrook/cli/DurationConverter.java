@@ -1,7 +1,7 @@
 package org.bilbrook.cli;
 
 import java.time.Duration;
-import org.bilbrook.server.config.Units;
+import org.bilbrook.server.node.config.Units;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.bilbrook.server.admin.AdminClient;
-import org.bilbrook.server.audit.SequenceRange;
-import org.bilbrook.server.config.NodeConfig;
-import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.log.replica.LogDirectory;
-import org.bilbrook.server.log.replica.LogOperations;
-import org.bilbrook.server.log.storage.LogCopier;
+import org.bilbrook.audit.SequenceRange;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.log.LogOperations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -124,7 +124,7 @@ final class LogCommand {
     if (node.role() != NodeRole.REPLICA) {
       throw new IllegalArgumentException("'" + name + "' is not a replica");
     }
-    return LogDirectory.getPath(node);
+    return node.getLogDirectory();
   }
 
   private void printCopy(Path directory, LogCopier.Result result) throws IOException {

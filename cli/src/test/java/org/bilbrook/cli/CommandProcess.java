@@ -12,17 +12,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.bilbrook.server.launch.JavaCommand;
+import org.bilbrook.local.JavaCommand;
 
 /** A command of the command line in its own JVM, with its output in a file. */
-final class CommandProcess implements AutoCloseable {
+public final class CommandProcess implements AutoCloseable {
   private static final long EXIT_TIMEOUT_MINUTES = 10;
 
   private final Process process;
   private final Path outputFile;
 
-  /** The command's temporary files go to {@code directory}/tmp. */
   CommandProcess(Path directory, Object... arguments) throws IOException {
+    this(BilbrookCommand.class, directory, arguments);
+  }
+
+  /** The command's temporary files go to {@code directory}/tmp. */
+  public CommandProcess(Class<?> mainClass, Path directory, Object... arguments)
+      throws IOException {
     outputFile = Files.createTempFile(directory, arguments[0] + "-", ".log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -32,7 +37,7 @@ final class CommandProcess implements AutoCloseable {
     }
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.add(BilbrookCommand.class.getName());
+    command.add(mainClass.getName());
     Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
     process =
         new ProcessBuilder(command)
@@ -41,11 +46,11 @@ final class CommandProcess implements AutoCloseable {
             .start();
   }
 
-  ProcessHandle getHandle() {
+  public ProcessHandle getHandle() {
     return process.toHandle();
   }
 
-  String readOutput() {
+  public String readOutput() {
     try {
       return Files.readString(outputFile);
     } catch (IOException e) {
@@ -53,11 +58,11 @@ final class CommandProcess implements AutoCloseable {
     }
   }
 
-  void assertExitStatus(int expectedStatus) throws InterruptedException {
+  public void assertExitStatus(int expectedStatus) throws InterruptedException {
     assertExitStatus(expectedStatus, this::readOutput);
   }
 
-  void assertExitStatus(int expectedStatus, Supplier<String> failureMessage)
+  public void assertExitStatus(int expectedStatus, Supplier<String> failureMessage)
       throws InterruptedException {
     assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), failureMessage);
     assertEquals(expectedStatus, process.exitValue(), failureMessage);

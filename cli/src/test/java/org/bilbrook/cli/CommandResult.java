@@ -6,10 +6,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /** The exit status and the combined output of a command that ran in this process. */
-record CommandResult(int exitStatus, String output) {
+public record CommandResult(int exitStatus, String output) {
   static CommandResult runCommand(Object... arguments) {
+    return runWithSubcommands(List.of(), arguments);
+  }
+
+  public static CommandResult runWithSubcommands(
+      List<Class<?>> extraSubcommands, Object... arguments) {
     PrintStream originalOut = System.out;
     PrintStream originalErr = System.err;
     var output = new ByteArrayOutputStream();
@@ -18,6 +24,7 @@ record CommandResult(int exitStatus, String output) {
       System.setErr(stream);
       int exitStatus =
           BilbrookCommand.executeCommand(
+              extraSubcommands,
               Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
       return new CommandResult(exitStatus, output.toString(StandardCharsets.UTF_8));
     } finally {

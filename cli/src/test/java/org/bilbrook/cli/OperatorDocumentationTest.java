@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.bilbrook.server.config.SettingsBinder;
-import org.bilbrook.server.launch.SettingsTables;
+import org.bilbrook.server.node.config.SettingsBinder;
+import org.bilbrook.server.setup.SettingsTables;
 import org.junit.jupiter.api.Test;
 
 class OperatorDocumentationTest {

@@ -7,12 +7,12 @@ import java.util.function.BooleanSupplier;
 import org.bilbrook.transport.Poller;
 
 /** Waits for conditions of real processes, whose clocks a test cannot advance. */
-final class Polling {
-  static final Duration TIMEOUT = Duration.ofSeconds(90);
+public final class Polling {
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   private Polling() {}
 
-  static void waitUntil(String description, BooleanSupplier condition) {
+  public static void waitUntil(String description, BooleanSupplier condition) {
     try {
       assertTrue(
           Poller.waitUntil(condition, TIMEOUT), "timeout while waiting until " + description);

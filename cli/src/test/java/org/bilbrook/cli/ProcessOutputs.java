@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Collects what a test's processes have printed, for the message of a failed assertion. */
-final class ProcessOutputs {
+public final class ProcessOutputs {
   private static final int MAX_LINE_COUNT = 80;
 
   private ProcessOutputs() {}
 
   /** Returns the last lines of every node log and command output under {@code directory}. */
-  static String readAll(Path directory) {
+  public static String readAll(Path directory) {
     var text = new StringBuilder();
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(f -> f.toString().endsWith(".log")).sorted().toList()) {

@@ -12,16 +12,16 @@ import java.util.Arrays;
 import java.util.List;
 import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.launch.LocalCluster;
-import org.bilbrook.server.launch.LocalNode;
-import org.bilbrook.server.launch.LocalTopology;
-import org.bilbrook.server.log.replica.LogDirectory;
-import org.bilbrook.server.log.storage.FileDisk;
-import org.bilbrook.server.log.storage.LogFiles;
-import org.bilbrook.server.log.storage.LogLoader;
-import org.bilbrook.server.log.storage.LogTail;
-import org.bilbrook.server.log.storage.LogWriter;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogLoader;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,14 +93,14 @@ class StoredLogTest {
     // The leader dies last, so that no later term supersedes its log.
     cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(LocalNode::kill);
     leader.kill();
-    endSegment(LogDirectory.getPath(leader.getConfig()));
+    endSegment(leader.getConfig().getLogDirectory());
     startNodes();
     payloads.addAll(OrderSender.sendOrders(credentials, 1, payloads.size() + 1, ORDER_COUNT));
     addFirm("later"); // Its entry records that all orders are committed.
 
     Path fixture = FIXTURES.resolve(System.getProperty("fixtureVersion"));
     IoUtil.delete(fixture.toFile(), false);
-    LogDirectory.createBackup(LogDirectory.getPath(cluster.findLeader().getConfig()), fixture);
+    LogDirectory.createBackup(cluster.findLeader().getConfig().getLogDirectory(), fixture);
     assertTrue(Files.exists(fixture.resolve("odd.snapshot")));
     Files.delete(fixture.resolve("lock"));
     Files.write(fixture.resolve(PAYLOADS_NAME), payloads);

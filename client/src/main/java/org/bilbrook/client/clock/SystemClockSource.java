@@ -1,6 +1,7 @@
 package org.bilbrook.client.clock;
 
 import java.time.Duration;
+import org.bilbrook.transport.HostClocks;
 
 /**
  * The host's real-time clock, with a constant reported bound or none. A step is detected as a

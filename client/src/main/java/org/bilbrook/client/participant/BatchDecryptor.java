@@ -2,11 +2,11 @@ package org.bilbrook.client.participant;
 
 import java.util.Arrays;
 import org.agrona.ExpandableArrayBuffer;
-import org.bilbrook.client.feed.BatchCipher;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.KeySeal;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.KeySeal;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,11 +3,11 @@ package org.bilbrook.client.participant;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.ReplayClient;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.ReplayClient;
 import org.jspecify.annotations.Nullable;
 
 /**

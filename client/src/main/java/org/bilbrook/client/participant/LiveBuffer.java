@@ -2,8 +2,8 @@ package org.bilbrook.client.participant;
 
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
-import org.bilbrook.client.feed.PooledQueue;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.transport.feed.PooledQueue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package org.bilbrook.client.participant;
 
-import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 
 /** A reusable copy of a {@code Key} message. */

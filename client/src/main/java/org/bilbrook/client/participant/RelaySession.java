@@ -5,9 +5,6 @@ import org.agrona.DirectBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.clock.ProbeSampler;
-import org.bilbrook.client.feed.CiphertextChannel;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.ReplayClient;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.feed.FeedFlagsDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
@@ -24,6 +21,9 @@ import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.feed.CiphertextChannel;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.ReplayClient;
 import org.jspecify.annotations.Nullable;
 
 /**

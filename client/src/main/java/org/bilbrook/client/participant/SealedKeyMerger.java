@@ -3,9 +3,9 @@ package org.bilbrook.client.participant;
 import java.security.SecureRandom;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.bilbrook.client.feed.BatchCipher;
-import org.bilbrook.client.feed.KeySeal;
-import org.bilbrook.client.feed.PooledQueue;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.transport.feed.KeySeal;
+import org.bilbrook.transport.feed.PooledQueue;
 
 /** Unseals the keys of one session, and restores their order across its two connections. */
 final class SealedKeyMerger {

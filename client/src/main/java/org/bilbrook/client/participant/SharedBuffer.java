@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.protocol.BatchCipher;
 
 /** A copy of one batch, encrypted or not, that is immutable while it has a reference. */
 final class SharedBuffer {

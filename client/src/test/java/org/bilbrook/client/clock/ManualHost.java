@@ -1,5 +1,7 @@
 package org.bilbrook.client.clock;
 
+import org.bilbrook.transport.HostClocks;
+
 /** A host whose clocks a test moves. */
 final class ManualHost {
   long monotonicNs = 100_000_000_000L;

@@ -8,12 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.client.feed.BatchCipher;
-import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
+import org.bilbrook.transport.feed.FeedCodec;
 import org.junit.jupiter.api.Test;
 
 /** A batch's number is also its ciphertext identifier, and its tie seed stands for its content. */

@@ -13,14 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.KeySeal;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
 import org.bilbrook.protocol.sbe.feed.SealRequestDecoder;
 import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.KeySeal;
 import org.junit.jupiter.api.Test;
 
 /** The test vectors in docs/protocol-feed.md decode to the values that the page states. */

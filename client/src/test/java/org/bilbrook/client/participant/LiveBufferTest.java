@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
+import org.bilbrook.transport.feed.FeedCodec;
 import org.junit.jupiter.api.Test;
 
 class LiveBufferTest {

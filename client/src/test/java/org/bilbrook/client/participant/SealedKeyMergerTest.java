@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.client.feed.BatchCipher;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.KeySeal;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.KeySeal;
 import org.junit.jupiter.api.Test;
 
 class SealedKeyMergerTest {

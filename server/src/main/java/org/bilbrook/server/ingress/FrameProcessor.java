@@ -10,7 +10,7 @@ import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.core.clock.NodeErrorEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.time.MarketClock;
 
 /**
  * Applies a frame to its session: updates the clock estimator, admits the orders, advances the

@@ -1,6 +1,6 @@
 package org.bilbrook.server.ingress;
 
-import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.node.admin.Firm;
 
 /** The rate limits of one gateway. They outlive its sessions, so reconnecting resets none. */
 final class GatewayLimits {

@@ -3,7 +3,7 @@ package org.bilbrook.server.ingress;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.GatewayClockEstimator;
-import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.transport.Connection;
 
 /**

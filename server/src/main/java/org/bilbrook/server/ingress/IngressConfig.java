@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.bilbrook.core.clock.ClockSettings;
-import org.bilbrook.server.admin.FirmRegistry;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Security;
 
 /**

@@ -2,9 +2,9 @@ package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static org.bilbrook.server.config.SettingRanges.checkRange;
+import static org.bilbrook.protocol.SettingRanges.checkRange;
 
-import org.bilbrook.server.config.HostSize;
+import org.bilbrook.server.node.config.HostSize;
 import org.bilbrook.transport.Processors;
 
 /**

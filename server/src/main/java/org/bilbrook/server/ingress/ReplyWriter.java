@@ -14,7 +14,7 @@ import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 
 /** Encodes and sends the messages from an ingress worker to its gateways. */

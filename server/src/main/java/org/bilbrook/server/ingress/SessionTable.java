@@ -16,8 +16,8 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
-import org.bilbrook.server.admin.Firm;
-import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 

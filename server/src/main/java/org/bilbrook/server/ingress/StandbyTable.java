@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.bilbrook.protocol.DisconnectCode;
-import org.bilbrook.server.admin.Firm;
-import org.bilbrook.server.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.transport.Connection;
 
 /**

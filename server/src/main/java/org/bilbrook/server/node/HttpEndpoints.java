@@ -12,7 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Executors;
-import org.bilbrook.server.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeConfig;
 
 /** Serves {@code /metrics}, {@code /live} and {@code /ready}. */
 final class HttpEndpoints implements AutoCloseable {

@@ -1,14 +1,14 @@
 package org.bilbrook.server.relay;
 
 import java.util.List;
-import org.bilbrook.client.feed.FeedCodec;
-import org.bilbrook.client.feed.PooledQueue;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
-import org.bilbrook.server.release.CiphertextFanout;
-import org.bilbrook.server.release.ReleaseSettings;
-import org.bilbrook.server.release.SendCost;
-import org.bilbrook.server.release.TreeNode;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.release.CiphertextFanout;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.SendCost;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.feed.FeedCodec;
+import org.bilbrook.transport.feed.PooledQueue;
 
 /**
  * Holds committed keys until their release time and sends them, and fills the time in between with

@@ -3,7 +3,7 @@ package org.bilbrook.server.relay;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import org.bilbrook.server.release.BatchLookup;
+import org.bilbrook.server.node.release.BatchLookup;
 
 /**
  * The lookups that wait for a fetch. Readers at one position share their fetches, so the order lets

@@ -4,21 +4,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.bilbrook.client.feed.CiphertextChannel;
-import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeReportEncoder;
-import org.bilbrook.server.config.NodeConfig;
-import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.release.ChildRelays;
-import org.bilbrook.server.release.TreeNode;
-import org.bilbrook.server.release.TreeTiming;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.ReconnectingLink;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.feed.CiphertextChannel;
+import org.bilbrook.transport.feed.FeedCodec;
 import org.jspecify.annotations.Nullable;
 
 /**

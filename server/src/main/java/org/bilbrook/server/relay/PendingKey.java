@@ -1,6 +1,6 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.client.feed.BatchCipher;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 
 /** A reusable copy of a {@code TreeKey} message that waits for its release time. */

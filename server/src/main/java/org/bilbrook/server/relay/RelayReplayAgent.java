@@ -5,10 +5,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
-import org.bilbrook.server.admin.FirmRegistry;
-import org.bilbrook.server.release.ReplayAccount;
-import org.bilbrook.server.release.ReplayServer;
-import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.release.ReplayAccount;
+import org.bilbrook.server.node.release.ReplayServer;
+import org.bilbrook.server.node.release.TreeNode;
 
 /**
  * The replay thread of a relay worker: serves firms up to the released watermark, at a limited

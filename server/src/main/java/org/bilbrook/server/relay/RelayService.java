@@ -2,11 +2,11 @@ package org.bilbrook.server.relay;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.bilbrook.server.affinity.DescriptorTable;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
-import org.bilbrook.server.release.ReleaseSettings;
-import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.server.node.affinity.DescriptorTable;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 

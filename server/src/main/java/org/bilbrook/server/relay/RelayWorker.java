@@ -6,17 +6,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
-import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
-import org.bilbrook.server.admin.Firm;
-import org.bilbrook.server.admin.FirmRegistry;
-import org.bilbrook.server.config.NodePorts;
-import org.bilbrook.server.release.ChildRelays;
-import org.bilbrook.server.release.CiphertextFanout;
-import org.bilbrook.server.release.TreeNode;
-import org.bilbrook.server.release.TreeTiming;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.CiphertextFanout;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.feed.FeedCodec;
 
 /**
  * One live thread of a relay. It forwards ciphertext and keys to child relays at once, and to

@@ -2,7 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.bilbrook.client.feed.FeedCodec;
+import org.bilbrook.transport.feed.FeedCodec;
 
 /** The last batch that a relay knows to be released. Its workers write it; replay reads it. */
 public final class ReleasedWatermark {

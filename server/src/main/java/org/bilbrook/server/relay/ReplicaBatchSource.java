@@ -6,15 +6,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.bilbrook.client.feed.ReplayClient;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.config.NodeConfig;
-import org.bilbrook.server.config.NodeRole;
-import org.bilbrook.server.release.BatchLookup;
-import org.bilbrook.server.release.BatchSource;
-import org.bilbrook.server.release.TreeNode;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.BatchLookup;
+import org.bilbrook.server.node.release.BatchSource;
+import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.feed.ReplayClient;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
-import org.bilbrook.server.release.ReleaseSettings;
+import org.bilbrook.server.node.release.ReleaseSettings;
 
 /**
  * The delays of one worker, from which the leader sets release times, and its counters.

@@ -1,7 +1,7 @@
 package org.bilbrook.server.relay;
 
 import java.util.List;
-import org.bilbrook.server.release.TreeTiming;
+import org.bilbrook.server.node.release.TreeTiming;
 
 /**
  * A relay worker's entry in the {@code relay} section of the node's status.

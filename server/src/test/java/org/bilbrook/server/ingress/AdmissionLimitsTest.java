@@ -13,7 +13,7 @@ import java.util.Set;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.server.admin.Firm;
+import org.bilbrook.server.node.admin.Firm;
 import org.junit.jupiter.api.Test;
 
 /** Credentials, rate limits and overload. All durations are virtual. */

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

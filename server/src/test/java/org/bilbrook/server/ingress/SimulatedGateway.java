@@ -20,7 +20,7 @@ import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /**

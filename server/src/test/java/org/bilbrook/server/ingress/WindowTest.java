@@ -12,7 +12,7 @@ import java.util.Set;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.server.sequencer.SimulatedLeader.Committed;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,7 +1,7 @@
 package org.bilbrook.server.node;
 
 import java.util.concurrent.CompletableFuture;
-import org.bilbrook.server.admin.ConfigurationStore;
+import org.bilbrook.server.node.admin.ConfigurationStore;
 
 /** A store whose leadership and lost replies a test controls. */
 final class InMemoryConfigurationStore implements ConfigurationStore {

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.LogReader;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.server.log.CorruptLogException;
-import org.bilbrook.server.log.LogReader;
 
 /** The committed batches of a simulated cluster; an entry's index is its batch number. */
 final class CommittedLog {

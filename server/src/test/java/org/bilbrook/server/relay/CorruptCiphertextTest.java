@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

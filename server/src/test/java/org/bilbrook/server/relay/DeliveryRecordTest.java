@@ -12,10 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

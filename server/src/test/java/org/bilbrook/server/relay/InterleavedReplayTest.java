@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
-import org.bilbrook.server.archive.BatchArchive;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

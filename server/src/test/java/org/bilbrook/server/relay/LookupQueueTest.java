@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.release.BatchLookup;
+import org.bilbrook.server.node.release.BatchLookup;
 import org.junit.jupiter.api.Test;
 
 class LookupQueueTest {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
@@ -26,6 +25,7 @@ import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.feed.FeedCodec;
 
 /** Speaks the feed protocol without the client library, and records when it learns what. */
 final class RawParticipant {

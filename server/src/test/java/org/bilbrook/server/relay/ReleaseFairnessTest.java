@@ -13,8 +13,8 @@ import org.apache.commons.math3.stat.inference.ChiSquareTest;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.ParticipantSettings;
-import org.bilbrook.server.launch.LocalTopology;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.bilbrook.client.feed.FeedCodec;
 import org.bilbrook.client.participant.ParticipantSettings;
-import org.bilbrook.server.launch.LocalTopology;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.feed.FeedCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,8 +1,8 @@
 package org.bilbrook.server.relay;
 
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.server.time.HostMarketClock;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.time.HostMarketClock;
+import org.bilbrook.server.node.time.MarketClock;
 
 /** An exact market clock that can show a wrong host time instead, as a node's does at its start. */
 final class SwitchableMarketClock implements MarketClock {

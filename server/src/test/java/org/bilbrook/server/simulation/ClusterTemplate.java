@@ -3,10 +3,10 @@ package org.bilbrook.server.simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import org.bilbrook.server.admin.CertificateStore;
-import org.bilbrook.server.config.ClusterConfig;
-import org.bilbrook.server.launch.LocalTopology;
-import org.bilbrook.server.launch.PortAllocator;
+import org.bilbrook.server.node.admin.CertificateStore;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.TlsMaterial;
 
 /** The cluster file and certificates of one topology, which all runs share and none modifies. */

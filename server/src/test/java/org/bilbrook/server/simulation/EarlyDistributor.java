@@ -1,7 +1,7 @@
 package org.bilbrook.server.simulation;
 
 import org.agrona.DirectBuffer;
-import org.bilbrook.server.release.BatchDistributor;
+import org.bilbrook.server.node.release.BatchDistributor;
 
 /** Plants the bugs that reveal a batch too early. */
 final class EarlyDistributor implements BatchDistributor {

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
-import org.bilbrook.server.config.NodeRole;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.transport.Simulation;
 
 /** Draws faults and repairs, and keeps a trace of them. At most a minority of disks is damaged. */

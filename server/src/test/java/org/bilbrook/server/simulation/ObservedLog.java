@@ -5,11 +5,11 @@ import java.util.Queue;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.LogListener;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.server.log.LogListener;
-import org.bilbrook.server.log.LogReader;
-import org.bilbrook.server.log.LogStatus;
-import org.bilbrook.server.log.ReplicatedLog;
 
 /**
  * Sits between a replica's log and its sequencer. It reports every real commit to the checker, and

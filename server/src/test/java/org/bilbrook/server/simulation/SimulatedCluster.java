@@ -7,16 +7,16 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.server.admin.Firm;
-import org.bilbrook.server.admin.FirmRegistry;
-import org.bilbrook.server.admin.FirmRole;
-import org.bilbrook.server.config.ClusterConfig;
-import org.bilbrook.server.config.NodeConfig;
-import org.bilbrook.server.config.NodeRole;
 import org.bilbrook.server.ingress.IngressSettings;
-import org.bilbrook.server.release.ReleaseSettings;
-import org.bilbrook.server.sequencer.SequencerSettings;
-import org.bilbrook.server.time.MarketClock;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.replica.SequencerSettings;
 import org.bilbrook.transport.Simulation;
 
 /** All nodes and clients of one run. Firm i has token {@code token-i} and owns gateway i. */

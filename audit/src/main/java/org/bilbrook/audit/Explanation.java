@@ -1,0 +1,69 @@
+package org.bilbrook.audit;
+
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import org.bilbrook.protocol.GatewayModel;
+
+/**
+ * Why one record precedes another.
+ *
+ * @param first the record with the lower sequence number
+ * @param probabilityFirst the published probability, with penalties, that {@code first} came first;
+ *     empty for a result or for two orders of one gateway
+ * @param threshold the threshold of the model of {@code first}
+ * @param cycle for {@link Rule#CYCLE}: sequence numbers from {@code first} to {@code second}, each
+ *     at least as likely as not to precede the next; otherwise empty
+ */
+public record Explanation(
+    SequencedRecord first,
+    SequencedRecord second,
+    Rule rule,
+    OptionalDouble probabilityFirst,
+    double threshold,
+    List<Long> cycle) {
+
+  /**
+   * An order or a publisher's result as it was logged.
+   *
+   * @param stampNs empty for a result, and in a recording, because stamps are not public
+   */
+  public record SequencedRecord(
+      long sequence,
+      long batchNumber,
+      long modelVersion,
+      int gatewayId,
+      boolean isResult,
+      OptionalLong stampNs,
+      long correctedTimeNs,
+      int declaredBoundNs,
+      GatewayModel entry) {
+    /** Returns the time by which the order was sorted. */
+    public long getKeyNs() {
+      return correctedTimeNs + entry.getPenaltyNs();
+    }
+  }
+
+  /** The rule that decided a pair. */
+  public enum Rule {
+    RESULT("results take no part in fair ordering; each follows the orders of its batch"),
+    GATEWAY_SEQUENCE("one gateway's orders keep the sequence in which it submitted them"),
+    DISJOINT_BOUNDS("the declared bounds do not overlap, so this is the true order"),
+    PENALTY("the second order has the earlier corrected time, but its gateway has a race penalty"),
+    LIKELIER_ORDER("the first order has the earlier key and is the likelier first"),
+    NEIGHBOUR_PASS("the first order is the likelier first, so the neighbour pass moved it ahead"),
+    TIE_HASH("the keys are equal, and the hash under the batch's published seed decided"),
+    BOUNDARY("the orders are in different batches, between which the key alone decides"),
+    CYCLE("the pair lies on a precedence cycle, which no total order can respect in full");
+
+    private final String description;
+
+    Rule(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
+  }
+}

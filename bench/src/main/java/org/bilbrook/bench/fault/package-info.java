@@ -1,2 +1,0 @@
-/** Chooses the victims of a scenario's faults, and applies the faults to nodes and clients. */
-package org.bilbrook.bench.fault;

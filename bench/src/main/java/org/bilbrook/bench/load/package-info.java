@@ -1,2 +1,0 @@
-/** Drives simulated gateways and participants through the public client library. */
-package org.bilbrook.bench.load;

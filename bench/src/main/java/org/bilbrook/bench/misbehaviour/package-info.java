@@ -1,2 +1,0 @@
-/** Clients that break the gateway protocol or its limits, against the benchmark's own cluster. */
-package org.bilbrook.bench.misbehaviour;

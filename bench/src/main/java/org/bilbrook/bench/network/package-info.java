@@ -1,2 +1,0 @@
-/** Injects path delays and network faults between a client or node and its real network. */
-package org.bilbrook.bench.network;

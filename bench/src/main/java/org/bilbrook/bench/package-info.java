@@ -1,2 +1,0 @@
-/** Scenarios, load generation, fault injection and the promise checker. */
-package org.bilbrook.bench;

@@ -1,2 +1,0 @@
-/** Runs a scenario from start to report: topology, cluster, load, faults, progress and clean-up. */
-package org.bilbrook.bench.run;

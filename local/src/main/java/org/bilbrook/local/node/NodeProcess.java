@@ -1,0 +1,103 @@
+package org.bilbrook.local.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.ConfigException;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as this whole process: it ends by a signal or by the failure of any thread. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int FAILURE_EXIT_STATUS = 1;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration READINESS_LOG_INTERVAL = Duration.ofSeconds(5);
+
+  private NodeProcess() {}
+
+  /**
+   * Starts the node, and never returns normally. If it throws, the caller must exit the process.
+   *
+   * @param networkDecorator applied to every network that the node creates
+   */
+  public static void runNode(
+      ClusterConfig cluster,
+      NodeConfig node,
+      boolean isCreatingCluster,
+      UnaryOperator<Network> networkDecorator)
+      throws IOException {
+    if (isCreatingCluster && node.role() != NodeRole.REPLICA) {
+      throw new ConfigException("--create-cluster applies only to a replica, not " + node.name());
+    }
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, cause) -> haltProcess(node, thread.getName(), cause));
+    var runtime =
+        new NodeRuntime(
+            cluster,
+            node,
+            isCreatingCluster,
+            () -> networkDecorator.apply(new NioNetwork()),
+            (component, cause) -> haltProcess(node, component, cause));
+    runtime.pinThreads();
+    NodeServices.startServices(runtime);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
+    LOG.info(
+        "{} started as {} of cluster {} on {} ports {}-{}",
+        node.name(),
+        node.role(),
+        cluster.getName(),
+        node.bindHost(),
+        node.ports().basePort(),
+        node.ports().basePort() + node.getPortCount() - 1);
+    logReadiness(runtime);
+  }
+
+  /** Logs each change of readiness, and periodically what a node that is not ready waits for. */
+  private static void logReadiness(NodeRuntime runtime) {
+    String name = runtime.getNode().name();
+    boolean wasReady = false;
+    long lastLogTimeNs = System.nanoTime();
+    while (true) {
+      LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
+      List<String> conditions = runtime.findUnmetConditions();
+      boolean isReminderDue = System.nanoTime() - lastLogTimeNs > READINESS_LOG_INTERVAL.toNanos();
+      if (conditions.isEmpty() && !wasReady) {
+        LOG.info("{} is ready", name);
+      } else if (!conditions.isEmpty() && (wasReady || isReminderDue)) {
+        LOG.warn("{} is not ready; waiting until: {}", name, String.join("; ", conditions));
+        lastLogTimeNs = System.nanoTime();
+      }
+      wasReady = conditions.isEmpty();
+    }
+  }
+
+  /** Drains and closes the services, but does not let a hung disk keep the process alive. */
+  private static void stopNode(NodeRuntime runtime) {
+    try {
+      runtime.drainServices();
+      boolean isClosed = Thread.ofPlatform().daemon().start(runtime::close).join(SHUTDOWN_TIMEOUT);
+      LOG.info("{} stopped{}", runtime.getNode().name(), isClosed ? "" : " after a timeout");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Skips shutdown hooks: after a failure the state is not trusted, and recovery is crash-safe. */
+  private static void haltProcess(NodeConfig node, String component, Throwable cause) {
+    try {
+      LOG.error("{} exits because {} failed: {}", node.name(), component, cause.toString(), cause);
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_STATUS);
+    }
+  }
+}

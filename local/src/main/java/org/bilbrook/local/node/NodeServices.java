@@ -1,0 +1,45 @@
+package org.bilbrook.local.node;
+
+import java.io.IOException;
+import org.bilbrook.server.ingress.IngressService;
+import org.bilbrook.server.node.ControlService;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.node.TimeService;
+import org.bilbrook.server.node.admin.CertificateStore;
+import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.relay.RelayService;
+import org.bilbrook.server.replica.ReplicaService;
+
+/** Starts the services of a node's role. */
+final class NodeServices {
+  private NodeServices() {}
+
+  static void startServices(NodeRuntime runtime) throws IOException {
+    runtime.setMarketClock(TimeService.start(runtime));
+    ConfigurationStore store = null;
+    switch (runtime.getNode().role()) {
+      case REPLICA -> store = ReplicaService.start(runtime);
+      case INGRESS -> startIngress(runtime);
+      case RELAY -> startRelay(runtime);
+    }
+    ControlService.start(runtime, store);
+  }
+
+  private static void startIngress(NodeRuntime runtime) {
+    IngressService.start(runtime);
+    startWarmUp(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
+  }
+
+  private static void startRelay(NodeRuntime runtime) {
+    RelayService.start(runtime);
+    var certificates = new CertificateStore(runtime.getCluster());
+    startWarmUp(() -> RelayWarmUp.runWarmUp(runtime.getTlsMaterial(), certificates));
+  }
+
+  private static void startWarmUp(Runnable warmUp) {
+    if (NodeContext.isWarmUpEnabled()) {
+      Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package org.bilbrook.local;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.bilbrook.local.node.NodeMain;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JavaCommandTest {
+  private static final Path OPTION_FILE =
+      Path.of("../server/src/main/resources/jvm/common.options");
+
+  @TempDir Path directory;
+
+  /** Several load processes can start their nodes from one cluster directory. */
+  @Test
+  void optionFileStaysCompleteDuringConcurrentStarts() throws Exception {
+    Callable<String> start =
+        () -> {
+          String argument = JavaCommand.createNodeCommand(directory, NodeMain.class).get(1);
+          return Files.readString(Path.of(argument.substring("@".length())));
+        };
+
+    try (var executor = Executors.newFixedThreadPool(4)) {
+      for (Future<String> options : executor.invokeAll(Collections.nCopies(200, start))) {
+        assertEquals(Files.readString(OPTION_FILE), options.get());
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.bilbrook.log;
+
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.bilbrook.transport.Security;
+
+/**
+ * The fixed set of replicas, and how this one reaches the others.
+ *
+ * @param localName this replica's name, which its certificate must carry
+ * @param members all replicas, this one included; sorted by name on construction
+ * @param serverSecurity for both listeners; must authenticate the peer
+ * @param clientSecurity gives the security for a connection to the named replica
+ */
+public record LogMembership(
+    String localName,
+    List<Member> members,
+    Security serverSecurity,
+    Function<String, Security> clientSecurity) {
+
+  /**
+   * One replica.
+   *
+   * @param logAddress where it listens for consensus messages
+   * @param historyAddress where it serves segments for backfill and repair
+   */
+  public record Member(
+      String name, InetSocketAddress logAddress, InetSocketAddress historyAddress) {}
+
+  public LogMembership {
+    members = members.stream().sorted(Comparator.comparing(Member::name)).toList();
+    List<String> names = members.stream().map(Member::name).toList();
+    if (!names.contains(localName) || names.stream().distinct().count() != names.size()) {
+      throw new IllegalArgumentException(
+          "replica names " + names + " must be distinct and include '" + localName + "'");
+    }
+  }
+
+  /** Returns this replica. */
+  public Member getLocalMember() {
+    return members.stream().filter(m -> m.name().equals(localName)).findFirst().orElseThrow();
+  }
+
+  /** Returns the other replicas. */
+  public List<Member> getPeers() {
+    return members.stream().filter(m -> !m.name().equals(localName)).toList();
+  }
+
+  /** Returns the size of a majority. */
+  public int getQuorumSize() {
+    return members.size() / 2 + 1;
+  }
+}

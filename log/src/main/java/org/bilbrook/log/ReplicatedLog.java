@@ -1,0 +1,44 @@
+package org.bilbrook.log;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * One replica's view of the replicated log.
+ *
+ * <p>{@link #append} and {@link #poll} belong to one thread, the sequencer's. The other methods may
+ * be called from any thread. No method blocks.
+ */
+public interface ReplicatedLog {
+  /**
+   * Proposes an entry by copying it. The entries accepted in one leadership commit as a gap-free
+   * prefix: if one never commits, no later one does.
+   *
+   * @param term the term passed to {@link LogListener#onLeadershipGained}
+   * @param length entry length in bytes, from 1 to {@code Limits.MAX_ENTRY_LENGTH}
+   * @return false if the entry was not accepted, because too much is uncommitted (retry the same
+   *     entry later) or because the leadership has ended ({@link LogListener#onLeadershipLost}
+   *     follows)
+   */
+  boolean append(long term, DirectBuffer buffer, int offset, int length);
+
+  /** Delivers a bounded number of pending events, in order, and returns how many. */
+  int poll(LogListener listener);
+
+  /**
+   * Returns whether free disk space is below the reserve on so many replicas that no majority has
+   * room, or on this one. The sequencer then logs a halt, for which the reserve leaves room.
+   */
+  boolean isSpaceExhausted();
+
+  /**
+   * Records that another node (an ingress or a relay) has seen {@code index} committed. After a
+   * restart of all replicas, automatic recovery is refused if no replica holds that index.
+   */
+  void reportObservedCommit(long index);
+
+  /** Returns the state of this replica, at most a few tens of milliseconds old. */
+  LogStatus getStatus();
+
+  /** Opens a reader of this replica's committed entries. The caller closes it. */
+  LogReader openReader();
+}

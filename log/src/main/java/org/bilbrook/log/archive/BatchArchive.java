@@ -1,0 +1,121 @@
+package org.bilbrook.log.archive;
+
+import java.util.function.ToLongFunction;
+import org.agrona.DirectBuffer;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.protocol.EntryView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds committed batches in the log by batch number or sequence number. Committed is not yet
+ * released: a caller that serves firms must apply the released watermark.
+ *
+ * <p>An instance belongs to one thread, and its calls may block on disk I/O. A returned view always
+ * has a batch and is valid until the next call.
+ */
+public final class BatchArchive implements AutoCloseable {
+  /** A power of two, well above the batches that all readers take between two turns of one. */
+  private static final int HINT_COUNT = 1 << 14;
+
+  private final LogReader reader;
+  private final EntryView entry = new EntryView();
+
+  /**
+   * For the successor of each batch that was read recently, the index from which it is the first
+   * batch. A search costs about 20 disk reads, and readers at different positions take turns.
+   */
+  private final long[] hintBatchNumbers = new long[HINT_COUNT];
+
+  private final long[] hintIndexes = new long[HINT_COUNT];
+
+  /** Takes ownership of {@code reader}. */
+  public BatchArchive(LogReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the oldest retained batch, or null if there is none. */
+  public @Nullable EntryView readFirstBatch() {
+    return readBatchFrom(reader.getFirstIndex());
+  }
+
+  /** Returns the newest committed batch, or null if none is retained. */
+  public @Nullable EntryView readLastBatch() {
+    // A search for an unreachable number ends on the last entry, which has the next batch number.
+    long lastEntryIndex = findIndex(EntryView::getNextBatchNumber, Long.MAX_VALUE) - 1;
+    return readEntry(lastEntryIndex) ? readBatch(entry.getNextBatchNumber() - 1) : null;
+  }
+
+  /**
+   * Returns the batch with {@code batchNumber}, or null if it is not committed or not retained.
+   * Reading consecutive batches needs no search, also if several such series are interleaved.
+   */
+  public @Nullable EntryView readBatch(long batchNumber) {
+    int slot = getHintSlot(batchNumber);
+    long index =
+        hintBatchNumbers[slot] == batchNumber
+            ? hintIndexes[slot]
+            : findIndex(EntryView::getNextBatchNumber, batchNumber);
+    EntryView found = readBatchFrom(index);
+    return found != null && found.getBatchNumber() == batchNumber ? found : null;
+  }
+
+  /** Returns the batch that holds {@code sequence}, or null if none is committed and retained. */
+  public @Nullable EntryView readBatchWithSequence(long sequence) {
+    EntryView found = readBatchFrom(findIndex(EntryView::getNextSequence, sequence));
+    // The log can grow during the search, so the batch after its former end may precede sequence.
+    return found != null
+            && found.getFirstSequence() <= sequence
+            && sequence < found.getNextSequence()
+        ? found
+        : null;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  /**
+   * Returns the index that follows the last entry whose {@code nextNumber} is at most {@code
+   * number}. That function never decreases along the log.
+   */
+  private long findIndex(ToLongFunction<EntryView> nextNumber, long number) {
+    long low = reader.getFirstIndex();
+    long high = reader.getLastIndex() + 1;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (readEntry(middle) && nextNumber.applyAsLong(entry) <= number) {
+        low = reader.getEntryIndex() + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private @Nullable EntryView readBatchFrom(long firstIndex) {
+    for (long index = firstIndex; readEntry(index); index = reader.getEntryIndex() + 1) {
+      if (entry.hasBatch()) {
+        long nextBatchNumber = entry.getBatchNumber() + 1;
+        int slot = getHintSlot(nextBatchNumber);
+        hintBatchNumbers[slot] = nextBatchNumber;
+        hintIndexes[slot] = reader.getEntryIndex() + 1;
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static int getHintSlot(long batchNumber) {
+    return (int) (batchNumber & (HINT_COUNT - 1));
+  }
+
+  private boolean readEntry(long index) {
+    if (!reader.readEntry(index)) {
+      return false;
+    }
+    DirectBuffer buffer = reader.getEntry();
+    entry.wrap(buffer, 0, buffer.capacity());
+    return true;
+  }
+}

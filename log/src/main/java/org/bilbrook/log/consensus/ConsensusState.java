@@ -1,0 +1,64 @@
+package org.bilbrook.log.consensus;
+
+import java.util.function.LongConsumer;
+import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.log.storage.Metadata;
+
+/** The current term and the vote in it. */
+final class ConsensusState {
+  private final LogWriter writer;
+  private final Runnable writerWakeup;
+  private final LongConsumer termListener;
+  private long term;
+  private boolean isIntact;
+  private boolean isVoteSpent = true;
+
+  /** Creates the state; {@code termListener} ends every role of an earlier term. */
+  ConsensusState(LogWriter writer, Runnable writerWakeup, LongConsumer termListener) {
+    this.writer = writer;
+    this.writerWakeup = writerWakeup;
+    this.termListener = termListener;
+    term = writer.getDurableMetadata().term();
+    isIntact = writer.getDurableMetadata().isIntact();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns whether the term is on disk, as it must be before a vote in it counts. */
+  boolean isTermDurable() {
+    return writer.getDurableMetadata().term() == term;
+  }
+
+  /** Adopts {@code otherTerm} if it is higher. */
+  void observeTerm(long otherTerm) {
+    if (otherTerm > term) {
+      term = otherTerm;
+      isVoteSpent = false;
+      storeMetadata();
+      termListener.accept(term);
+    }
+  }
+
+  /** Spends the vote of the current term, and returns whether it was still available. */
+  boolean spendVote() {
+    boolean wasAvailable = !isVoteSpent;
+    isVoteSpent = true;
+    return wasAvailable;
+  }
+
+  boolean isIntact() {
+    return isIntact;
+  }
+
+  void markIntact() {
+    isIntact = true;
+    storeMetadata();
+  }
+
+  private void storeMetadata() {
+    writer.requestMetadata(new Metadata(term, isIntact));
+    writerWakeup.run();
+  }
+}

@@ -1,0 +1,198 @@
+package org.bilbrook.log.consensus;
+
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.bilbrook.log.storage.LogDelivery;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.RecordView;
+import org.bilbrook.log.storage.Snapshot;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.log.AppendDecoder;
+import org.bilbrook.protocol.sbe.log.ProbeDecoder;
+import org.bilbrook.protocol.sbe.log.ProbeResult;
+import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a leader. A probe makes the local log a prefix of the leader's, once for each connection
+ * and term. After that the connection is an ordered stream of records, and what is durable here is
+ * confirmed.
+ */
+final class Follower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
+
+  private final ConsensusContext context;
+  private final LogTail tail;
+  private final ConsensusState state;
+  private final ConsensusClock clock;
+  private final LogDelivery delivery;
+
+  private @Nullable Peer leader;
+  private @Nullable Connection connection;
+  private boolean isMatched;
+  private long lastMessageNs;
+  private long lastReplyNs;
+  private long confirmedPosition;
+  private long announcedLimit;
+
+  Follower(ConsensusContext context, LogDelivery delivery) {
+    this.context = context;
+    this.delivery = delivery;
+    tail = context.tail();
+    state = context.state();
+    clock = context.clock();
+  }
+
+  /** Returns the leader if it is connected and was heard within the election timeout. */
+  @Nullable Peer getLiveLeader() {
+    return clock.getNowNs() - lastMessageNs < clock.getElectionTimeoutNs() ? leader : null;
+  }
+
+  void forgetLeader() {
+    leader = null;
+    connection = null;
+    isMatched = false;
+  }
+
+  int doWork() {
+    if (connection == null || !isMatched) {
+      return 0;
+    }
+    long nowNs = clock.getNowNs();
+    long durablePosition = tail.getDurablePosition();
+    if (durablePosition == confirmedPosition
+        && tail.getLimit() == announcedLimit
+        && nowNs - lastReplyNs < clock.getHeartbeatIntervalNs()) {
+      return 0;
+    }
+    confirmedPosition = durablePosition;
+    announcedLimit = tail.getLimit();
+    lastReplyNs = nowNs;
+    context
+        .messages()
+        .sendAppendReply(connection, state.getTerm(), confirmedPosition, announcedLimit);
+    return 1;
+  }
+
+  void onDisconnected(Connection closed, String reason) {
+    if (closed.equals(connection)) {
+      LOGGER.info("The leader's connection closed in term {}: {}", state.getTerm(), reason);
+      forgetLeader();
+    }
+  }
+
+  void onProbe(Peer peer, Connection source, ProbeDecoder probe, List<LogVersion> termEnds) {
+    long term = probe.term();
+    if (context.gate().getState() == RecoveryGate.State.CLOSED) {
+      if (probe.admissionPosition() == 0 || probe.admittedIncarnation() != context.incarnation()) {
+        sendProbeReply(source, term, ProbeResult.GATED);
+        return;
+      }
+      context.gate().admitReplica(new LogVersion(term, probe.admissionPosition()));
+    }
+    if (rejectStaleTerm(source, term)) {
+      return;
+    }
+    state.observeTerm(term);
+    state.spendVote();
+    if (tail.getCommitPosition() > 0 && tail.getLogId() != probe.logId()) {
+      throw createDivergenceError(peer);
+    }
+    LOGGER.info("Following {} in term {} from {}", peer.name, term, tail.getVersion());
+    leader = peer;
+    connection = source;
+    lastMessageNs = clock.getNowNs();
+    announcedLimit = 0;
+    // Records of this term came from this leader, and may be newer than the probe.
+    long boundary =
+        tail.getVersion().lastTerm() == term
+            ? tail.getEndPosition()
+            : tail.findCommonBoundary(termEnds);
+    isMatched = boundary >= probe.firstBoundary();
+    if (isMatched) {
+      if (boundary < tail.getCommitPosition()) {
+        throw createDivergenceError(peer);
+      }
+      tail.truncate(boundary);
+    }
+    sendProbeReply(source, term, isMatched ? ProbeResult.MATCHED : ProbeResult.NEEDS_SNAPSHOT);
+  }
+
+  void onInstallSnapshot(Connection source, long term, byte[] content) {
+    if (!acceptMessage(source, term) || leader == null) {
+      return;
+    }
+    Snapshot snapshot = Snapshot.decode(content);
+    if (snapshot == null) {
+      throw new FormatException("the leader's snapshot fails its checksum");
+    }
+    if (snapshot.getEndPosition() <= tail.getCommitPosition()) {
+      throw createDivergenceError(leader);
+    }
+    LOGGER.info("Installing the snapshot at segment {}", snapshot.getSegmentNumber());
+    delivery.installSnapshot(snapshot);
+    isMatched = true;
+    context.writerWakeup().run();
+  }
+
+  void onAppend(Connection source, AppendDecoder append, DirectBuffer buffer, int endOffset) {
+    if (!acceptMessage(source, append.term())) {
+      return;
+    }
+    if (!isMatched) {
+      throw new FormatException("an append arrived before the snapshot");
+    }
+    for (int offset = append.limit(); offset < endOffset; ) {
+      int remaining = endOffset - offset;
+      if (remaining < RecordView.HEADER_LENGTH
+          || RecordView.peekLength(buffer, offset) > remaining) {
+        throw new FormatException("an append ends inside a record");
+      }
+      tail.appendReplicated(buffer, offset);
+      offset += RecordView.peekLength(buffer, offset);
+    }
+    if (append.limit() < endOffset) {
+      context.writerWakeup().run();
+    }
+    tail.advanceCommit(Math.min(append.commitPosition(), tail.getEndPosition()));
+  }
+
+  private boolean acceptMessage(Connection source, long term) {
+    if (rejectStaleTerm(source, term)) {
+      return false;
+    }
+    if (!source.equals(connection) || term != state.getTerm()) {
+      source.close("replication continued without a probe");
+      return false;
+    }
+    clock.recordGap(clock.getNowNs() - lastMessageNs);
+    lastMessageNs = clock.getNowNs();
+    return true;
+  }
+
+  private boolean rejectStaleTerm(Connection source, long term) {
+    if (term >= state.getTerm()) {
+      return false;
+    }
+    context.messages().sendAppendReply(source, state.getTerm(), 0, 0);
+    return true;
+  }
+
+  private void sendProbeReply(Connection source, long term, ProbeResult result) {
+    context
+        .messages()
+        .sendProbeReply(source, term, result, context.incarnation(), tail.getEndPosition());
+  }
+
+  private IllegalStateException createDivergenceError(Peer peer) {
+    return new IllegalStateException(
+        "the log here, committed to position "
+            + tail.getCommitPosition()
+            + ", is not a prefix of the log of leader "
+            + peer.name
+            + ". It is from another cluster or from before a forced recovery; move it aside");
+  }
+}

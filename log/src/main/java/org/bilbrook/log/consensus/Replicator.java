@@ -1,0 +1,178 @@
+package org.bilbrook.log.consensus;
+
+import java.util.concurrent.TimeUnit;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.RecordView;
+import org.bilbrook.log.storage.Snapshot;
+import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
+import org.bilbrook.protocol.sbe.log.ProbeResult;
+import org.bilbrook.transport.Connection;
+
+/** The leader's stream of records to one follower, for one term and connection. */
+final class Replicator {
+  /** Bounds how long a follower that catches up delays the others in one duty cycle. */
+  private static final int MAX_APPEND_LENGTH = 256 << 10;
+
+  /** A commit waits this long for an append to carry it before it is sent by itself. */
+  private static final long COMMIT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private enum Phase {
+    IDLE,
+    PROBING,
+    /** The follower's gate is closed, and a marker must be appended for it. */
+    GATED,
+    /** That marker is not committed yet. */
+    ADMITTING,
+    STREAMING
+  }
+
+  private final ConsensusContext context;
+  private final LogTail tail;
+  private final Peer peer;
+  private final RecordView view;
+
+  private Phase phase = Phase.IDLE;
+  private long incarnation;
+  private long admissionPosition;
+  private long sentPosition;
+  private long sentCommitPosition;
+  private long limit;
+  private long matchPosition;
+  private long lastSendNs;
+  private long lastReplyNs;
+
+  Replicator(ConsensusContext context, Peer peer) {
+    this.context = context;
+    this.peer = peer;
+    tail = context.tail();
+    view = tail.createView();
+  }
+
+  Peer getPeer() {
+    return peer;
+  }
+
+  /** Returns the boundary up to which the follower's disk equals the leader's log. */
+  long getMatchPosition() {
+    return matchPosition;
+  }
+
+  long getLastReplyNs() {
+    return lastReplyNs;
+  }
+
+  boolean isStreaming() {
+    return phase == Phase.STREAMING;
+  }
+
+  void startTerm() {
+    resetStream();
+    lastReplyNs = context.clock().getNowNs();
+  }
+
+  /** Forgets the follower's confirmations, because its next connection may have an older disk. */
+  void resetStream() {
+    phase = Phase.IDLE;
+    matchPosition = 0;
+    limit = 0;
+    admissionPosition = 0;
+  }
+
+  int doWork() {
+    Connection connection = peer.outbound;
+    if (connection == null) {
+      return 0;
+    }
+    return switch (phase) {
+      case IDLE -> sendProbe(connection);
+      case PROBING -> 0;
+      case GATED -> appendAdmissionMarker();
+      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(connection) : 0;
+      case STREAMING -> connection.getQueuedBytes() < MAX_APPEND_LENGTH ? sendNext(connection) : 0;
+    };
+  }
+
+  void onProbeReply(ProbeReplyDecoder reply) {
+    if (phase != Phase.PROBING) {
+      return;
+    }
+    if (reply.result() == ProbeResult.GATED) {
+      incarnation = reply.incarnation();
+      phase = Phase.GATED;
+    } else {
+      sentPosition = reply.result() == ProbeResult.MATCHED ? reply.endPosition() : -1;
+      sentCommitPosition = -1;
+      lastReplyNs = context.clock().getNowNs();
+      phase = Phase.STREAMING;
+    }
+  }
+
+  void onAppendReply(long durablePosition, long followerLimit) {
+    if (phase == Phase.STREAMING) {
+      matchPosition = Math.max(matchPosition, durablePosition);
+      limit = Math.max(limit, followerLimit);
+      lastReplyNs = context.clock().getNowNs();
+    }
+  }
+
+  private int sendProbe(Connection connection) {
+    long term = context.state().getTerm();
+    context.messages().sendProbe(connection, term, tail, incarnation, admissionPosition);
+    phase = Phase.PROBING;
+    return 1;
+  }
+
+  /** The marker follows the news of the incarnation, so only other replicas can commit it. */
+  private int appendAdmissionMarker() {
+    if (!tail.appendMarker(false)) {
+      return 0;
+    }
+    admissionPosition = tail.getEndPosition();
+    phase = Phase.ADMITTING;
+    context.writerWakeup().run();
+    return 1;
+  }
+
+  private int sendNext(Connection connection) {
+    long term = context.state().getTerm();
+    long nowNs = context.clock().getNowNs();
+    if (sentPosition < tail.getFirstBoundary()) {
+      Snapshot snapshot = tail.getSnapshot();
+      context.messages().sendInstallSnapshot(connection, term, snapshot.encode());
+      sentPosition = snapshot.getEndPosition();
+      limit = (snapshot.getSegmentNumber() + LogTail.SEGMENT_COUNT) * tail.getSegmentLength();
+      lastSendNs = nowNs;
+      return 1;
+    }
+    int offset = 0;
+    int length = 0;
+    long endPosition = tail.getEndPosition();
+    while (sentPosition < endPosition) {
+      tail.moveToRecordAfter(sentPosition, view);
+      if (length == 0) {
+        offset = view.getOffset();
+      }
+      if (view.getEndPosition() > limit
+          || view.getOffset() != offset + length
+          || (length > 0 && length + view.getLength() > MAX_APPEND_LENGTH)) {
+        break;
+      }
+      length += view.getLength();
+      sentPosition = view.getEndPosition();
+    }
+    long commitPosition = tail.getCommitPosition();
+    long maxIdleNs =
+        commitPosition > sentCommitPosition
+            ? COMMIT_DELAY_NS
+            : context.clock().getHeartbeatIntervalNs();
+    if (length == 0 && nowNs - lastSendNs < maxIdleNs) {
+      return 0;
+    }
+    context
+        .messages()
+        .sendAppend(connection, term, commitPosition, view.getBuffer(), offset, length);
+    sentCommitPosition = commitPosition;
+    lastSendNs = nowNs;
+    return 1;
+  }
+}

@@ -1,0 +1,216 @@
+package org.bilbrook.log.history;
+
+import java.util.NavigableSet;
+import java.util.OptionalInt;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.SegmentBuffer;
+import org.bilbrook.log.storage.SegmentReader;
+import org.bilbrook.log.storage.Snapshot;
+import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which segments this replica holds, lacks or has found damaged. The public methods are
+ * thread-safe; the others belong to the history thread.
+ */
+public final class History implements SegmentReader.Range {
+  private static final Logger LOGGER = LoggerFactory.getLogger(History.class);
+
+  private final Disk disk;
+  private final LogTail tail;
+  private final NavigableSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
+
+  /** The segments that were on disk below the first complete one when the directory was listed. */
+  private final NavigableSet<Long> olderNumbers = new TreeSet<>();
+
+  /** The tail's base when the directory was listed; an installed snapshot changes the base. */
+  private volatile long listedBaseNumber = -1;
+
+  private volatile long firstCompleteNumber;
+  private volatile long firstRetainedNumber;
+  private @Nullable SegmentBuffer buffer;
+
+  public History(Disk disk, LogTail tail) {
+    this.disk = disk;
+    this.tail = tail;
+    firstRetainedNumber = LogFiles.loadFirstRetainedNumber(disk);
+  }
+
+  @Override
+  public long getLogId() {
+    return tail.getLogId();
+  }
+
+  @Override
+  public long getFirstPosition() {
+    return getFirstCompleteNumber() * tail.getSegmentLength();
+  }
+
+  @Override
+  public long getLastPosition() {
+    return tail.getLastReadablePosition();
+  }
+
+  @Override
+  public void reportDamage(long segmentNumber) {
+    if (segmentNumber >= getFirstCompleteNumber() && damagedNumbers.add(segmentNumber)) {
+      LOGGER.error(
+          "{} in {} is damaged, and will be fetched from another replica",
+          LogFiles.getSegmentName(segmentNumber),
+          disk);
+    }
+  }
+
+  /** Returns the highest segment that awaits repair, or -1. */
+  public long getDamagedSegmentNumber() {
+    Long number = damagedNumbers.floor(Long.MAX_VALUE);
+    return number == null ? -1 : number;
+  }
+
+  /** Returns whether every retained segment is present and none is known to be damaged. */
+  public boolean isComplete() {
+    return damagedNumbers.isEmpty() && getFirstCompleteNumber() <= firstRetainedNumber;
+  }
+
+  /** Returns what is missing; empty if the history is complete. */
+  public String describeDefect() {
+    long damagedNumber = getDamagedSegmentNumber();
+    if (damagedNumber >= 0) {
+      return "repairing " + LogFiles.getSegmentName(damagedNumber);
+    }
+    long firstNumber = getFirstCompleteNumber();
+    return firstNumber <= firstRetainedNumber
+        ? ""
+        : "backfilling history from " + LogFiles.getSegmentName(firstNumber - 1) + " downwards";
+  }
+
+  /** Lists the directory after a start or an installed snapshot; false until that is durable. */
+  boolean refreshListing() {
+    long baseNumber = tail.getBaseSegmentNumber();
+    if (baseNumber == listedBaseNumber) {
+      return true;
+    }
+    if (tail.getDurablePosition() < tail.getFirstBoundary()) {
+      return false;
+    }
+    olderNumbers.clear();
+    long firstNumber =
+        Math.max(
+            LogFiles.findRunStart(disk, baseNumber), Math.min(firstRetainedNumber, baseNumber));
+    LogFiles.visitSegmentNumbers(disk, firstNumber, olderNumbers::add);
+    // A crash may have come between raising the first retained number and deleting the file.
+    NavigableSet<Long> expiredNumbers = olderNumbers.headSet(firstRetainedNumber, false);
+    expiredNumbers.forEach(number -> disk.deleteFile(LogFiles.getSegmentName(number)));
+    expiredNumbers.clear();
+    firstCompleteNumber = firstNumber;
+    listedBaseNumber = baseNumber;
+    return true;
+  }
+
+  /** Returns the first segment from which none is missing. */
+  long getFirstCompleteNumber() {
+    long baseNumber = tail.getBaseSegmentNumber();
+    return baseNumber == listedBaseNumber ? firstCompleteNumber : baseNumber;
+  }
+
+  long getFirstRetainedNumber() {
+    return firstRetainedNumber;
+  }
+
+  /** Returns the first segment that is not complete and covered by a durable snapshot. */
+  long getEndNumber() {
+    return tail.getSnapshot().getSegmentNumber();
+  }
+
+  /** Returns whether the file of this segment, if present, holds only committed records. */
+  boolean isServable(long segmentNumber) {
+    return segmentNumber < getEndNumber()
+        && tail.getBaseSegmentNumber() == listedBaseNumber
+        && !damagedNumbers.contains(segmentNumber);
+  }
+
+  /**
+   * Returns the next segment to fetch, or -1. The newest comes first, because a segment is verified
+   * against its successor.
+   */
+  long selectSegmentToFetch() {
+    Long damagedNumber = damagedNumbers.lower(getEndNumber());
+    long missingNumber = firstCompleteNumber > firstRetainedNumber ? firstCompleteNumber - 1 : -1;
+    return damagedNumber == null ? missingNumber : Math.max(missingNumber, damagedNumber);
+  }
+
+  /** Returns the checksum that ends a segment; empty, with the damage reported, if unknown. */
+  OptionalInt findLastChecksum(long segmentNumber) {
+    Snapshot snapshot = tail.getSnapshot();
+    if (segmentNumber + 1 == snapshot.getSegmentNumber()) {
+      return OptionalInt.of(snapshot.getLastRecord().checksum());
+    }
+    OptionalInt checksum = getBuffer().readPreviousChecksum(disk, segmentNumber + 1);
+    if (checksum.isEmpty()) {
+      reportDamage(segmentNumber + 1);
+    }
+    return checksum;
+  }
+
+  /**
+   * Sets aside an older local segment unless it leads to the fetched one in the buffer. A replica
+   * that missed a forced recovery may hold segments that are valid but no longer part of the log.
+   */
+  void checkPredecessor(long fetchedNumber) {
+    long number = fetchedNumber - 1;
+    if (!olderNumbers.contains(number)) {
+      return;
+    }
+    int lastChecksum = getBuffer().getPreviousChecksum();
+    if (!getBuffer().readSegment(disk, number, 0, tail.getSegmentLength())
+        || !getBuffer().verifySegment(number, lastChecksum)) {
+      String name = LogFiles.getSegmentName(number);
+      LOGGER.error("{} in {} is not part of the log, and is renamed", name, disk);
+      disk.renameFile(name, name + ".rejected");
+      olderNumbers.remove(number);
+    }
+  }
+
+  /** Records that a verified copy of the segment is now on disk. */
+  void addSegment(long segmentNumber) {
+    damagedNumbers.remove(segmentNumber);
+    if (segmentNumber == firstCompleteNumber - 1) {
+      extendCompleteRange(segmentNumber);
+    }
+  }
+
+  /** Durably gives up all segments below {@code segmentNumber}; the caller removes the files. */
+  void raiseFirstRetainedNumber(long segmentNumber) {
+    LogFiles.storeFirstRetainedNumber(disk, segmentNumber);
+    firstRetainedNumber = segmentNumber;
+    firstCompleteNumber = Math.max(firstCompleteNumber, segmentNumber);
+    damagedNumbers.headSet(segmentNumber).clear();
+    olderNumbers.headSet(segmentNumber).clear();
+  }
+
+  /** Returns the lowest segment on disk. */
+  long getOldestNumber() {
+    return olderNumbers.isEmpty() ? firstCompleteNumber : olderNumbers.first();
+  }
+
+  /** Returns the buffer that one task at a time uses; allocated when first needed. */
+  SegmentBuffer getBuffer() {
+    if (buffer == null) {
+      buffer = new SegmentBuffer(tail.getSegmentLength());
+    }
+    return buffer;
+  }
+
+  private void extendCompleteRange(long segmentNumber) {
+    long number = segmentNumber;
+    while (olderNumbers.remove(number - 1)) {
+      number--;
+    }
+    firstCompleteNumber = number;
+  }
+}

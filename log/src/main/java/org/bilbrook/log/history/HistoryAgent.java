@@ -1,0 +1,175 @@
+package org.bilbrook.log.history;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.log.LogMembership;
+import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.history.HistoryTask.Progress;
+import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The history thread. It serves segments to peers and runs one task at a time: retention first,
+ * then repair and backfill, then scrubbing. It blocks on the disk, and paces everything except
+ * retention, which must keep up with the log.
+ */
+public final class HistoryAgent implements Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryAgent.class);
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long FETCH_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long ERROR_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SCRUB_INTERVAL_NS = TimeUnit.DAYS.toNanos(1);
+
+  private final HistoryContext context;
+  private final History history;
+  private final Retention retention;
+  private final List<HistoryLink> links = new ArrayList<>();
+  private final long chunkIntervalNs;
+
+  private @Nullable HistoryTask task;
+  private boolean isRetentionTask;
+  private long nextStepNs;
+  private long nextFetchNs;
+  private long nextRetentionNs;
+  private long nextScrubNs;
+  private volatile boolean isScrubRequested;
+
+  /** The next segment of the current scrub, which runs downwards; -1 between scrubs. */
+  private volatile long scrubNumber = -1;
+
+  /** Starts to listen on {@code network}, whose thread must then call {@link #doWork}. */
+  public HistoryAgent(
+      Network network,
+      LogMembership membership,
+      LogSettings settings,
+      Disk disk,
+      int segmentLength,
+      History history,
+      Retention retention) {
+    this.history = history;
+    this.retention = retention;
+    context = new HistoryContext(disk, history, segmentLength, network.getClock());
+    chunkIntervalNs =
+        TimeUnit.SECONDS.toNanos(context.getChunkLength()) / settings.backfillRateBytes();
+    for (LogMembership.Member peer : membership.getPeers()) {
+      links.add(new HistoryLink(network, peer, membership.clientSecurity().apply(peer.name())));
+    }
+    new HistoryServer(disk, history, membership, segmentLength, context.getChunkLength())
+        .listen(network);
+    nextStepNs = network.getClock().nanoTime();
+    nextFetchNs = nextStepNs;
+    nextRetentionNs = nextStepNs;
+    nextScrubNs = nextStepNs + SCRUB_INTERVAL_NS;
+  }
+
+  /** Starts to verify every complete segment now instead of at the daily time. Thread-safe. */
+  public void requestScrub() {
+    isScrubRequested = true;
+  }
+
+  /** Thread-safe. */
+  public boolean isScrubbing() {
+    return isScrubRequested || scrubNumber >= 0;
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = context.clock().nanoTime();
+    if (nowNs - nextStepNs < 0) {
+      return 0;
+    }
+    try {
+      return runTask(nowNs);
+    } catch (UncheckedIOException e) {
+      // Trading does not depend on the history, so a full disk or export target only delays it.
+      LOGGER.error("History maintenance failed and will be retried: {}", e.getMessage());
+      onClose();
+      if (isRetentionTask) {
+        nextRetentionNs = nowNs + ERROR_RETRY_DELAY_NS;
+      } else {
+        nextFetchNs = nowNs + ERROR_RETRY_DELAY_NS;
+      }
+      nextStepNs = nowNs + CHECK_INTERVAL_NS;
+      return 0;
+    }
+  }
+
+  @Override
+  public String roleName() {
+    return "history";
+  }
+
+  @Override
+  public void onClose() {
+    HistoryTask closedTask = task;
+    task = null;
+    if (closedTask != null) {
+      closedTask.close();
+    }
+  }
+
+  private int runTask(long nowNs) {
+    if (task == null && history.refreshListing()) {
+      task = selectTask(nowNs);
+    }
+    if (task == null) {
+      nextStepNs = nowNs + CHECK_INTERVAL_NS;
+      return 0;
+    }
+    Progress progress = task.runStep(nowNs);
+    if (progress == Progress.ADVANCED && !isRetentionTask) {
+      nextStepNs = Math.max(nextStepNs, nowNs - chunkIntervalNs) + chunkIntervalNs;
+    } else if (progress == Progress.FAILED) {
+      nextFetchNs = nowNs + FETCH_RETRY_DELAY_NS;
+    }
+    if (progress == Progress.DONE || progress == Progress.FAILED) {
+      onClose();
+    }
+    return progress == Progress.WAITING ? 0 : 1;
+  }
+
+  private @Nullable HistoryTask selectTask(long nowNs) {
+    isRetentionTask = true;
+    HistoryTask retentionTask = nowNs - nextRetentionNs >= 0 ? retention.createTask(context) : null;
+    if (retentionTask != null) {
+      return retentionTask;
+    }
+    isRetentionTask = false;
+    long number = history.selectSegmentToFetch();
+    if (number < 0 || nowNs - nextFetchNs < 0) {
+      return createScrubTask(nowNs);
+    }
+    OptionalInt lastChecksum = history.findLastChecksum(number);
+    Collections.rotate(links, 1);
+    return lastChecksum.isEmpty()
+        ? null
+        : new FetchTask(context, links, number, lastChecksum.getAsInt());
+  }
+
+  private @Nullable HistoryTask createScrubTask(long nowNs) {
+    if (isScrubRequested || (scrubNumber < 0 && nowNs - nextScrubNs >= 0)) {
+      scrubNumber = history.getEndNumber();
+      isScrubRequested = false;
+      nextScrubNs = nowNs + SCRUB_INTERVAL_NS;
+    }
+    long number = scrubNumber - 1;
+    if (number < history.getFirstCompleteNumber()) {
+      scrubNumber = -1;
+      return null;
+    }
+    OptionalInt lastChecksum = history.findLastChecksum(number);
+    if (lastChecksum.isEmpty()) {
+      return null; // Its successor is repaired first.
+    }
+    scrubNumber = number;
+    return new VerifyTask(context, number, lastChecksum.getAsInt(), () -> {});
+  }
+}

@@ -1,0 +1,66 @@
+package org.bilbrook.log.history;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.log.LogMembership;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to a peer's history port, opened on demand. Events go to the latest sender. */
+final class HistoryLink implements ConnectionHandler {
+  private final Network network;
+  private final LogMembership.Member peer;
+  private final Security security;
+  private @Nullable Connection connection;
+
+  /** Null unless a reply is outstanding. */
+  private @Nullable ConnectionHandler requester;
+
+  HistoryLink(Network network, LogMembership.Member peer, Security security) {
+    this.network = network;
+    this.peer = peer;
+    this.security = security;
+  }
+
+  String getName() {
+    return peer.name();
+  }
+
+  /** Sends a request; {@code handler} gets its one reply or the close of the connection. */
+  void sendRequest(ConnectionHandler handler, DirectBuffer buffer, int length) {
+    if (connection == null || connection.isClosed()) {
+      connection = network.connect(peer.historyAddress(), security, this);
+    }
+    requester = handler;
+    connection.send(buffer, 0, length);
+    connection.flush();
+  }
+
+  /** Closes the connection without telling the requester. */
+  void close(String reason) {
+    if (connection != null) {
+      connection.close(reason);
+      connection = null;
+    }
+    requester = null;
+  }
+
+  @Override
+  public void onMessage(
+      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (requester != null && source.equals(connection)) {
+      requester.onMessage(source, buffer, offset, length, receiveTimeNs);
+      requester = null;
+    }
+  }
+
+  @Override
+  public void onClosed(Connection source, String reason) {
+    if (requester != null && source.equals(connection)) {
+      requester.onClosed(source, reason);
+      requester = null;
+    }
+  }
+}

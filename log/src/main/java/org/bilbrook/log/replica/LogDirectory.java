@@ -1,0 +1,109 @@
+package org.bilbrook.log.replica;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.log.storage.SegmentAllocator;
+import org.bilbrook.log.storage.SegmentReader;
+import org.bilbrook.log.storage.StoredRange;
+
+/** Operations on a replica's log directory that need no running replica. */
+public final class LogDirectory {
+  private static final String LOCK_NAME = "lock";
+
+  private LogDirectory() {}
+
+  /** Returns whether a replica has created or received a log in {@code directory}. */
+  public static boolean containsLog(Path directory) {
+    return Files.exists(directory.resolve(LogFiles.METADATA_NAME));
+  }
+
+  /**
+   * Creates the empty log of a new cluster; run once for each replica. A replica that starts on a
+   * missing or empty directory instead counts as wiped.
+   *
+   * @throws IllegalArgumentException if {@code directory} already holds a log
+   */
+  public static void createLog(Path directory) {
+    FileDisk disk = FileDisk.createDirectory(directory);
+    if (containsLog(directory) || LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE).length > 0) {
+      throw new IllegalArgumentException(
+          directory + " already holds a log, so the cluster cannot be created again");
+    }
+    SegmentAllocator.createFirstSegment(disk, LogFiles.SEGMENT_LENGTH);
+    Metadata.CREATED.store(disk);
+  }
+
+  /**
+   * Returns a thread-safe factory of readers of the entries that are known to be committed. It does
+   * not modify the directory, which may be a replica's, a backup or an export directory. Finding
+   * the committed end reads the last segment, so several readers should share one factory.
+   */
+  public static Supplier<LogReader> createReaderFactory(Path directory) {
+    var range = StoredRange.load(new FileDisk(directory), LogFiles.SEGMENT_LENGTH);
+    return () -> new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
+  }
+
+  /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
+  public static LogCopier.Result createBackup(Path directory, Path backupDirectory) {
+    return copyLog(directory, backupDirectory, 0);
+  }
+
+  /**
+   * Copies a backup to a replica's log directory.
+   *
+   * @throws IllegalArgumentException if {@code directory} already holds a log
+   */
+  public static LogCopier.Result restoreBackup(Path backupDirectory, Path directory) {
+    if (containsLog(directory)) {
+      throw new IllegalArgumentException(directory + " already holds a log; move it aside first");
+    }
+    return copyLog(backupDirectory, directory, Metadata.RECOVERY_TERM_INCREMENT);
+  }
+
+  private static LogCopier.Result copyLog(Path source, Path target, long termIncrement) {
+    var sourceDisk = new FileDisk(source);
+    FileDisk targetDisk = FileDisk.createDirectory(target);
+    FileChannel lock = lockDirectory(target);
+    try {
+      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog(termIncrement);
+    } finally {
+      CloseHelper.close(lock);
+    }
+  }
+
+  /**
+   * Takes the lock that keeps a second writer out of an existing directory.
+   *
+   * @throws IllegalArgumentException if a replica is running on it
+   */
+  static FileChannel lockDirectory(Path directory) {
+    try {
+      FileChannel channel =
+          FileChannel.open(
+              directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        if (channel.tryLock() != null) {
+          return channel;
+        }
+      } catch (OverlappingFileLockException e) {
+        // This process holds the lock, which is reported like any other holder.
+      }
+      channel.close();
+      throw new IllegalArgumentException(directory + " is in use by a running replica");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock " + directory + ": " + e, e);
+    }
+  }
+}

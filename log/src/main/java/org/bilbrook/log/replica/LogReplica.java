@@ -1,0 +1,190 @@
+package org.bilbrook.log.replica;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.log.LogListener;
+import org.bilbrook.log.LogMembership;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.consensus.Consensus;
+import org.bilbrook.log.consensus.StorageHealth;
+import org.bilbrook.log.history.History;
+import org.bilbrook.log.history.HistoryAgent;
+import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.storage.LogDelivery;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogLoader;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.log.storage.SegmentAllocator;
+import org.bilbrook.log.storage.SegmentReader;
+import org.bilbrook.log.storage.SnapshotWriter;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.Network;
+
+/**
+ * One replica of the log as a set of agents, which starts no thread. {@link LogService} gives each
+ * agent its thread, and a simulation runs them all on one.
+ */
+public final class LogReplica implements ReplicatedLog {
+  /**
+   * Everything nondeterministic that a replica touches.
+   *
+   * @param segmentLength {@link LogFiles#SEGMENT_LENGTH}, or a smaller power of two in tests
+   * @param consensusNetwork belongs to the thread of {@link #getConsensus}
+   * @param historyNetwork belongs to the thread of {@link #getHistoryAgent}
+   * @param random must be unpredictable in production
+   * @param writerWakeup wakes the thread of {@link #getWriter}
+   * @param deliveryWakeup wakes the thread that calls {@link #poll}
+   */
+  public record Environment(
+      Disk disk,
+      int segmentLength,
+      Network consensusNetwork,
+      Network historyNetwork,
+      Retention retention,
+      RandomGenerator random,
+      Runnable writerWakeup,
+      Runnable deliveryWakeup) {}
+
+  /** Space is low until it exceeds the reserve by this fraction, so that a halt does not flap. */
+  private static final double SPACE_HYSTERESIS = 0.125;
+
+  private final Environment environment;
+  private final long reservedSpaceBytes;
+  private final int maxEntryLength;
+  private final LogTail tail;
+  private final LogWriter writer;
+  private final SnapshotWriter snapshotWriter;
+  private final SegmentAllocator allocator;
+  private final LogDelivery delivery;
+  private final History history;
+  private final HistoryAgent historyAgent;
+  private final Consensus consensus;
+  private boolean isSpaceLow;
+
+  /** Loads the disk and starts to listen. */
+  public LogReplica(LogMembership membership, LogSettings settings, Environment environment) {
+    this.environment = environment;
+    reservedSpaceBytes = settings.reservedSpaceBytes();
+    Disk disk = environment.disk();
+    int segmentLength = environment.segmentLength();
+    maxEntryLength = Math.min(Limits.MAX_ENTRY_LENGTH, segmentLength / 4);
+    Network network = environment.consensusNetwork();
+    tail = new LogTail(segmentLength, environment.random()::nextLong);
+    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), network::wakeup);
+    snapshotWriter = new SnapshotWriter(disk, tail);
+    allocator = new SegmentAllocator(disk, tail, network.getClock());
+    delivery = new LogDelivery(tail, snapshotWriter);
+    history = new History(disk, tail);
+    historyAgent =
+        new HistoryAgent(
+            environment.historyNetwork(),
+            membership,
+            settings,
+            disk,
+            segmentLength,
+            history,
+            environment.retention());
+    var storage =
+        new Consensus.Storage(
+            tail,
+            writer,
+            delivery,
+            this::checkStorageHealth,
+            environment.writerWakeup(),
+            environment.deliveryWakeup());
+    consensus = new Consensus(network, membership, settings, storage, environment.random());
+  }
+
+  /** Returns the agent that replicates and elects. It never blocks. */
+  public Consensus getConsensus() {
+    return consensus;
+  }
+
+  /** Returns the agent that writes records. */
+  public Agent getWriter() {
+    return writer;
+  }
+
+  /** Returns the agents that prepare segment files and store snapshots. */
+  public List<Agent> getMaintenanceAgents() {
+    return List.of(snapshotWriter, allocator);
+  }
+
+  /** Returns the agent that backfills, repairs and expires segments. */
+  public HistoryAgent getHistoryAgent() {
+    return historyAgent;
+  }
+
+  @Override
+  public boolean append(long term, DirectBuffer buffer, int offset, int length) {
+    if (length < 1 || length > maxEntryLength) {
+      throw new IllegalArgumentException(
+          "entry length " + length + " is not between 1 and " + maxEntryLength);
+    }
+    if (!tail.appendEntry(term, buffer, offset, length)) {
+      return false;
+    }
+    environment.consensusNetwork().wakeup();
+    environment.writerWakeup().run();
+    return true;
+  }
+
+  @Override
+  public int poll(LogListener listener) {
+    return delivery.poll(listener);
+  }
+
+  @Override
+  public boolean isSpaceExhausted() {
+    return consensus.getSummary().isSpaceExhausted();
+  }
+
+  @Override
+  public void reportObservedCommit(long index) {
+    consensus.reportObservedCommit(index);
+  }
+
+  @Override
+  public LogStatus getStatus() {
+    Consensus.Summary summary = consensus.getSummary();
+    LogVersion version = tail.getVersion();
+    String detail =
+        summary.recoveryDetail().isEmpty() ? history.describeDefect() : summary.recoveryDetail();
+    return new LogStatus(
+        summary.role(),
+        summary.term(),
+        summary.leaderName(),
+        history.getFirstPosition(),
+        version.lastTerm(),
+        version.endPosition(),
+        tail.getCommitPosition(),
+        consensus.getObservedPosition(),
+        tail.getSnapshot().getEndPosition(),
+        summary.isIntact(),
+        detail.isEmpty(),
+        historyAgent.isScrubbing(),
+        allocator.getFreeBytes(),
+        summary.electionCount(),
+        detail,
+        summary.followers());
+  }
+
+  @Override
+  public LogReader openReader() {
+    return new SegmentReader(environment.disk(), environment.segmentLength(), history);
+  }
+
+  private StorageHealth checkStorageHealth() {
+    double threshold = reservedSpaceBytes * (isSpaceLow ? 1 + SPACE_HYSTERESIS : 1);
+    isSpaceLow = allocator.getFreeBytes() < threshold;
+    return new StorageHealth(history.isComplete(), isSpaceLow, history.getDamagedSegmentNumber());
+  }
+}

@@ -1,0 +1,179 @@
+package org.bilbrook.log.replica;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+import org.agrona.ErrorHandler;
+import org.agrona.concurrent.SystemEpochClock;
+import org.bilbrook.log.LogMembership;
+import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.consensus.Consensus;
+import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@link LogReplica} on its own threads, sockets and directory. */
+public final class LogService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
+  private static final long WRITER_INTERVAL_NS = 100_000_000;
+  private static final long MAINTENANCE_INTERVAL_NS = 1_200_000;
+
+  /** Closed from the head, so in the reverse order of creation. */
+  private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private final LogReplica replica;
+  private final EventLoop consensusLoop;
+  private volatile CompletableFuture<Void> handover = CompletableFuture.completedFuture(null);
+
+  public LogService(
+      Path directory,
+      LogMembership membership,
+      LogSettings settings,
+      Supplier<Network> networkFactory,
+      Runnable wakeup,
+      ErrorHandler errorHandler) {
+    try {
+      Disk disk = FileDisk.createDirectory(directory);
+      resources.push(LogDirectory.lockDirectory(directory));
+      var writerThread = new DiskThread("log-writer", WRITER_INTERVAL_NS, errorHandler);
+      var maintenanceThread =
+          new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);
+      Network consensusNetwork = networkFactory.get();
+      Network historyNetwork = networkFactory.get();
+      resources.push(consensusNetwork);
+      resources.push(historyNetwork);
+      Supplier<Disk> exportDisk = createExportDiskFactory(settings);
+      var environment =
+          new LogReplica.Environment(
+              disk,
+              LogFiles.SEGMENT_LENGTH,
+              consensusNetwork,
+              historyNetwork,
+              new Retention(
+                  settings, SystemEpochClock.INSTANCE, exportDisk, membership.localName()),
+              new SecureRandom(),
+              writerThread::wakeUp,
+              wakeup);
+      long startNs = System.nanoTime();
+      replica = new LogReplica(membership, settings, environment);
+      LOGGER.info(
+          "Loaded {} up to position {} in {} ms",
+          directory,
+          replica.getStatus().lastIndex(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+      writerThread.start(TimeSlice::requestShortSlice, List.of(replica.getWriter()));
+      maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
+      resources.push(writerThread);
+      resources.push(maintenanceThread);
+      resources.push(
+          EventLoop.start(
+              "log-history",
+              historyNetwork,
+              IdlePolicy.BLOCKING,
+              errorHandler,
+              List.of(replica.getHistoryAgent())));
+      consensusLoop =
+          EventLoop.start(
+              "log-consensus",
+              consensusNetwork,
+              IdlePolicy.LOW_LATENCY,
+              errorHandler,
+              List.of(replica.getConsensus()));
+      resources.push(consensusLoop);
+    } catch (RuntimeException e) {
+      CloseHelper.quietCloseAll(resources);
+      throw e;
+    }
+  }
+
+  /**
+   * Loads the directory and starts the replica.
+   *
+   * @param wakeup wakes the thread that calls {@link ReplicatedLog#poll} when events are ready
+   * @param errorHandler receives a fatal failure, such as a failed write; it must stop the process
+   */
+  public static LogService start(
+      Path directory,
+      LogMembership membership,
+      LogSettings settings,
+      Runnable wakeup,
+      ErrorHandler errorHandler) {
+    return new LogService(directory, membership, settings, NioNetwork::new, wakeup, errorHandler);
+  }
+
+  public EventLoop getConsensusLoop() {
+    return consensusLoop;
+  }
+
+  public boolean isClusterCold() {
+    return replica.getConsensus().getSummary().isClusterCold();
+  }
+
+  public ReplicatedLog getLog() {
+    return replica;
+  }
+
+  /** Starts to hand the leadership to {@code targetName}, or to any follower if that is empty. */
+  public CompletableFuture<Void> transferLeadership(String targetName) {
+    return CompletableFuture.runAsync(
+        () -> replica.getConsensus().transferLeadership(targetName), consensusLoop);
+  }
+
+  /** Starts to hand the leadership to any follower, if this replica leads and one can take it. */
+  public void startHandover() {
+    handover = transferLeadership("");
+  }
+
+  /** Returns whether the handover was not possible, or another replica leads. */
+  public boolean isHandoverComplete() {
+    Consensus.Summary summary = replica.getConsensus().getSummary();
+    return handover.isCompletedExceptionally()
+        || (summary.role() != LogStatus.Role.LEADER && summary.leaderName() != null);
+  }
+
+  /** Lets this replica vote for the best reachable log, although a better one may be lost. */
+  public CompletableFuture<Void> forceRecovery() {
+    return CompletableFuture.runAsync(replica.getConsensus()::forceRecovery, consensusLoop);
+  }
+
+  /** Starts to verify every complete segment, and to repair the damaged ones. */
+  public void startScrub() {
+    replica.getHistoryAgent().requestScrub();
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.closeAll(resources);
+    resources.clear();
+  }
+
+  /** Warns now, since the first export may be weeks away. A missing mount must not stop trading. */
+  private static @Nullable Supplier<Disk> createExportDiskFactory(LogSettings settings) {
+    if (settings.exportDirectory().isEmpty()) {
+      return null;
+    }
+    Path directory = Path.of(settings.exportDirectory());
+    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+      LOGGER.warn(
+          "export_directory {} is not a writable directory; no segment is deleted until it is",
+          directory);
+    }
+    return () -> new FileDisk(directory);
+  }
+}

@@ -1,0 +1,107 @@
+package org.bilbrook.log.storage;
+
+import org.bilbrook.log.LogListener;
+
+/**
+ * Turns the committed records of the tail into listener events, on the application's thread and
+ * without copying them, and takes a snapshot before the first record of each segment.
+ */
+public final class LogDelivery {
+  private static final int MAX_EVENTS_PER_POLL = 16;
+
+  private final LogTail tail;
+  private final SnapshotWriter snapshotWriter;
+  private final RecordView view;
+
+  private volatile long deliveredPosition;
+  private volatile boolean isPolled;
+  private long deliveredSegmentNumber;
+  private long deliveredTerm;
+  private long announcedTerm;
+
+  public LogDelivery(LogTail tail, SnapshotWriter snapshotWriter) {
+    this.tail = tail;
+    this.snapshotWriter = snapshotWriter;
+    view = tail.createView();
+  }
+
+  /** Returns the boundary up to which records were delivered. Thread-safe. */
+  public long getDeliveredPosition() {
+    return deliveredPosition;
+  }
+
+  /** Returns whether the application has started to poll. Thread-safe. */
+  public boolean isPolled() {
+    return isPolled;
+  }
+
+  /** Replaces the tail's records with a leader's snapshot, between two polls. */
+  public synchronized void installSnapshot(Snapshot snapshot) {
+    tail.installSnapshot(snapshot);
+  }
+
+  /** Delivers a bounded number of events, and returns how many. */
+  public int poll(LogListener listener) {
+    if (!isPolled) {
+      isPolled = true;
+    }
+    return deliveredPosition < tail.getCommitPosition() || hasLostLeadership()
+        ? deliverEvents(listener)
+        : 0;
+  }
+
+  private synchronized int deliverEvents(LogListener listener) {
+    // Read first, so that the end of a leadership is seen before any commit of a later term.
+    long commitPosition = tail.getCommitPosition();
+    int eventCount = 0;
+    if (hasLostLeadership()) {
+      announcedTerm = 0;
+      listener.onLeadershipLost();
+      eventCount++;
+    }
+    Snapshot snapshot = tail.getSnapshot();
+    if (deliveredPosition < snapshot.getEndPosition()) {
+      listener.restoreSnapshot(snapshot.getState());
+      deliveredSegmentNumber = snapshot.getSegmentNumber();
+      deliveredTerm = snapshot.getLastRecord().term();
+      deliveredPosition = snapshot.getEndPosition();
+      eventCount++;
+    }
+    for (; deliveredPosition < commitPosition && eventCount < MAX_EVENTS_PER_POLL; eventCount++) {
+      deliverRecord(listener, tail.moveToRecordAfter(deliveredPosition, view));
+    }
+    return eventCount;
+  }
+
+  private void deliverRecord(LogListener listener, RecordView record) {
+    long position = record.getPosition();
+    long term = record.getTerm();
+    long endPosition = record.getEndPosition();
+    long segmentNumber = position / tail.getSegmentLength();
+    if (segmentNumber > deliveredSegmentNumber) {
+      deliveredSegmentNumber = segmentNumber;
+      var lastRecord =
+          new Snapshot.LastRecord(
+              record.getLogId(),
+              deliveredTerm,
+              record.getPreviousPosition(),
+              deliveredPosition,
+              record.getPreviousChecksum());
+      snapshotWriter.submitSnapshot(
+          new Snapshot(segmentNumber, segmentNumber, lastRecord, listener.createSnapshot()));
+    }
+    if (record.getPayloadLength() > 0) {
+      listener.onCommit(
+          position, term, record.getBuffer(), record.getPayloadOffset(), record.getPayloadLength());
+    } else if (term != announcedTerm && term == tail.getWritableTerm()) {
+      announcedTerm = term;
+      listener.onLeadershipGained(term);
+    }
+    deliveredTerm = term;
+    deliveredPosition = endPosition;
+  }
+
+  private boolean hasLostLeadership() {
+    return announcedTerm != 0 && announcedTerm != tail.getWritableTerm();
+  }
+}

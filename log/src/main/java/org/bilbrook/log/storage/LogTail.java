@@ -1,0 +1,366 @@
+package org.bilbrook.log.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.agrona.BufferUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.storage.Snapshot.LastRecord;
+import org.bilbrook.transport.Disk;
+
+/**
+ * The newest segments of the log, in a ring buffer. It always holds everything after the latest
+ * durable snapshot, so replication and delivery never read the disk.
+ *
+ * <p>A position is a byte offset in the log. A record never crosses a segment boundary; the gap
+ * before the boundary is zeros. A <em>boundary</em> is the end position of a record.
+ *
+ * <p>Thread-safe. Modifications hold the monitor for at most one record's copy. Other threads read
+ * the records below the volatile positions without it, each through its own {@link RecordView}.
+ */
+public final class LogTail {
+  /** Capacity in segments. */
+  public static final int SEGMENT_COUNT = 4;
+
+  private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
+
+  private final int segmentLength;
+  private final ByteBuffer ring;
+  private final UnsafeBuffer ringBuffer;
+  private final RecordView view;
+  private final LongSupplier logIdSource;
+  private final TermHistory terms = new TermHistory();
+
+  private volatile Snapshot snapshot = Snapshot.INITIAL;
+  private volatile long baseSegmentNumber;
+  private volatile long firstPosition;
+  private volatile long firstBoundary;
+  private volatile long endPosition;
+  private volatile long durablePosition;
+  private volatile long commitPosition;
+  private volatile long lastReadablePosition = -1;
+  private volatile long writableTerm;
+  private volatile long generation;
+  private volatile long logId;
+  private boolean isSuspended;
+  private long lastPosition;
+  private int lastChecksum;
+
+  /**
+   * Creates an empty tail.
+   *
+   * @param segmentLength a power of two
+   * @param logIdSource gives an unpredictable identifier if this replica writes the first record
+   */
+  public LogTail(int segmentLength, LongSupplier logIdSource) {
+    this.segmentLength = segmentLength;
+    this.logIdSource = logIdSource;
+    ring = BufferUtil.allocateDirectAligned(SEGMENT_COUNT * segmentLength, Disk.BUFFER_ALIGNMENT);
+    ringBuffer = new UnsafeBuffer(ring);
+    view = new RecordView(ring);
+  }
+
+  public RecordView createView() {
+    return new RecordView(ring);
+  }
+
+  /** Moves {@code target} to the record after {@code boundary}, which must be below the end. */
+  public RecordView moveToRecordAfter(long boundary, RecordView target) {
+    long position = Math.max(boundary, firstPosition);
+    if (target.moveTo(getOffset(position)).isGap()) {
+      target.moveTo(getOffset(getSegmentStart(position) + segmentLength));
+    }
+    return target;
+  }
+
+  /** Selects the only term in which {@link #appendEntry} succeeds; 0 for none. */
+  public synchronized void setWritableTerm(long term) {
+    writableTerm = term;
+    isSuspended = false;
+  }
+
+  /** Makes {@link #appendEntry} fail without ending the term. */
+  public synchronized void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
+  }
+
+  /** Appends an application entry on the leader, and returns false if it cannot be accepted. */
+  public synchronized boolean appendEntry(long term, DirectBuffer source, int offset, int length) {
+    return term == writableTerm
+        && term == terms.getLastTerm()
+        && !isSuspended
+        && endPosition - commitPosition < segmentLength / 2
+        && appendRecord(false, source, offset, length);
+  }
+
+  /**
+   * Appends a record without payload in the writable term, and returns false if there is no room.
+   *
+   * @param startsSegment whether to leave the rest of the current segment empty
+   */
+  public synchronized boolean appendMarker(boolean startsSegment) {
+    return appendRecord(startsSegment, EMPTY_PAYLOAD, 0, 0);
+  }
+
+  /**
+   * Appends a record that a leader created.
+   *
+   * @throws CorruptLogException if it is damaged or does not follow the last record
+   */
+  public synchronized void appendReplicated(DirectBuffer source, int offset) {
+    long position = RecordView.peekPosition(source, offset);
+    int length = RecordView.peekLength(source, offset);
+    if ((position == endPosition || position == getSegmentStart(endPosition) + segmentLength)
+        && position >= firstPosition
+        && length >= RecordView.HEADER_LENGTH
+        && position + length <= Math.min(getLimit(), getSegmentStart(position) + segmentLength)) {
+      clearGap(position);
+      ringBuffer.putBytes(getOffset(position), source, offset, length);
+      if (acceptRecordAt(position)) {
+        return;
+      }
+    }
+    throw new CorruptLogException(
+        "the record at position " + position + " does not follow " + getVersion());
+  }
+
+  /** Makes the bytes that are already at {@code position} the last record, if they are valid. */
+  synchronized boolean acceptRecordAt(long position) {
+    view.moveTo(getOffset(position));
+    if (view.isValidSuccessor(position, endPosition, lastChecksum)) {
+      publishRecord();
+      return true;
+    }
+    return false;
+  }
+
+  /** Removes the uncommitted records after {@code boundary}. */
+  public synchronized void truncate(long boundary) {
+    if (boundary < commitPosition) {
+      throw new IllegalStateException(
+          "truncation at " + boundary + " would remove records committed to " + commitPosition);
+    }
+    if (boundary < endPosition) {
+      moveToRecordAfter(boundary, view);
+      lastPosition = view.getPreviousPosition();
+      lastChecksum = view.getPreviousChecksum();
+      terms.truncate(boundary);
+      generation = generation + 1;
+      durablePosition = Math.min(durablePosition, boundary);
+      endPosition = boundary;
+    }
+  }
+
+  /** Replaces all records with a leader's snapshot, which the writer then makes durable. */
+  public synchronized void installSnapshot(Snapshot received) {
+    long trustedPosition = Math.min(durablePosition, commitPosition);
+    long firstStaleSegmentNumber =
+        trustedPosition < snapshot.getEndPosition()
+            ? snapshot.getFirstStaleSegmentNumber()
+            : Math.max(snapshot.getSegmentNumber(), trustedPosition / segmentLength);
+    reset(received.withFirstStaleSegmentNumber(firstStaleSegmentNumber));
+  }
+
+  synchronized void reset(Snapshot base) {
+    baseSegmentNumber = base.getSegmentNumber();
+    LastRecord last = base.getLastRecord();
+    generation = generation + 1;
+    snapshot = base;
+    logId = last.logId();
+    lastPosition = last.position();
+    lastChecksum = last.checksum();
+    terms.reset(last.term());
+    durablePosition = Math.min(durablePosition, commitPosition);
+    firstPosition = base.getSegmentNumber() * segmentLength;
+    firstBoundary = last.endPosition();
+    endPosition = last.endPosition();
+    commitPosition = last.endPosition();
+  }
+
+  /** Records that a snapshot of this replica's own records is on disk. */
+  synchronized void adoptSnapshot(Snapshot durableSnapshot) {
+    if (durableSnapshot.getSegmentNumber() > snapshot.getSegmentNumber()) {
+      snapshot = durableSnapshot;
+    }
+  }
+
+  /**
+   * Frees the oldest segment once the last free one is in use and a snapshot covers it. Called on
+   * the thread that replicates, which is the only one that reads below the snapshot.
+   */
+  public void releaseSegments() {
+    while (firstPosition < snapshot.getSegmentNumber() * segmentLength
+        && endPosition > getLimit() - segmentLength) {
+      synchronized (this) {
+        long nextPosition = firstPosition + segmentLength;
+        firstBoundary = view.moveTo(getOffset(nextPosition)).getPreviousEndPosition();
+        firstPosition = nextPosition;
+        terms.discardBefore(firstBoundary);
+      }
+    }
+  }
+
+  /** Raises the commit position to {@code boundary}, if that is higher. */
+  public synchronized void advanceCommit(long boundary) {
+    if (boundary > commitPosition) {
+      commitPosition = boundary;
+      updateLastReadablePosition();
+    }
+  }
+
+  /** Raises the durable position, unless records were removed since {@code writeGeneration}. */
+  synchronized void advanceDurable(long writeGeneration, long boundary) {
+    if (writeGeneration == generation) {
+      durablePosition = boundary;
+      updateLastReadablePosition();
+    }
+  }
+
+  /** Returns the end of the longest prefix shared with a log that has {@code otherTermEnds}. */
+  public synchronized long findCommonBoundary(List<LogVersion> otherTermEnds) {
+    long boundary = 0;
+    for (LogVersion own : listTermEnds()) {
+      for (LogVersion other : otherTermEnds) {
+        if (own.lastTerm() == other.lastTerm()) {
+          boundary = Math.min(own.endPosition(), other.endPosition());
+        }
+      }
+    }
+    return boundary;
+  }
+
+  /** Returns the end of each term from the first boundary on, ascending. */
+  public synchronized List<LogVersion> listTermEnds() {
+    return terms.listTermEnds(endPosition);
+  }
+
+  public synchronized LogVersion getVersion() {
+    return new LogVersion(terms.getLastTerm(), endPosition);
+  }
+
+  /** Returns the version of the log that is on disk; empty while a snapshot is being installed. */
+  public synchronized LogVersion getDurableVersion() {
+    return durablePosition < firstBoundary
+        ? LogVersion.EMPTY
+        : new LogVersion(terms.getTermEndingAt(durablePosition), durablePosition);
+  }
+
+  /** Returns the snapshot that the records in memory continue. */
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the segment number of the last snapshot that was loaded or installed. */
+  public long getBaseSegmentNumber() {
+    return baseSegmentNumber;
+  }
+
+  /** Returns the lowest boundary whose successor is still in memory. */
+  public long getFirstBoundary() {
+    return firstBoundary;
+  }
+
+  public long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Returns the position beyond which no record can be appended until a segment is released. */
+  public long getLimit() {
+    return firstPosition + ring.capacity();
+  }
+
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  public long getCommitPosition() {
+    return commitPosition;
+  }
+
+  /** Returns the position of the last record that is both committed and on disk, or -1. */
+  public long getLastReadablePosition() {
+    return lastReadablePosition;
+  }
+
+  public long getWritableTerm() {
+    return writableTerm;
+  }
+
+  public long getLogId() {
+    return logId;
+  }
+
+  public int getSegmentLength() {
+    return segmentLength;
+  }
+
+  /** Returns a count that increases whenever records are removed. */
+  long getGeneration() {
+    return generation;
+  }
+
+  /** Returns the memory of the segment that starts at {@code position}. */
+  ByteBuffer sliceSegment(long position) {
+    return ring.slice(getOffset(position), segmentLength);
+  }
+
+  void copyBytes(long position, UnsafeBuffer target, int length) {
+    target.putBytes(0, ringBuffer, getOffset(position), length);
+  }
+
+  private boolean appendRecord(boolean startsSegment, DirectBuffer source, int offset, int length) {
+    int recordLength = RecordView.getRecordLength(length);
+    long position = Math.max(endPosition, firstPosition);
+    long segmentStart = getSegmentStart(position);
+    if (position + recordLength > segmentStart + segmentLength
+        || (startsSegment && position > segmentStart)) {
+      position = segmentStart + segmentLength;
+    }
+    // An entry leaves room for markers, without which a new leader could commit nothing.
+    long limit = getLimit() - (length > 0 ? segmentLength / 8 : 0);
+    if (position + recordLength > limit) {
+      return false;
+    }
+    clearGap(position);
+    view.moveTo(getOffset(position)).putPayload(source, offset, length);
+    view.putPrevious(lastChecksum, (int) (position - lastPosition), (int) (position - endPosition));
+    view.finishHeader(
+        position == 0 ? logIdSource.getAsLong() : logId, position, writableTerm, commitPosition);
+    publishRecord();
+    return true;
+  }
+
+  private void clearGap(long nextPosition) {
+    if (endPosition >= firstPosition) {
+      ringBuffer.setMemory(getOffset(endPosition), (int) (nextPosition - endPosition), (byte) 0);
+    }
+  }
+
+  private void publishRecord() {
+    terms.addRecord(view.getTerm(), endPosition);
+    logId = view.getLogId();
+    lastPosition = view.getPosition();
+    lastChecksum = view.getChecksum();
+    endPosition = view.getEndPosition();
+  }
+
+  private void updateLastReadablePosition() {
+    long boundary = Math.min(commitPosition, durablePosition);
+    if (boundary > 0 && boundary >= firstBoundary) {
+      lastReadablePosition =
+          boundary == endPosition
+              ? lastPosition
+              : moveToRecordAfter(boundary, view).getPreviousPosition();
+    }
+  }
+
+  private long getSegmentStart(long position) {
+    return position & -segmentLength;
+  }
+
+  private int getOffset(long position) {
+    return (int) (position & (ring.capacity() - 1));
+  }
+}

@@ -1,0 +1,125 @@
+package org.bilbrook.log.storage;
+
+import java.nio.ByteBuffer;
+import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application state at the start of a segment, and the identity of the last record before it.
+ * Snapshots lie on segment boundaries so that the history below one consists of whole files.
+ */
+public final class Snapshot {
+  /** The start of every log. */
+  public static final Snapshot INITIAL = new Snapshot(0, 0, LastRecord.NONE, new byte[0]);
+
+  private static final int FIXED_LENGTH = 6 * Long.BYTES + Integer.BYTES;
+
+  /**
+   * The record that the next one must follow.
+   *
+   * @param logId the random identifier that all records of a log share
+   * @param checksum the header checksum
+   */
+  public record LastRecord(long logId, long term, long position, long endPosition, int checksum) {
+    static final LastRecord NONE = new LastRecord(0, 0, 0, 0, 0);
+  }
+
+  private final long segmentNumber;
+  private final long firstStaleSegmentNumber;
+  private final LastRecord lastRecord;
+  private final byte[] state;
+
+  /**
+   * Creates a snapshot, which takes ownership of {@code state}.
+   *
+   * @param firstStaleSegmentNumber local segments from this one up to {@code segmentNumber} may
+   *     hold uncommitted records, and must be deleted
+   */
+  public Snapshot(
+      long segmentNumber, long firstStaleSegmentNumber, LastRecord lastRecord, byte[] state) {
+    this.segmentNumber = segmentNumber;
+    this.firstStaleSegmentNumber = firstStaleSegmentNumber;
+    this.lastRecord = lastRecord;
+    this.state = state;
+  }
+
+  /** Returns the snapshot in {@code content}, or null if it fails its checksum. */
+  public static @Nullable Snapshot decode(byte[] content) {
+    ByteBuffer body = LogFiles.openContent("the snapshot", content);
+    if (body == null) {
+      return null;
+    }
+    long segmentNumber = body.getLong();
+    long firstStaleSegmentNumber = body.getLong();
+    var lastRecord =
+        new LastRecord(
+            body.getLong(), body.getLong(), body.getLong(), body.getLong(), body.getInt());
+    byte[] state = new byte[body.remaining()];
+    body.get(state);
+    return new Snapshot(segmentNumber, firstStaleSegmentNumber, lastRecord, state);
+  }
+
+  public byte[] encode() {
+    return LogFiles.finishContent(
+        LogFiles.allocateContent(FIXED_LENGTH + state.length)
+            .putLong(segmentNumber)
+            .putLong(firstStaleSegmentNumber)
+            .putLong(lastRecord.logId())
+            .putLong(lastRecord.term())
+            .putLong(lastRecord.position())
+            .putLong(lastRecord.endPosition())
+            .putInt(lastRecord.checksum())
+            .put(state));
+  }
+
+  /** Returns the number of the first segment that the snapshot does not cover. */
+  public long getSegmentNumber() {
+    return segmentNumber;
+  }
+
+  long getFirstStaleSegmentNumber() {
+    return firstStaleSegmentNumber;
+  }
+
+  public LastRecord getLastRecord() {
+    return lastRecord;
+  }
+
+  /** Returns the position after the last covered record. */
+  public long getEndPosition() {
+    return lastRecord.endPosition();
+  }
+
+  /** Returns the application state, which the caller must not modify. */
+  public byte[] getState() {
+    return state;
+  }
+
+  Snapshot withFirstStaleSegmentNumber(long number) {
+    return new Snapshot(segmentNumber, number, lastRecord, state);
+  }
+
+  /** Stores a snapshot of the records in {@code disk}, usually beside the previous one. */
+  void storeAsOwn(Disk disk) {
+    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encode());
+  }
+
+  void storeAsInstalled(Disk disk) {
+    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
+  }
+
+  /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
+  void deleteStaleSegments(Disk disk, Runnable progressListener) {
+    if (firstStaleSegmentNumber < segmentNumber) {
+      long[] numbers;
+      synchronized (disk) { // Waits for a segment that SegmentAllocator is publishing.
+        numbers = LogFiles.listSegmentNumbers(disk, firstStaleSegmentNumber, segmentNumber);
+      }
+      for (long number : numbers) {
+        disk.deleteFile(LogFiles.getSegmentName(number));
+        progressListener.run();
+      }
+      withFirstStaleSegmentNumber(segmentNumber).storeAsInstalled(disk);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.bilbrook.log.storage;
+
+import org.agrona.concurrent.Agent;
+import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** Stores this replica's own snapshots, off the threads that handle records. */
+public final class SnapshotWriter implements Agent {
+  private final Disk disk;
+  private final LogTail tail;
+  private volatile @Nullable Snapshot pending;
+
+  public SnapshotWriter(Disk disk, LogTail tail) {
+    this.disk = disk;
+    this.tail = tail;
+  }
+
+  /** Requests that {@code snapshot} be stored, in place of any earlier one. Thread-safe. */
+  public void submitSnapshot(Snapshot snapshot) {
+    pending = snapshot;
+  }
+
+  @Override
+  public int doWork() {
+    Snapshot snapshot = pending;
+    long baseNumber = tail.getSnapshot().getSegmentNumber();
+    // The segments that a snapshot covers must be complete on disk, including their gaps.
+    if (snapshot == null
+        || snapshot.getSegmentNumber() <= baseNumber
+        || tail.getDurablePosition() <= snapshot.getSegmentNumber() * tail.getSegmentLength()) {
+      return 0;
+    }
+    snapshot.storeAsOwn(disk);
+    tail.adoptSnapshot(snapshot);
+    return 1;
+  }
+
+  @Override
+  public String roleName() {
+    return "snapshot-writer";
+  }
+}

@@ -1,0 +1,182 @@
+package org.bilbrook.log;
+
+import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
+import static org.bilbrook.log.SimulatedLogCluster.startCluster;
+import static org.bilbrook.log.SimulatedLogCluster.toNanos;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogLoader;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.SegmentReader;
+import org.bilbrook.log.storage.StoredRange;
+import org.bilbrook.transport.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+/** Deletion of old segments, export and backup. */
+class RetentionTest {
+  private static final int RETAINED_COUNT = 10;
+  private static final LogSettings SIZE_LIMIT =
+      new LogSettings(200, 1000, 0, 0, RETAINED_COUNT * SEGMENT_LENGTH, "", 1 << 20);
+
+  @Test
+  void deletesBySizeAndBackfillsOnlyWhatIsRetained() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    cluster.awaitCommits(1000);
+    SimulatedReplica wiped = cluster.listFollowers().getFirst();
+    cluster.wipeDisk(wiped);
+    cluster.startReplica(wiped);
+    cluster.runUntil(() -> cluster.getStatus(wiped).restored());
+    cluster.awaitConvergence();
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      LogStatus status = cluster.getStatus(replica);
+      assertEquals(
+          RETAINED_COUNT,
+          (status.lastIndex() - 1) / SEGMENT_LENGTH + 1 - status.firstIndex() / SEGMENT_LENGTH);
+      assertEquals(status.firstIndex() / SEGMENT_LENGTH, listSegments(replica.getDisk())[0]);
+      assertTrue(cluster.history.verifyReader(replica.getLog().openReader()) > 0);
+    }
+  }
+
+  @Test
+  void deletesByAge() {
+    SimulatedLogCluster cluster =
+        startCluster(3, new LogSettings(200, 1000, 0, toNanos(10_000), 0, "", 1 << 20));
+    SimulatedReplica leader = cluster.findLeader();
+    cluster.runForMs(3000);
+    long youngPosition = cluster.getStatus(leader).lastIndex();
+    assertEquals(0, cluster.getStatus(leader).firstIndex());
+
+    cluster.runForMs(9900);
+
+    long firstIndex = cluster.getStatus(leader).firstIndex();
+    assertTrue(firstIndex > youngPosition / 2 && firstIndex <= youngPosition);
+  }
+
+  @Test
+  void recycledSegmentsSurviveRandomCrashes() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    for (int round = 0; round < 100; round++) {
+      SimulatedReplica replica = cluster.replicas.get(round % 3);
+      replica.getDisk().schedulePowerLoss(1 + cluster.simulation.getRandom().nextInt(40));
+      cluster.runUntil(() -> !replica.isRunning());
+      cluster.startReplica(replica);
+      cluster.runUntil(() -> cluster.getStatus(replica).restored());
+      assertTrue(cluster.history.verifyReader(replica.getLog().openReader()) > 0);
+    }
+  }
+
+  @Test
+  void deletesNothingThatIsNotExported() {
+    var cluster = new SimulatedLogCluster(1, 3, SIZE_LIMIT);
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    MemoryDisk export = replica.createEmptyDisk();
+    export.setFailing(true);
+    cluster.replicas.forEach(each -> each.setExportDisk(export));
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(500);
+    assertEquals(0, cluster.getStatus(replica).firstIndex());
+    cluster.replicas.stream()
+        .skip(1)
+        .forEach(r -> r.getDisk().flipBit(LogFiles.getSegmentName(2), 70));
+
+    export.setFailing(false);
+    cluster.runUntil(() -> cluster.getStatus(replica).firstIndex() > 40 * SEGMENT_LENGTH);
+
+    LogReader reader = openOffline(export);
+    assertEquals(0, reader.getFirstIndex());
+    assertTrue(reader.getLastIndex() > 39 * SEGMENT_LENGTH);
+    assertTrue(cluster.history.verifyReader(reader) > 500);
+  }
+
+  @Test
+  void keepsSegmentWhoseNameAnotherLogHasInExportDirectory() {
+    SimulatedLogCluster otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
+    otherCluster.startReplica(otherCluster.replicas.getFirst());
+    otherCluster.awaitCommits(100);
+    MemoryDisk export = otherCluster.replicas.getFirst().getDisk();
+    var cluster = new SimulatedLogCluster(1, 3, SIZE_LIMIT);
+    cluster.replicas.forEach(each -> each.setExportDisk(export));
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.awaitCommits(500);
+
+    cluster.replicas.forEach(each -> assertEquals(0, cluster.getStatus(each).firstIndex()));
+    export.visitNames(export::deleteFile);
+    cluster.runUntil(() -> cluster.getStatus(cluster.replicas.getFirst()).firstIndex() > 0);
+  }
+
+  @Test
+  void offlineRangeEndsWhereLoadedTailDoes() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    for (int round = 0; round < 100; round++) {
+      SimulatedReplica replica = cluster.replicas.get(round % 3);
+      replica.getDisk().schedulePowerLoss(1 + cluster.simulation.getRandom().nextInt(40));
+      cluster.runUntil(() -> !replica.isRunning());
+      cluster.startReplica(replica);
+      var expected = new LogTail(SEGMENT_LENGTH, () -> 0);
+      LogLoader.loadLog(replica.getDisk(), expected);
+
+      assertEquals(
+          expected.getLastReadablePosition(), openOffline(replica.getDisk()).getLastIndex());
+      cluster.runUntil(() -> cluster.getStatus(replica).restored());
+    }
+  }
+
+  @Test
+  void offlineRangeStartsAfterMissingSegment() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    cluster.awaitCommits(500);
+    MemoryDisk disk = cluster.findLeader().getDisk();
+
+    disk.deleteFile(LogFiles.getSegmentName(2));
+
+    assertEquals(3L * SEGMENT_LENGTH, openOffline(disk).getFirstIndex());
+  }
+
+  @Test
+  void backupOfIdleLogHoldsEveryCommittedEntry() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk source = cluster.findLeader().getDisk();
+    MemoryDisk backup = cluster.findLeader().createEmptyDisk();
+    cluster.awaitCommits(500);
+    int fullCount = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0).copiedSegmentCount();
+    cluster.awaitConvergence();
+
+    LogCopier.Result increment = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0);
+
+    assertTrue(increment.copiedSegmentCount() < fullCount / 4);
+    assertEquals(
+        cluster.history.getCommitCount(), cluster.history.verifyReader(openOffline(backup)));
+  }
+
+  @Test
+  void backupRefusesDamagedSourceAndOtherLog() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk source = cluster.findLeader().getDisk();
+    var otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
+    otherCluster.startReplica(otherCluster.replicas.getFirst());
+    otherCluster.awaitCommits(10);
+    MemoryDisk other = otherCluster.replicas.getFirst().getDisk();
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> new LogCopier(source, other, SEGMENT_LENGTH).copyLog(0));
+
+    source.flipBit(LogFiles.getSegmentName(1), 100);
+    MemoryDisk backup = cluster.findLeader().createEmptyDisk();
+    assertThrows(
+        CorruptLogException.class, () -> new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0));
+  }
+
+  private static long[] listSegments(MemoryDisk disk) {
+    return LogFiles.listSegmentNumbers(disk, 0, Long.MAX_VALUE);
+  }
+
+  private static LogReader openOffline(MemoryDisk disk) {
+    return new SegmentReader(disk, SEGMENT_LENGTH, StoredRange.load(disk, SEGMENT_LENGTH));
+  }
+}

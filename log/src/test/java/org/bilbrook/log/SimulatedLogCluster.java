@@ -1,0 +1,203 @@
+package org.bilbrook.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.transport.Simulation;
+
+/** Replicas with small segments, each with a {@link TestApplication} that proposes as leader. */
+final class SimulatedLogCluster {
+  static final int SEGMENT_LENGTH = 4096;
+  static final LogSettings SETTINGS = new LogSettings(200, 1000, 0, 0, 0, "", 1 << 20);
+
+  final Simulation simulation;
+  final CommitHistory history = new CommitHistory();
+  final List<SimulatedReplica> replicas = new ArrayList<>();
+
+  private final Random random;
+  private final Map<SimulatedReplica, TestApplication> applications = new HashMap<>();
+  private final Set<SimulatedReplica> stalledApplications = new HashSet<>();
+  private long proposalIntervalNs = toNanos(4);
+
+  SimulatedLogCluster(long seed, int replicaCount, LogSettings settings) {
+    simulation = new Simulation(seed);
+    simulation.setTickNs(toNanos(1));
+    random = simulation.getRandom();
+    List<String> names = IntStream.range(0, replicaCount).mapToObj(i -> "replica-" + i).toList();
+    for (String name : names) {
+      replicas.add(new SimulatedReplica(simulation, name, names, settings, SEGMENT_LENGTH));
+    }
+  }
+
+  /** Returns a cluster that has a leader and some history, and is past its initial long timeout. */
+  static SimulatedLogCluster startCluster(int replicaCount, LogSettings settings) {
+    var cluster = new SimulatedLogCluster(1, replicaCount, settings);
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(100);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(6000);
+    cluster.setProposalIntervalMs(4);
+    cluster.awaitCommits(5);
+    return cluster;
+  }
+
+  static long toNanos(long durationMs) {
+    return TimeUnit.MILLISECONDS.toNanos(durationMs);
+  }
+
+  void startReplica(SimulatedReplica replica) {
+    var application = new TestApplication(history, replica.start(), random);
+    applications.put(replica, application);
+    stalledApplications.remove(replica);
+    replica.createNetwork().addAgent(new ApplicationAgent(replica, application));
+  }
+
+  void restartReplica(SimulatedReplica replica) {
+    replica.crash();
+    startReplica(replica);
+  }
+
+  void wipeDisk(SimulatedReplica replica) {
+    replica.crash();
+    replica.setDisk(replica.createEmptyDisk());
+  }
+
+  /** Sets the mean interval between proposals; 0 stops them. */
+  void setProposalIntervalMs(long intervalMs) {
+    proposalIntervalNs = toNanos(intervalMs);
+  }
+
+  void setApplicationStalled(SimulatedReplica replica, boolean isStalled) {
+    if (isStalled) {
+      stalledApplications.add(replica);
+    } else {
+      stalledApplications.remove(replica);
+    }
+  }
+
+  TestApplication getApplication(SimulatedReplica replica) {
+    return applications.get(replica);
+  }
+
+  /** Returns the running leader of the highest term, or null. */
+  SimulatedReplica findLeader() {
+    SimulatedReplica leader = null;
+    for (SimulatedReplica replica : replicas) {
+      if (replica.isRunning()
+          && getStatus(replica).role() == LogStatus.Role.LEADER
+          && (leader == null || getStatus(replica).term() > getStatus(leader).term())) {
+        leader = replica;
+      }
+    }
+    return leader;
+  }
+
+  List<SimulatedReplica> listFollowers() {
+    SimulatedReplica leader = findLeader();
+    return replicas.stream().filter(replica -> !replica.equals(leader)).toList();
+  }
+
+  LogStatus getStatus(SimulatedReplica replica) {
+    return replica.getLog().getStatus();
+  }
+
+  void runForMs(long durationMs) {
+    simulation.runFor(toNanos(durationMs));
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    try {
+      simulation.runUntil(condition, toNanos(30_000));
+    } catch (AssertionError e) {
+      var message = new StringBuilder(e.getMessage());
+      for (SimulatedReplica replica : replicas) {
+        message.append('\n').append(replica.isRunning() ? getStatus(replica) : "stopped");
+      }
+      throw new AssertionError(message.toString(), e);
+    }
+  }
+
+  /** Runs until {@code count} more entries are committed, and returns the virtual milliseconds. */
+  long awaitCommits(int count) {
+    long startNs = simulation.getTimeNs();
+    int expectedCount = history.getCommitCount() + count;
+    runUntil(() -> history.getCommitCount() >= expectedCount);
+    return TimeUnit.NANOSECONDS.toMillis(simulation.getTimeNs() - startNs);
+  }
+
+  /** Commits more, stops the load, and waits until every replica has delivered everything. */
+  void awaitConvergence() {
+    awaitCommits(20);
+    long previousIntervalNs = proposalIntervalNs;
+    proposalIntervalNs = 0;
+    runUntil(
+        () ->
+            findLeader() != null
+                && replicas.stream()
+                    .allMatch(
+                        replica ->
+                            getStatus(replica).commitIndex() == getStatus(findLeader()).lastIndex()
+                                && getApplication(replica).getCommitCount()
+                                    == history.getCommitCount()));
+    runForMs(100);
+    proposalIntervalNs = previousIntervalNs;
+    assertEquals(List.of(), simulation.getHandlerErrors());
+  }
+
+  /** Checks that every replica becomes restored and then holds every committed entry. */
+  void verifyCompleteHistory() {
+    runUntil(() -> replicas.stream().allMatch(replica -> getStatus(replica).restored()));
+    awaitConvergence();
+    long previousIntervalNs = proposalIntervalNs;
+    proposalIntervalNs = 0;
+    runUntil(() -> replicas.stream().allMatch(replica -> getStatus(replica).restored()));
+    for (SimulatedReplica replica : replicas) {
+      try (LogReader reader = replica.getLog().openReader()) {
+        assertEquals(history.getCommitCount(), history.verifyReader(reader), replica.getName());
+      }
+    }
+    proposalIntervalNs = previousIntervalNs;
+  }
+
+  private final class ApplicationAgent implements Agent {
+    private final SimulatedReplica replica;
+    private final TestApplication application;
+    private long nextProposalNs;
+
+    ApplicationAgent(SimulatedReplica replica, TestApplication application) {
+      this.replica = replica;
+      this.application = application;
+    }
+
+    @Override
+    public int doWork() {
+      if (stalledApplications.contains(replica)) {
+        return 0;
+      }
+      // Proposing first lets a deposed leader append before it has been told.
+      if (proposalIntervalNs > 0
+          && application.isLeader()
+          && simulation.getTimeNs() >= nextProposalNs
+          && !replica.getLog().isSpaceExhausted()) {
+        nextProposalNs = simulation.getTimeNs() + random.nextLong(2 * proposalIntervalNs);
+        application.proposeEntry(random.nextInt(random.nextInt(8) == 0 ? SEGMENT_LENGTH / 4 : 200));
+      }
+      return application.poll();
+    }
+
+    @Override
+    public String roleName() {
+      return "application";
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package org.bilbrook.log;
+
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.agrona.LangUtil;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.transport.MemoryDisk;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+
+/**
+ * The real log of one host in a {@link Simulation}, on a {@link MemoryDisk}. Each {@link #start}
+ * creates a new {@link LogReplica}. It stops by itself when its disk fails or loses power.
+ */
+public final class SimulatedReplica {
+  static final int LOG_PORT = 7101;
+  static final int HISTORY_PORT = 7102;
+
+  private final Simulation simulation;
+  private final Random random;
+  private final LogMembership membership;
+  private final LogSettings settings;
+  private final int segmentLength;
+  private final List<SimulatedNetwork> networks = new ArrayList<>();
+
+  private NanoClock monotonicClock;
+  private MemoryDisk disk;
+  private MemoryDisk exportDisk;
+  private LogReplica replica;
+  private RuntimeException failure;
+  private long maxDiskDelayNs = 400_000;
+  private boolean isDiskHung;
+  private boolean isPaused;
+
+  /**
+   * Creates the empty log of a new cluster on the host {@code name}.
+   *
+   * @param segmentLength a power of two, at least four times the largest entry
+   */
+  public SimulatedReplica(
+      Simulation simulation,
+      String name,
+      List<String> replicaNames,
+      LogSettings settings,
+      int segmentLength) {
+    this.simulation = simulation;
+    this.settings = settings;
+    this.segmentLength = segmentLength;
+    random = simulation.getRandom();
+    monotonicClock = simulation.getClock();
+    List<LogMembership.Member> members =
+        replicaNames.stream()
+            .map(
+                host ->
+                    new LogMembership.Member(
+                        host,
+                        InetSocketAddress.createUnresolved(host, LOG_PORT),
+                        InetSocketAddress.createUnresolved(host, HISTORY_PORT)))
+            .toList();
+    membership = new LogMembership(name, members, Security.PLAIN, _ -> Security.PLAIN);
+    disk = createEmptyDisk();
+    Metadata.CREATED.store(disk);
+  }
+
+  /** Loads the disk and starts the log. */
+  public LogReplica start() {
+    SimulatedNetwork consensusNetwork = createNetwork();
+    SimulatedNetwork diskNetwork = createNetwork();
+    var retention =
+        new Retention(
+            settings, this::getTimeMs, exportDisk == null ? null : () -> exportDisk, getName());
+    var started =
+        new LogReplica(
+            membership,
+            settings,
+            new LogReplica.Environment(
+                disk,
+                segmentLength,
+                consensusNetwork,
+                diskNetwork,
+                retention,
+                new Random(random.nextLong()),
+                () -> {},
+                () -> {}));
+    consensusNetwork.addAgent(new GuardedAgent(started.getConsensus(), false));
+    var writer = new GuardedAgent(started.getWriter(), true);
+    // The threads that would run while another one waits for the disk.
+    disk.setWriteHook(
+        () -> {
+          consensusNetwork.poll();
+          started.getConsensus().doWork();
+          while (!writer.isRunning && !Thread.holdsLock(disk) && random.nextInt(4) > 0) {
+            writer.runAgent();
+          }
+        });
+    diskNetwork.addAgent(writer);
+    diskNetwork.addAgent(new GuardedAgent(started.getHistoryAgent(), true));
+    started.getMaintenanceAgents().forEach(a -> diskNetwork.addAgent(new GuardedAgent(a, true)));
+    replica = started;
+    failure = null;
+    isPaused = false;
+    isDiskHung = false;
+    return started;
+  }
+
+  /** Kills the process and cuts the disk's power. */
+  public void crash() {
+    networks.forEach(SimulatedNetwork::close);
+    networks.clear();
+    disk.setWriteHook(() -> {});
+    disk.cutPower();
+    replica = null;
+  }
+
+  /** Creates a network on this host that pauses and crashes with the log. */
+  public SimulatedNetwork createNetwork() {
+    networks.add(simulation.createNetwork(getName(), getName(), monotonicClock));
+    return networks.getLast();
+  }
+
+  /** Sets the clock of the networks that are created from now on. */
+  public void setMonotonicClock(NanoClock monotonicClock) {
+    this.monotonicClock = monotonicClock;
+  }
+
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    networks.forEach(network -> network.setPaused(isPaused));
+  }
+
+  /** Stops or resumes all disk work, while heartbeats go on. */
+  public void setDiskHung(boolean isDiskHung) {
+    this.isDiskHung = isDiskHung;
+  }
+
+  /** Makes each step of disk work wait for a random time up to {@code maxDiskDelayNs}. */
+  public void setMaxDiskDelayNs(long maxDiskDelayNs) {
+    this.maxDiskDelayNs = maxDiskDelayNs;
+  }
+
+  /** Replaces the disk of a stopped replica, with an empty one or an old copy. */
+  public void setDisk(MemoryDisk disk) {
+    this.disk = disk;
+  }
+
+  public void setExportDisk(MemoryDisk exportDisk) {
+    this.exportDisk = exportDisk;
+  }
+
+  public MemoryDisk createEmptyDisk() {
+    return new MemoryDisk(random, this::getTimeMs);
+  }
+
+  public MemoryDisk getDisk() {
+    return disk;
+  }
+
+  public String getName() {
+    return membership.localName();
+  }
+
+  /** Returns the running log, or null. */
+  public LogReplica getLog() {
+    return replica;
+  }
+
+  public boolean isRunning() {
+    return replica != null;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Returns the exception that stopped the replica, or null. */
+  public RuntimeException getFailure() {
+    return failure;
+  }
+
+  private long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(simulation.getTimeNs());
+  }
+
+  /** Adds disk delays, and ends the process where an event loop's error handler would. */
+  private final class GuardedAgent implements Agent {
+    private final Agent agent;
+    private final boolean usesDisk;
+    private long nextRunNs;
+    private boolean isRunning;
+
+    GuardedAgent(Agent agent, boolean usesDisk) {
+      this.agent = agent;
+      this.usesDisk = usesDisk;
+    }
+
+    @Override
+    public int doWork() {
+      if (usesDisk) {
+        if (isDiskHung || simulation.getTimeNs() < nextRunNs) {
+          return 0;
+        }
+        nextRunNs = simulation.getTimeNs() + random.nextLong(maxDiskDelayNs + 1);
+      }
+      try {
+        return runAgent();
+      } catch (MemoryDisk.PowerLoss | UncheckedIOException e) {
+        failure = e;
+        crash();
+        return 1;
+      }
+    }
+
+    int runAgent() {
+      isRunning = true;
+      try {
+        return agent.doWork();
+      } catch (Exception e) {
+        LangUtil.rethrowUnchecked(e);
+        return 0;
+      } finally {
+        isRunning = false;
+      }
+    }
+
+    @Override
+    public String roleName() {
+      return agent.roleName();
+    }
+  }
+}

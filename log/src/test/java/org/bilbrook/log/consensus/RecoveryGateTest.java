@@ -1,0 +1,72 @@
+package org.bilbrook.log.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.bilbrook.log.storage.LogVersion;
+import org.junit.jupiter.api.Test;
+
+class RecoveryGateTest {
+  private static final LogVersion FLOOR = new LogVersion(3, 640);
+
+  private final RecoveryGate gate = new RecoveryGate(2, 2);
+
+  @Test
+  void needsTwoRoundsFromTheSameIncarnations() {
+    assertNull(completeRound(1, 2));
+    assertNull(completeRound(1, 3));
+    assertNotNull(completeRound(1, 3));
+  }
+
+  @Test
+  void ignoresReportOfEarlierRound() {
+    completeRound(1, 2);
+    gate.addReport(0, gate.getRound(), createReport(1, 1, FLOOR));
+    gate.addReport(1, gate.getRound() - 1, createReport(2, 1, FLOOR));
+
+    assertNull(gate.pollStableReports());
+  }
+
+  @Test
+  void selectsHighestTermAndMostCompleteLog() {
+    RecoveryGate.Decision decision =
+        gate.decideRecovery(
+            createReport(1, 2, new LogVersion(2, 6400)),
+            List.of(createReport(2, 3, FLOOR), createReport(3, 7, LogVersion.EMPTY)));
+
+    assertEquals(new RecoveryGate.Decision(7, FLOOR, ""), decision);
+  }
+
+  @Test
+  void admittedReplicaVotesOnlyOnceItsDiskReachesTheFloor() {
+    gate.admitReplica(FLOOR);
+    assertFalse(gate.tryOpen(new LogVersion(2, 6400)));
+    assertFalse(gate.permitsVote(FLOOR));
+
+    assertTrue(gate.tryOpen(FLOOR));
+    assertTrue(gate.permitsVote(FLOOR));
+  }
+
+  @Test
+  void restrictedReplicaVotesOnlyForLogThatReachesTheFloor() {
+    gate.restrictVotes(FLOOR);
+
+    assertFalse(gate.permitsVote(new LogVersion(3, 576)));
+    assertTrue(gate.permitsVote(FLOOR));
+  }
+
+  private List<ReplicaReport> completeRound(long firstIncarnation, long secondIncarnation) {
+    gate.addReport(0, gate.getRound(), createReport(firstIncarnation, 1, FLOOR));
+    gate.addReport(1, gate.getRound(), createReport(secondIncarnation, 1, FLOOR));
+    return gate.pollStableReports();
+  }
+
+  private static ReplicaReport createReport(long incarnation, long term, LogVersion version) {
+    return new ReplicaReport(
+        incarnation, term, version, 0, true, false, false, new StorageHealth(true, false, -1));
+  }
+}

@@ -1,2 +1,0 @@
-/** The firm registry, certificates and the authenticated admin channel. */
-package org.bilbrook.server.admin;

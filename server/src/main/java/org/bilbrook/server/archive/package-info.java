@@ -1,2 +1,0 @@
-/** Finds committed batches in the log, for replay and audit. */
-package org.bilbrook.server.archive;

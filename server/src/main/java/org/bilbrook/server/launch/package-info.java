@@ -1,2 +1,0 @@
-/** The composition root: assembles services into a node, and nodes into a local cluster. */
-package org.bilbrook.server.launch;

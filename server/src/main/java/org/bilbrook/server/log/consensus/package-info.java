@@ -1,5 +1,0 @@
-/**
- * Raft over byte positions, with a recovery gate: sans-I/O state machines that one thread drives.
- * See docs/replication.md.
- */
-package org.bilbrook.server.log.consensus;

@@ -1,2 +1,0 @@
-/** The complete segments below the latest snapshot: backfill, repair, scrubbing and retention. */
-package org.bilbrook.server.log.history;

@@ -1,2 +1,0 @@
-/** The interfaces and settings of the replicated log. {@code replica} assembles one. */
-package org.bilbrook.server.log;

@@ -1,4 +1,0 @@
-/**
- * Assembles a replica from consensus, storage and history, and offers the operator's procedures.
- */
-package org.bilbrook.server.log.replica;

@@ -1,0 +1,86 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.admin.CommandReplyEncoder;
+import org.bilbrook.protocol.sbe.admin.CommandRequestEncoder;
+import org.bilbrook.protocol.sbe.admin.HeartbeatEncoder;
+import org.bilbrook.protocol.sbe.admin.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.admin.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.admin.RegistrySubscriptionEncoder;
+import org.bilbrook.protocol.sbe.admin.RegistryUpdateEncoder;
+import org.bilbrook.transport.Connection;
+
+/** Encodes and decodes the messages of {@code admin.xml}. One instance for each thread. */
+final class AdminCodec {
+  static final int MAX_MESSAGE_LENGTH = 8 << 20;
+
+  private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final UnsafeBuffer input = new UnsafeBuffer();
+
+  /** Checks the header of a message, and returns its template id. */
+  int readHeader(DirectBuffer buffer, int offset, int length) {
+    int templateId = MessageSchema.ADMIN.readTemplateId(buffer, offset, length);
+    input.wrap(buffer, offset, length);
+    headerDecoder.wrap(input, 0);
+    return templateId;
+  }
+
+  /** Points {@code decoder} at the message of the last {@link #readHeader}. */
+  <T extends MessageDecoderFlyweight> T readBody(T decoder) {
+    if (headerDecoder.templateId() != decoder.sbeTemplateId()) {
+      throw new FormatException("unexpected admin message " + headerDecoder.templateId());
+    }
+    decoder.wrap(
+        input,
+        MessageHeaderDecoder.ENCODED_LENGTH,
+        headerDecoder.blockLength(),
+        headerDecoder.version());
+    return decoder;
+  }
+
+  /** Copies a variable-length field, given the decoder's method that wraps it. */
+  static byte[] readBytes(Consumer<DirectBuffer> fieldWrapper) {
+    UnsafeBuffer field = new UnsafeBuffer();
+    fieldWrapper.accept(field);
+    byte[] bytes = new byte[field.capacity()];
+    field.getBytes(0, bytes);
+    return bytes;
+  }
+
+  boolean sendRequest(Connection connection, long requestId, String command, byte[] arguments) {
+    var encoder = new CommandRequestEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    encoder.requestId(requestId).command(command).putArguments(arguments, 0, arguments.length);
+    return connection.send(output, 0, encoder.limit());
+  }
+
+  boolean sendReply(Connection connection, long requestId, boolean isError, byte[] body) {
+    var encoder = new CommandReplyEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    encoder.requestId(requestId).isError((short) (isError ? 1 : 0)).putBody(body, 0, body.length);
+    return connection.send(output, 0, encoder.limit());
+  }
+
+  boolean sendSubscription(Connection connection, long knownVersion) {
+    var encoder = new RegistrySubscriptionEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    return connection.send(output, 0, encoder.knownVersion(knownVersion).limit());
+  }
+
+  boolean sendUpdate(Connection connection, ConfigurationStore.Document document) {
+    var encoder = new RegistryUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    encoder.registryVersion(document.version());
+    encoder.putContent(document.content(), 0, document.content().length);
+    return connection.send(output, 0, encoder.limit());
+  }
+
+  boolean sendHeartbeat(Connection connection) {
+    var encoder = new HeartbeatEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    return connection.send(output, 0, encoder.limit());
+  }
+}

@@ -1,0 +1,13 @@
+package org.bilbrook.server.node.admin;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+
+/** The JSON mapping of admin commands. A separate class, so that Jackson loads on first use. */
+public final class AdminJson {
+  /** Writes record components as snake-case keys. */
+  public static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private AdminJson() {}
+}

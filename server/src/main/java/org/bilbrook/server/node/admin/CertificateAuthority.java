@@ -1,0 +1,150 @@
+package org.bilbrook.server.node.admin;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Creates the cluster CA and issues its certificates, with ECDSA P-256 keys. */
+public final class CertificateAuthority {
+  private static final Duration CA_VALIDITY = Duration.ofDays(20 * 365);
+  private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+  private static final int SERIAL_NUMBER_BIT_COUNT = 127;
+
+  private final CertificateStore store;
+  private final SecureRandom random = new SecureRandom();
+
+  public CertificateAuthority(CertificateStore store) {
+    this.store = store;
+  }
+
+  /** Writes a new CA. An existing CA is never replaced, since every firm trusts it. */
+  public void createAuthority(String clusterName) throws IOException {
+    if (Files.exists(store.getKeyFile(CertificateStore.CA_NAME))) {
+      throw new FileAlreadyExistsException(store.getKeyFile(CertificateStore.CA_NAME).toString());
+    }
+    try {
+      KeyPair keys = generateKeys();
+      // The random part tells the CAs of two clusters with one name apart in error messages.
+      String suffix = HexFormat.of().toHexDigits(random.nextInt());
+      var subject = new X500Principal("CN=Bilbrook CA " + suffix + ",O=" + clusterName);
+      X509v3CertificateBuilder builder =
+          createBuilder(subject, subject, keys.getPublic(), CA_VALIDITY)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      writeFiles(CertificateStore.CA_NAME, builder, keys.getPrivate(), keys.getPrivate());
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot create the CA: " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes a new key and certificate, whose common name and DNS name are {@code name}. */
+  public void issueCertificate(String name) throws IOException {
+    X509Certificate ca = store.loadCertificate(CertificateStore.CA_NAME);
+    try {
+      KeyPair keys = generateKeys();
+      var subject = new X500Principal("CN=" + name);
+      X509v3CertificateBuilder builder =
+          createBuilder(
+                  ca.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(
+                  Extension.subjectAlternativeName,
+                  false,
+                  new GeneralNames(new GeneralName(GeneralName.dNSName, name)))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(ca.getPublicKey()));
+      writeFiles(name, builder, loadCaKey(), keys.getPrivate());
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot issue a certificate for " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private KeyPair generateKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"), random);
+    return generator.generateKeyPair();
+  }
+
+  private X509v3CertificateBuilder createBuilder(
+      X500Principal issuer, X500Principal subject, PublicKey key, Duration validity)
+      throws GeneralSecurityException, IOException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(SERIAL_NUMBER_BIT_COUNT, random),
+            Date.from(now.minus(CLOCK_TOLERANCE)),
+            Date.from(now.plus(validity)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private PrivateKey loadCaKey() throws IOException, GeneralSecurityException {
+    try (var reader =
+        new PemReader(Files.newBufferedReader(store.getKeyFile(CertificateStore.CA_NAME)))) {
+      PemObject pem = reader.readPemObject();
+      if (pem == null) {
+        throw new IOException(store.getKeyFile(CertificateStore.CA_NAME) + " is not a PEM key");
+      }
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
+    }
+  }
+
+  private void writeFiles(
+      String name, X509v3CertificateBuilder builder, PrivateKey signingKey, PrivateKey subjectKey)
+      throws IOException, OperatorCreationException {
+    byte[] certificate =
+        builder
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))
+            .getEncoded();
+    SecretFiles.writeSecret(
+        store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()));
+    Files.writeString(store.getCertificateFile(name), encodePem("CERTIFICATE", certificate));
+  }
+
+  private static String encodePem(String type, byte[] content) throws IOException {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
+      writer.writeObject(new PemObject(type, content));
+    }
+    return text.toString();
+  }
+}

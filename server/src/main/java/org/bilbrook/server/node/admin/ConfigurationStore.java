@@ -1,0 +1,35 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.concurrent.CompletableFuture;
+
+/** An opaque, versioned document in the replicated log. All methods are thread-safe. */
+public interface ConfigurationStore {
+  /** Largest document, in bytes. */
+  int MAX_DOCUMENT_LENGTH = 2 * 1024 * 1024;
+
+  /**
+   * A committed version of the document.
+   *
+   * @param version 0 before the first change, and greater after each change
+   * @param content the bytes, which nobody modifies; empty at version 0
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Documents are compared by version.
+  record Document(long version, byte[] content) {
+    public static final Document EMPTY = new Document(0, new byte[0]);
+  }
+
+  /** Returns the latest version that this replica has applied. Cheap enough to poll. */
+  Document getDocument();
+
+  /** Returns whether this replica leads and has applied all earlier commits. Cheap to poll. */
+  boolean isLeader();
+
+  /**
+   * Replaces the document if its version is {@code expectedVersion}.
+   *
+   * @return a future that completes with true once the change is committed and {@link #getDocument}
+   *     returns it; with false if nothing was changed, because the version differs or this replica
+   *     does not lead; and exceptionally if leadership ended and the result is unknown
+   */
+  CompletableFuture<Boolean> compareAndSet(long expectedVersion, byte[] content);
+}

@@ -1,0 +1,207 @@
+package org.bilbrook.server.node.admin;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the firm registry of a running cluster, retrying across leader failures. Tokens are
+ * generated here, and only their hashes reach the cluster.
+ */
+public final class FirmManager {
+  private static final int TOKEN_LENGTH = 32;
+
+  private final AdminClient client;
+  private final Duration timeout;
+  private final X509Certificate caCertificate;
+  private final SecureRandom random = new SecureRandom();
+  private long latestVersion;
+
+  /** Creates a manager whose operations each fail after {@code timeout}. */
+  public FirmManager(AdminClient client, Duration timeout) throws IOException {
+    this.client = client;
+    this.timeout = timeout;
+    this.caCertificate =
+        new CertificateStore(client.getCluster()).loadCertificate(CertificateStore.CA_NAME);
+  }
+
+  /** Returns the leader's registry. */
+  public FirmRegistry getRegistry() throws IOException {
+    return changeRegistry(FirmRegistry::getFirms);
+  }
+
+  /** Adds all firms in one change, and returns their credentials in the same order. */
+  public List<Credentials> addFirms(List<FirmSpec> specs) throws IOException {
+    List<String> tokens = specs.stream().map(_ -> generateToken()).toList();
+    List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
+    FirmRegistry registry =
+        changeRegistry(current -> RegistryEditor.addFirms(current, specs, hashes));
+    return IntStream.range(0, specs.size())
+        .mapToObj(index -> createCredentials(registry, specs.get(index).name(), tokens.get(index)))
+        .toList();
+  }
+
+  /**
+   * Replaces the firm's token, which ends its sessions and reinstates a revoked firm.
+   *
+   * @param gatewayCount a larger total of gateway ids for the firm, or null to keep the total
+   */
+  public Credentials rotateToken(String name, @Nullable Integer gatewayCount) throws IOException {
+    String token = generateToken();
+    String hash = FirmRegistry.hashToken(token);
+    FirmRegistry registry =
+        changeRegistry(
+            current ->
+                RegistryEditor.updateFirm(
+                    current,
+                    name,
+                    firm -> {
+                      Firm rotated = firm.withToken(hash, false);
+                      return gatewayCount == null
+                          ? rotated
+                          : RegistryEditor.extendGateways(current, rotated, gatewayCount);
+                    }));
+    return createCredentials(registry, name, token);
+  }
+
+  /** Like {@link #rotateToken} for several firms, in one change. */
+  public List<Credentials> rotateTokens(List<String> names) throws IOException {
+    List<String> tokens = names.stream().map(_ -> generateToken()).toList();
+    List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
+    FirmRegistry registry =
+        changeRegistry(current -> RegistryEditor.replaceTokens(current, names, hashes));
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> createCredentials(registry, names.get(index), tokens.get(index)))
+        .toList();
+  }
+
+  /** Ends the firm's sessions and refuses its logons. Its ids stay reserved. */
+  public void revokeFirm(String name) throws IOException {
+    updateFirm(name, firm -> firm.withToken(firm.tokenHash(), true));
+  }
+
+  /** Sets those limits of {@link Firm} that are not null. */
+  public void setLimits(
+      String name, @Nullable Long maxOrdersPerSecond, @Nullable Long pinnedDelayNs)
+      throws IOException {
+    if (maxOrdersPerSecond != null && maxOrdersPerSecond < 0) {
+      throw new IllegalArgumentException("the rate limit is negative: " + maxOrdersPerSecond);
+    }
+    updateFirm(
+        name,
+        firm ->
+            firm.withLimits(
+                maxOrdersPerSecond == null ? firm.maxOrdersPerSecond() : maxOrdersPerSecond,
+                pinnedDelayNs == null ? firm.pinnedDelayNs() : pinnedDelayNs));
+  }
+
+  /**
+   * Waits until every running node applies the last change made here, or the timeout elapses. A
+   * node that is slow to reply may still accept logons with its old registry, so only a failed
+   * connection ends the wait for it early.
+   *
+   * @return the names of the nodes that have not confirmed the change
+   */
+  public List<String> awaitPropagation() throws IOException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    List<NodeConfig> unconfirmedNodes = client.getCluster().getNodes();
+    while (true) {
+      Duration remainingTime = Duration.ofNanos(deadlineNs - System.nanoTime());
+      Map<NodeConfig, NodeHealth> stale = client.getHealth(unconfirmedNodes, remainingTime);
+      stale.values().removeIf(health -> health.registryVersion() >= latestVersion);
+      unconfirmedNodes = List.copyOf(stale.keySet());
+      if (stale.values().stream().noneMatch(NodeHealth::isReachable)
+          || System.nanoTime() - deadlineNs >= 0) {
+        return unconfirmedNodes.stream().map(NodeConfig::name).toList();
+      }
+      AdminClient.awaitRetry();
+    }
+  }
+
+  private FirmRegistry updateFirm(String name, UnaryOperator<Firm> update) throws IOException {
+    return changeRegistry(current -> RegistryEditor.updateFirm(current, name, update));
+  }
+
+  /** Repeats read, edit and compare-and-set until the edit no longer changes what is read. */
+  private FirmRegistry changeRegistry(Function<FirmRegistry, List<Firm>> edit) throws IOException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    boolean wasSubmitted = false;
+    while (true) {
+      try {
+        NodeConfig leader = client.findLeader(timeout);
+        FirmRegistry registry = fetchRegistry(leader);
+        List<Firm> firms = edit.apply(registry);
+        if (firms.equals(registry.getFirms())) {
+          latestVersion = registry.getVersion();
+          return registry;
+        }
+        Map<String, String> arguments = createSetArguments(registry.getVersion(), firms);
+        wasSubmitted = true;
+        if (!client
+            .callNode(leader, RegistryCommands.SET_COMMAND, arguments, timeout)
+            .asBoolean()) {
+          throw new IOException("the registry or the leader changed concurrently");
+        }
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          String suffix = wasSubmitted ? "; the change may or may not have been committed" : "";
+          throw new IOException(e.getMessage() + suffix, e);
+        }
+        AdminClient.awaitRetry();
+      }
+    }
+  }
+
+  private FirmRegistry fetchRegistry(NodeConfig leader) throws IOException {
+    return RegistryCodec.decodeRegistry(
+        AdminJson.MAPPER.treeToValue(
+            client.callNode(leader, RegistryCommands.GET_COMMAND, Map.of(), timeout),
+            ConfigurationStore.Document.class));
+  }
+
+  private static Map<String, String> createSetArguments(long expectedVersion, List<Firm> firms) {
+    byte[] content = RegistryCodec.encodeFirms(firms);
+    if (content.length > ConfigurationStore.MAX_DOCUMENT_LENGTH) {
+      throw new IllegalArgumentException(
+          "a registry of %d firms takes %d bytes, but the limit is %d"
+              .formatted(firms.size(), content.length, ConfigurationStore.MAX_DOCUMENT_LENGTH));
+    }
+    return Map.of(
+        "expected_version",
+        Long.toString(expectedVersion),
+        "content",
+        Base64.getEncoder().encodeToString(content));
+  }
+
+  private Credentials createCredentials(FirmRegistry registry, String name, String token) {
+    Firm firm = RegistryEditor.getFirm(registry, name);
+    ClusterConfig cluster = client.getCluster();
+    return new Credentials(
+        name,
+        token,
+        caCertificate,
+        firm.gatewayIds(),
+        firm.gatewayIds().isEmpty()
+            ? List.of()
+            : cluster.getIngressEndpoints(firm.gatewayIds().getFirst()),
+        firm.hasRole(FirmRole.PARTICIPANT) ? cluster.getRelayEndpoints(firm.id()) : List.of());
+  }
+
+  private String generateToken() {
+    byte[] token = new byte[TOKEN_LENGTH];
+    random.nextBytes(token);
+    return HexFormat.of().formatHex(token);
+  }
+}

@@ -1,0 +1,87 @@
+package org.bilbrook.server.node.admin;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable version of the list of firms.
+ *
+ * <p>A worker compares the current instance with the last one that it saw, by reference. After a
+ * change it calls {@link #revalidateFirm} for each session, and ends those for which that returns
+ * null.
+ */
+public final class FirmRegistry {
+  /** The registry of a node that has not yet heard from the leader. */
+  public static final FirmRegistry NOT_LOADED = new FirmRegistry(-1, List.of());
+
+  private final long version;
+  private final List<Firm> firms;
+  private final Map<String, Firm> firmsByName = new HashMap<>();
+
+  /**
+   * Creates a registry.
+   *
+   * @param version version of the document in the {@link ConfigurationStore}
+   * @param firms the firms, each at the index of its id
+   */
+  public FirmRegistry(long version, List<Firm> firms) {
+    this.version = version;
+    this.firms = List.copyOf(firms);
+    for (Firm firm : firms) {
+      firmsByName.put(firm.name(), firm);
+    }
+  }
+
+  /** Returns the value of {@link Firm#tokenHash} for {@code token}. */
+  public static String hashToken(String token) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no SHA-256", e);
+    }
+  }
+
+  /** Returns false while a logon must be answered with "retry", not "wrong credentials". */
+  public boolean isLoaded() {
+    return version >= 0;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns all firms, including revoked ones, each at the index of its id. */
+  public List<Firm> getFirms() {
+    return firms;
+  }
+
+  public @Nullable Firm findFirm(String name) {
+    return firmsByName.get(name);
+  }
+
+  /** Returns the firm, or null if {@code name} is unknown or revoked or {@code token} is wrong. */
+  public @Nullable Firm authenticateFirm(String name, String token) {
+    return findAuthorizedFirm(name, hashToken(token));
+  }
+
+  /**
+   * Returns the current entry, with current limits, for a firm that an earlier registry
+   * authenticated, or null if it has since been revoked or given a new token.
+   */
+  public @Nullable Firm revalidateFirm(Firm authenticatedFirm) {
+    return findAuthorizedFirm(authenticatedFirm.name(), authenticatedFirm.tokenHash());
+  }
+
+  // Comparison time reveals at most a prefix of a hash, which does not help to find a token.
+  private @Nullable Firm findAuthorizedFirm(String name, String tokenHash) {
+    Firm firm = firmsByName.get(name);
+    return firm != null && !firm.isRevoked() && firm.tokenHash().equals(tokenHash) ? firm : null;
+  }
+}

@@ -1,0 +1,11 @@
+package org.bilbrook.server.node.admin;
+
+/** What a firm's credentials permit. */
+public enum FirmRole {
+  /** Submits orders as its own gateways. */
+  GATEWAY,
+  /** Receives the feed. */
+  PARTICIPANT,
+  /** Publishes results as its own gateways; excludes {@link #GATEWAY}. */
+  PUBLISHER
+}

@@ -1,0 +1,53 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.bilbrook.protocol.Limits;
+
+/**
+ * A firm to add. Firm ids and gateway ids are assigned consecutively from 0, in order of addition.
+ *
+ * @param name unique name
+ * @param roles what the firm may do
+ * @param gatewayCount number of gateway ids to assign
+ * @param maxOrdersPerSecond rate limit, or {@link Firm#NO_RATE_LIMIT}
+ */
+public record FirmSpec(
+    String name, Set<FirmRole> roles, int gatewayCount, long maxOrdersPerSecond) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  /** Validates the fields. */
+  public FirmSpec {
+    roles = Set.copyOf(roles);
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "a firm name has up to 63 letters, digits, '.', '_' or '-', but got \"" + name + "\"");
+    }
+    boolean isGateway = roles.contains(FirmRole.GATEWAY);
+    boolean isPublisher = roles.contains(FirmRole.PUBLISHER);
+    if (roles.isEmpty() || (isGateway && isPublisher)) {
+      throw new IllegalArgumentException(
+          "a firm needs a role, and cannot be both gateway and publisher, but got " + roles);
+    }
+    int minCount = isGateway || isPublisher ? 1 : 0;
+    int maxCount = minCount * Limits.MAX_GATEWAY_COUNT;
+    if (gatewayCount < minCount || gatewayCount > maxCount) {
+      throw new IllegalArgumentException(
+          "the gateway count for roles %s must be in [%d, %d], but is %d"
+              .formatted(roles, minCount, maxCount, gatewayCount));
+    }
+    if (maxOrdersPerSecond < 0) {
+      throw new IllegalArgumentException("the rate limit is negative: " + maxOrdersPerSecond);
+    }
+  }
+
+  /** Returns a firm with one gateway and no rate limit. */
+  public static FirmSpec createGateway(String name) {
+    return new FirmSpec(name, Set.of(FirmRole.GATEWAY), 1, Firm.NO_RATE_LIMIT);
+  }
+
+  /** Returns a firm that only receives the feed. */
+  public static FirmSpec createParticipant(String name) {
+    return new FirmSpec(name, Set.of(FirmRole.PARTICIPANT), 0, Firm.NO_RATE_LIMIT);
+  }
+}

@@ -1,0 +1,88 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.registry.RegistryDocumentDecoder;
+import org.bilbrook.protocol.sbe.registry.RegistryDocumentEncoder;
+
+/** Converts between a {@link FirmRegistry} and its document in the log. */
+public final class RegistryCodec {
+  /** The role of each bit of the {@code roles} field. */
+  private static final List<FirmRole> ROLE_BITS =
+      List.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT, FirmRole.PUBLISHER);
+
+  private RegistryCodec() {}
+
+  public static byte[] encodeFirms(List<Firm> firms) {
+    var buffer = new ExpandableArrayBuffer();
+    var encoder =
+        new RegistryDocumentEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
+    var entries = encoder.firmsCount(firms.size());
+    for (Firm firm : firms) {
+      entries
+          .next()
+          .maxOrdersPerSecond(firm.maxOrdersPerSecond())
+          .pinnedDelayNs(firm.pinnedDelayNs())
+          .roles((short) firm.roles().stream().mapToInt(role -> 1 << ROLE_BITS.indexOf(role)).sum())
+          .isRevoked((short) (firm.isRevoked() ? 1 : 0));
+      var gateways = entries.gatewaysCount(firm.gatewayIds().size());
+      firm.gatewayIds().forEach(gatewayId -> gateways.next().gatewayId(gatewayId));
+      entries.name(firm.name()).tokenHash(firm.tokenHash());
+    }
+    return Arrays.copyOf(buffer.byteArray(), encoder.limit());
+  }
+
+  /** Decodes {@code document}, or throws {@link FormatException}. */
+  public static FirmRegistry decodeRegistry(ConfigurationStore.Document document) {
+    byte[] content = document.content();
+    List<Firm> firms = new ArrayList<>();
+    try {
+      if (content.length > 0) {
+        var buffer = new UnsafeBuffer(content);
+        int templateId = MessageSchema.REGISTRY.readTemplateId(buffer, 0, content.length);
+        if (templateId != RegistryDocumentDecoder.TEMPLATE_ID) {
+          throw new FormatException("the firm registry has unknown templateId " + templateId);
+        }
+        var decoder =
+            new RegistryDocumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+        for (var entry : decoder.firms()) {
+          firms.add(decodeFirm(firms.size(), entry));
+        }
+      }
+      return new FirmRegistry(document.version(), firms);
+    } catch (IndexOutOfBoundsException | NegativeArraySizeException e) {
+      throw new FormatException("the firm registry is malformed: " + e.getMessage());
+    }
+  }
+
+  private static Firm decodeFirm(int firmId, RegistryDocumentDecoder.FirmsDecoder entry) {
+    Set<FirmRole> roles = EnumSet.noneOf(FirmRole.class);
+    for (int bit = 0; bit < ROLE_BITS.size(); bit++) {
+      if ((entry.roles() >> bit & 1) != 0) {
+        roles.add(ROLE_BITS.get(bit));
+      }
+    }
+    List<Integer> gatewayIds = new ArrayList<>();
+    for (var gateway : entry.gateways()) {
+      gatewayIds.add(gateway.gatewayId());
+    }
+    return new Firm(
+        firmId,
+        entry.name(),
+        entry.tokenHash(),
+        roles,
+        gatewayIds,
+        entry.maxOrdersPerSecond(),
+        entry.pinnedDelayNs(),
+        entry.isRevoked() != 0);
+  }
+}

@@ -1,0 +1,36 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The admin commands with which {@link FirmManager} reads and replaces the registry. */
+public final class RegistryCommands {
+  static final String GET_COMMAND = "registry.get";
+  static final String SET_COMMAND = "registry.set";
+
+  private static final long COMMIT_TIMEOUT_S = 10;
+
+  private RegistryCommands() {}
+
+  public static void addCommands(CommandDispatcher dispatcher, ConfigurationStore store) {
+    dispatcher.addCommand(
+        GET_COMMAND,
+        _ -> {
+          if (!store.isLeader()) {
+            throw new IllegalStateException("this replica is not the leader");
+          }
+          return store.getDocument();
+        });
+    dispatcher.addCommand(SET_COMMAND, arguments -> replaceDocument(store, arguments));
+  }
+
+  private static boolean replaceDocument(ConfigurationStore store, Map<String, String> arguments)
+      throws Exception {
+    long expectedVersion = Long.parseLong(AdminCommand.getArgument(arguments, "expected_version"));
+    byte[] content = Base64.getDecoder().decode(AdminCommand.getArgument(arguments, "content"));
+    // A committed document that nodes cannot decode would stop every one of them.
+    RegistryCodec.decodeRegistry(new ConfigurationStore.Document(expectedVersion, content));
+    return store.compareAndSet(expectedVersion, content).get(COMMIT_TIMEOUT_S, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,104 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.bilbrook.protocol.Limits;
+
+/**
+ * Computes the list of firms after a change. Each change is idempotent, so that it can be applied
+ * again when a leader failure left its result unknown. Invalid changes throw {@link
+ * IllegalArgumentException}.
+ */
+final class RegistryEditor {
+  private RegistryEditor() {}
+
+  /** Appends a firm for each of {@code specs}, with the token hash at the same index. */
+  static List<Firm> addFirms(
+      FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
+    List<Firm> firms = new ArrayList<>(registry.getFirms());
+    int nextGatewayId = getNextGatewayId(registry);
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < specs.size(); index++) {
+      FirmSpec spec = specs.get(index);
+      Firm existing = registry.findFirm(spec.name());
+      if (existing != null && existing.tokenHash().equals(tokenHashes.get(index))) {
+        continue;
+      }
+      if (existing != null || !names.add(spec.name())) {
+        throw new IllegalArgumentException("a firm named " + spec.name() + " already exists");
+      }
+      firms.add(
+          new Firm(
+              firms.size(),
+              spec.name(),
+              tokenHashes.get(index),
+              spec.roles(),
+              allocateGatewayIds(nextGatewayId, spec.gatewayCount()),
+              spec.maxOrdersPerSecond(),
+              Firm.MEASURED_DELAY,
+              false));
+      nextGatewayId += spec.gatewayCount();
+    }
+    return firms;
+  }
+
+  /** Gives each of {@code names} the token hash at the same index, and ends its revocation. */
+  static List<Firm> replaceTokens(
+      FirmRegistry registry, List<String> names, List<String> tokenHashes) {
+    List<Firm> firms = new ArrayList<>(registry.getFirms());
+    for (int index = 0; index < names.size(); index++) {
+      Firm firm = getFirm(registry, names.get(index));
+      firms.set(firm.id(), firm.withToken(tokenHashes.get(index), false));
+    }
+    return firms;
+  }
+
+  /** Returns {@code firm} with new gateway ids appended until it has {@code gatewayCount}. */
+  static Firm extendGateways(FirmRegistry registry, Firm firm, int gatewayCount) {
+    List<Integer> ids = new ArrayList<>(firm.gatewayIds());
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException(firm.name() + " has no gateway or publisher role");
+    }
+    if (gatewayCount < ids.size()) {
+      throw new IllegalArgumentException(
+          firm.name() + " has " + ids.size() + " gateway ids, which cannot be taken back");
+    }
+    ids.addAll(allocateGatewayIds(getNextGatewayId(registry), gatewayCount - ids.size()));
+    return firm.withGatewayIds(ids);
+  }
+
+  static List<Firm> updateFirm(FirmRegistry registry, String name, UnaryOperator<Firm> update) {
+    Firm firm = getFirm(registry, name);
+    List<Firm> firms = new ArrayList<>(registry.getFirms());
+    firms.set(firm.id(), update.apply(firm));
+    return firms;
+  }
+
+  static Firm getFirm(FirmRegistry registry, String name) {
+    Firm firm = registry.findFirm(name);
+    if (firm == null) {
+      throw new IllegalArgumentException("no firm is named " + name);
+    }
+    return firm;
+  }
+
+  private static int getNextGatewayId(FirmRegistry registry) {
+    return registry.getFirms().stream()
+            .flatMap(firm -> firm.gatewayIds().stream())
+            .reduce(-1, Math::max)
+        + 1;
+  }
+
+  private static List<Integer> allocateGatewayIds(int firstId, int count) {
+    if (count > Limits.MAX_GATEWAY_COUNT - firstId) {
+      throw new IllegalArgumentException(
+          "cannot assign %d more gateway ids: %d of %d are in use"
+              .formatted(count, firstId, Limits.MAX_GATEWAY_COUNT));
+    }
+    return IntStream.range(firstId, firstId + count).boxed().toList();
+  }
+}

@@ -1,0 +1,90 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.sbe.admin.HeartbeatDecoder;
+import org.bilbrook.protocol.sbe.admin.RegistryUpdateDecoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the registry of an ingress or a relay current, through a link to every replica. */
+public final class RegistrySubscriber implements Agent, ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistrySubscriber.class);
+
+  // Names the cause, such as a wrong CA or key, after a few seconds and then once a minute.
+  private static final int FIRST_WARNING_COUNT = 30;
+  private static final int FAILURES_PER_WARNING = 600;
+
+  private static final long IDLE_TIMEOUT_NS = 4 * RegistryPublisher.HEARTBEAT_INTERVAL_NS;
+
+  private final RegistryHolder holder;
+  private final AdminCodec codec = new AdminCodec();
+  private final List<ReconnectingLink> links = new ArrayList<>();
+
+  public RegistrySubscriber(
+      Network network,
+      List<NodeConfig> replicas,
+      Function<NodeConfig, Security> securityFactory,
+      RegistryHolder holder) {
+    this.holder = holder;
+    for (NodeConfig replica : replicas) {
+      var link =
+          new ReconnectingLink(
+              network,
+              replica.getAddress(replica.ports().getAdminPort()),
+              securityFactory.apply(replica),
+              this);
+      link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+      links.add(link);
+    }
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = 0;
+    for (int index = 0; index < links.size(); index++) {
+      ReconnectingLink link = links.get(index);
+      int linkWorkCount = link.doWork();
+      workCount += linkWorkCount;
+      if (linkWorkCount > 0
+          && link.getFailureCount() % FAILURES_PER_WARNING == FIRST_WARNING_COUNT) {
+        LOG.warn(
+            "cannot connect to the replica at {}: {}",
+            link.getAddress(),
+            link.getLastCloseReason());
+      }
+    }
+    return workCount;
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
+    codec.sendSubscription(connection, holder.get().getVersion());
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (codec.readHeader(buffer, offset, length) != HeartbeatDecoder.TEMPLATE_ID) {
+      RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
+      holder.updateRegistry(
+          new ConfigurationStore.Document(
+              update.registryVersion(), AdminCodec.readBytes(update::wrapContent)));
+    }
+  }
+
+  @Override
+  public String roleName() {
+    return "registry-subscriber";
+  }
+}

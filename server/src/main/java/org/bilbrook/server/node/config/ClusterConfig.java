@@ -1,0 +1,151 @@
+package org.bilbrook.server.node.config;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.bilbrook.client.Endpoint;
+
+/** The cluster file, which is identical on every node. Thread-safe. */
+public final class ClusterConfig {
+  /** Value of the {@code version} key. */
+  public static final int FORMAT_VERSION = 1;
+
+  /** Largest number of workers of one node. */
+  public static final int MAX_THREAD_COUNT = 64;
+
+  private final TomlTable root;
+  private final Path file;
+  private final String name;
+  private final List<NodeConfig> nodes;
+
+  private ClusterConfig(TomlTable root, Path file) {
+    this.root = root;
+    this.file = file.toAbsolutePath().normalize();
+    long version = root.getLong("version");
+    if (version != FORMAT_VERSION) {
+      throw root.createError(
+          "version", "this release reads version " + FORMAT_VERSION + ", but got " + version);
+    }
+    name = NodeListParser.getName(root, "name");
+    nodes = NodeListParser.parseNodes(root, getDirectory());
+  }
+
+  /** Reads {@code file}; call {@link #rejectUnknownKeys} once all settings have been read. */
+  public static ClusterConfig load(Path file) {
+    return new ClusterConfig(TomlTable.readFile(file), file);
+  }
+
+  /** Parses {@code text} as if it were the contents of {@code file}. */
+  public static ClusterConfig parse(String text, Path file) {
+    return new ClusterConfig(TomlTable.parseText(text, file.toString()), file);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Path getFile() {
+    return file;
+  }
+
+  /** Returns the directory of the cluster file, against which relative paths are resolved. */
+  public Path getDirectory() {
+    return Objects.requireNonNull(file.getParent());
+  }
+
+  /** Returns all nodes in file order. */
+  public List<NodeConfig> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the nodes with {@code role} in file order. */
+  public List<NodeConfig> getNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Returns the node named {@code nodeName}, or throws {@link ConfigException}. */
+  public NodeConfig getNode(String nodeName) {
+    for (NodeConfig node : nodes) {
+      if (node.name().equals(nodeName)) {
+        return node;
+      }
+    }
+    List<String> names = nodes.stream().map(NodeConfig::name).toList();
+    throw new ConfigException(file + " has no node named " + nodeName + "; it has " + names);
+  }
+
+  /** Returns the index of {@code node} among the nodes with its role. */
+  public int getRoleIndex(NodeConfig node) {
+    return getNodes(node.role()).indexOf(node);
+  }
+
+  /**
+   * Returns an index for an ingress or relay worker that is unique among the workers of its role,
+   * and that does not change when nodes are appended to the file.
+   */
+  public int getGlobalWorkerIndex(NodeConfig node, int workerIndex) {
+    List<NodeConfig> earlierNodes = getNodes(node.role()).subList(0, getRoleIndex(node));
+    return earlierNodes.stream().mapToInt(NodeConfig::threadCount).sum() + workerIndex;
+  }
+
+  /** Returns the relays that serve participants: those that are no relay's parent. */
+  public List<NodeConfig> getEdgeRelays() {
+    return getNodes(NodeRole.RELAY).stream()
+        .filter(relay -> nodes.stream().noneMatch(node -> node.parents().contains(relay.name())))
+        .toList();
+  }
+
+  /** Returns all ingress workers in the order of preference of gateway {@code gatewayId}. */
+  public List<Endpoint> getIngressEndpoints(int gatewayId) {
+    return orderEndpoints(getNodes(NodeRole.INGRESS), gatewayId);
+  }
+
+  /** Returns all edge relay workers in the order of preference of firm {@code firmId}. */
+  public List<Endpoint> getRelayEndpoints(int firmId) {
+    return orderEndpoints(getEdgeRelays(), firmId);
+  }
+
+  /** Returns {@code defaults} with the values of its table; see {@link SettingsBinder}. */
+  public synchronized <T extends Record> T getSettings(T defaults) {
+    return SettingsBinder.bindTable(root.getTable(SettingsBinder.getTableName(defaults)), defaults);
+  }
+
+  /** Throws {@link ConfigException} for a key or table that nothing has read. */
+  public synchronized void rejectUnknownKeys() {
+    root.rejectUnknownKeys();
+  }
+
+  /**
+   * Assigns consecutive values of {@code clientId} to workers round-robin, and orders the backups
+   * so that other zones come first and the preferred worker's own node comes last.
+   */
+  private static List<Endpoint> orderEndpoints(List<NodeConfig> candidates, int clientId) {
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (int workerIndex = 0; workerIndex < MAX_THREAD_COUNT; workerIndex++) {
+      for (NodeConfig node : candidates) {
+        if (workerIndex < node.threadCount()) {
+          int port = node.ports().getFirmPort(workerIndex);
+          endpoints.add(new Endpoint(node.name(), node.zone(), node.host(), port));
+        }
+      }
+    }
+    int workerCount = endpoints.size();
+    Endpoint preferred = endpoints.get(clientId % workerCount);
+    Collections.rotate(endpoints, -clientId);
+    List<Endpoint> backups = endpoints.subList(1, workerCount);
+    Comparator<Endpoint> byPreference =
+        Comparator.comparing((Endpoint backup) -> backup.node().equals(preferred.node()))
+            .thenComparing(backup -> backup.zone().equals(preferred.zone()));
+    backups.sort(byPreference);
+    long bestCount =
+        backups.stream()
+            .filter(backup -> byPreference.compare(backup, backups.getFirst()) == 0)
+            .count();
+    // The clients of one worker get different backups, so that its load is spread when it fails.
+    Collections.rotate(backups.subList(0, (int) bestCount), -(clientId / workerCount));
+    return List.copyOf(endpoints);
+  }
+}

@@ -1,0 +1,89 @@
+package org.bilbrook.server.node.config;
+
+/**
+ * Derives the TCP port of each service from a node's base port.
+ *
+ * <p>Every node has the admin and HTTP ports. A replica has seven more. An ingress or a relay has
+ * {@link #PORTS_PER_WORKER} more for each worker.
+ */
+public record NodePorts(int basePort) {
+  /** Number of ports of a replica. */
+  public static final int REPLICA_PORT_COUNT = 9;
+
+  /** Number of consecutive ports of each ingress or relay worker. */
+  public static final int PORTS_PER_WORKER = 4;
+
+  private static final int FIRST_WORKER_OFFSET = 3;
+
+  /** Returns the number of consecutive ports that a node uses, starting at its base port. */
+  public static int getPortCount(NodeRole role, int workerCount) {
+    return role == NodeRole.REPLICA
+        ? REPLICA_PORT_COUNT
+        : FIRST_WORKER_OFFSET + workerCount * PORTS_PER_WORKER;
+  }
+
+  /** Admin commands and registry subscriptions; mutual TLS. */
+  public int getAdminPort() {
+    return basePort;
+  }
+
+  /** Metrics, liveness and readiness; plain HTTP. */
+  public int getHttpPort() {
+    return basePort + 1;
+  }
+
+  /** Clock probes to a replica. */
+  public int getTimePort() {
+    return basePort + 6;
+  }
+
+  /** Log replication between replicas. */
+  public int getLogPort() {
+    return basePort + 3;
+  }
+
+  /** Backfill and repair of log segments between replicas. */
+  public int getHistoryPort() {
+    return basePort + 8;
+  }
+
+  /** Fragments from ingresses to a replica. */
+  public int getSequencerPort() {
+    return basePort + 4;
+  }
+
+  /** Keys and control messages from a replica to root relays. */
+  public int getDistributionPort() {
+    return basePort + 5;
+  }
+
+  /** Encrypted batches from a replica to root relays. */
+  public int getDistributionDataPort() {
+    return basePort + 7;
+  }
+
+  /** Committed batches from a replica to relays. */
+  public int getReplayPort() {
+    return basePort + 2;
+  }
+
+  /** The port at which a worker accepts firms; the port in a credentials file. */
+  public int getFirmPort(int workerIndex) {
+    return basePort + FIRST_WORKER_OFFSET + workerIndex * PORTS_PER_WORKER;
+  }
+
+  /** The port at which a relay worker sends encrypted batches to firms and child relays. */
+  public int getFirmDataPort(int workerIndex) {
+    return getFirmPort(workerIndex) + 1;
+  }
+
+  /** The port at which the replay thread of a relay worker accepts firms. */
+  public int getFirmReplayPort(int workerIndex) {
+    return getFirmPort(workerIndex) + 3;
+  }
+
+  /** The port at which a relay worker accepts child relays. */
+  public int getPeerPort(int workerIndex) {
+    return getFirmPort(workerIndex) + 2;
+  }
+}

@@ -1,0 +1,40 @@
+package org.bilbrook.server.node.release;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+
+/**
+ * Sends the leader's batches down the relay tree: the ciphertext when a batch is proposed, the key
+ * when it has committed. All methods are called on the sequencer's thread, and none blocks.
+ */
+public interface BatchDistributor extends Agent {
+  /**
+   * Starts a leadership. Batches up to {@code lastCommittedBatchNumber} count as released once no
+   * key of an earlier leader can still be waiting for its release time.
+   */
+  void onLeadershipGained(long term, long lastCommittedBatchNumber);
+
+  /** Ends the leadership and discards the keys of batches that have not committed. */
+  void onLeadershipLost();
+
+  /**
+   * Copies a batch ({@code BatchView} layout). Call it before the log append: the release time is
+   * capped relative to this call, which must therefore precede any successor's leadership.
+   */
+  void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length);
+
+  /** Reports the commit of a batch that was proposed in the current leadership, in order. */
+  void onCommitted(long batchNumber);
+
+  /**
+   * Returns the released watermark: nothing about a later batch may reach a firm. It never
+   * decreases, and advances only while this replica leads or has just led.
+   */
+  long getReleasedBatchNumber();
+
+  /** Returns the shortest interval between batches that the relay tree can sustain. */
+  long getMinBatchIntervalNs();
+
+  @Override
+  int doWork();
+}

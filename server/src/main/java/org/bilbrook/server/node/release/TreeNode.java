@@ -1,0 +1,58 @@
+package org.bilbrook.server.node.release;
+
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.TlsMaterial;
+
+/**
+ * What one thread of a replica or a relay needs to take part in the relay tree.
+ *
+ * @param config this node's entry in {@code cluster}
+ * @param network the thread's network
+ * @param random source of keys, tickets and shuffle seeds; seeded only in a simulation
+ */
+public record TreeNode(
+    ClusterConfig cluster,
+    NodeConfig config,
+    ReleaseSettings settings,
+    TlsMaterial tlsMaterial,
+    MarketClock marketClock,
+    Network network,
+    RandomGenerator random) {
+
+  /** Creates the environment of a new thread, with its own network and secure random source. */
+  public static TreeNode create(NodeContext context) {
+    try {
+      return new TreeNode(
+          context.getCluster(),
+          context.getNode(),
+          context.getSettings(ReleaseSettings.DEFAULTS),
+          context.getTlsMaterial(),
+          context.getMarketClock(),
+          context.createNetwork(),
+          SecureRandom.getInstance("DRBG"));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no DRBG random source", e);
+    }
+  }
+
+  public long getMonotonicTimeNs() {
+    return network.getClock().nanoTime();
+  }
+
+  /** Throws unless the peer's certificate is a relay's; other nodes have the same issuer. */
+  void requireRelay(Connection connection) {
+    if (cluster.getNodes(NodeRole.RELAY).stream()
+        .noneMatch(relay -> relay.name().equals(connection.getPeerName()))) {
+      throw new SecurityException(connection.getPeerName() + " is not a relay of this cluster");
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package org.bilbrook.server.node.time;
+
+/** The service's common clock, in epoch nanoseconds. Every method is thread-safe. */
+public interface MarketClock {
+  /** Returns the market time. After the first synchronization it never decreases. */
+  long getTimeNs();
+
+  /** Returns how far this node's market time may be from the common market time. */
+  long getBoundNs();
+
+  /** Returns whether this node follows the common market time. Until then it must not use it. */
+  boolean isSynchronized();
+
+  /** Converts a recent reading of this node's monotonic clock, such as a receive time. */
+  long toMarketTimeNs(long monotonicNs);
+
+  /** Steps forward to {@code floorNs} if market time is behind it, as after a full restart. */
+  void advanceTo(long floorNs);
+}

@@ -1,0 +1,107 @@
+package org.bilbrook.server.node.time;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * The market clock that a {@link TimeSynchronizer} steers. Until its first synchronization it shows
+ * the host's time. Afterwards, a mapping that lies behind makes it stand still instead of decrease.
+ */
+final class SteeredMarketClock implements MarketClock {
+  private static final long UNSYNCHRONIZED_BOUND_NS = 1_000_000_000;
+
+  private final NanoClock monotonicClock;
+  private final AtomicLong requestedFloorNs = new AtomicLong(Long.MIN_VALUE);
+
+  /** Orders a reader's monotonic reading against a change of mapping, without a shared write. */
+  private final StampedLock lock = new StampedLock();
+
+  private volatile TimeMapping mapping;
+  private long floorNs = Long.MIN_VALUE;
+  private boolean isInitialized;
+  private volatile boolean isSynchronized;
+  private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
+
+  SteeredMarketClock(NanoClock monotonicClock, long hostOffsetNs) {
+    this.monotonicClock = monotonicClock;
+    long nowNs = monotonicClock.nanoTime();
+    mapping = new TimeMapping(nowNs, nowNs + hostOffsetNs, 0);
+  }
+
+  @Override
+  public long getTimeNs() {
+    long stamp = lock.tryOptimisticRead();
+    long timeNs = readTimeNs();
+    if (lock.validate(stamp)) {
+      return timeNs;
+    }
+    stamp = lock.readLock();
+    try {
+      return readTimeNs();
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public long getBoundNs() {
+    return boundNs;
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  @Override
+  public long toMarketTimeNs(long monotonicNs) {
+    return mapping.toMarketTimeNs(monotonicNs);
+  }
+
+  /** Stands still at {@code newFloorNs} until the synchronizer's next cycle steps the mapping. */
+  @Override
+  public void advanceTo(long newFloorNs) {
+    requestedFloorNs.accumulateAndGet(newFloorNs, Math::max);
+  }
+
+  long getRequestedFloorNs() {
+    return requestedFloorNs.get();
+  }
+
+  TimeMapping getMapping() {
+    return mapping;
+  }
+
+  /** Returns whether a mapping was ever set. Only for the synchronizer's thread. */
+  boolean isInitialized() {
+    return isInitialized;
+  }
+
+  void setMapping(TimeMapping newMapping) {
+    if (isInitialized && newMapping.equals(mapping)) {
+      return;
+    }
+    long stamp = lock.writeLock();
+    try {
+      if (isInitialized) {
+        floorNs = readTimeNs();
+      }
+      isInitialized = true;
+      mapping = newMapping;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  void setQuality(boolean newIsSynchronized, long newBoundNs) {
+    boundNs = newBoundNs;
+    isSynchronized = newIsSynchronized;
+  }
+
+  private long readTimeNs() {
+    return Math.max(
+        mapping.toMarketTimeNs(monotonicClock.nanoTime()),
+        Math.max(floorNs, requestedFloorNs.get()));
+  }
+}

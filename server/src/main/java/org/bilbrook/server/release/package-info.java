@@ -1,5 +1,0 @@
-/** The leader's end of the relay tree, and the parts that every level of the tree shares. */
-@NullMarked
-package org.bilbrook.server.release;
-
-import org.jspecify.annotations.NullMarked;

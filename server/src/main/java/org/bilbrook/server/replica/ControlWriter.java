@@ -1,0 +1,59 @@
+package org.bilbrook.server.replica;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
+import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+
+/** Appends control records to a log entry or a snapshot. */
+final class ControlWriter {
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+  private final SessionRecordEncoder sessionRecord = new SessionRecordEncoder();
+  private final MutableDirectBuffer buffer;
+  private int limit;
+
+  ControlWriter(MutableDirectBuffer buffer) {
+    this.buffer = buffer;
+  }
+
+  void startAt(int offset) {
+    limit = offset;
+  }
+
+  /** Returns the offset after the last record. */
+  int getLimit() {
+    return limit;
+  }
+
+  void writeSession(int gatewayId, Session session) {
+    session.encode(gatewayId, sessionRecord.wrapAndApplyHeader(buffer, getMessageOffset(), header));
+    finishRecord(sessionRecord.limit());
+  }
+
+  void writeHalt(boolean isHalted) {
+    var encoder = new HaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeConfiguration(Document document) {
+    var encoder =
+        new ConfigurationRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    encoder
+        .version(document.version())
+        .putDocument(document.content(), 0, document.content().length);
+    finishRecord(encoder.limit());
+  }
+
+  private int getMessageOffset() {
+    return limit + Integer.BYTES;
+  }
+
+  private void finishRecord(int messageLimit) {
+    buffer.putInt(limit, messageLimit - getMessageOffset(), LITTLE_ENDIAN);
+    limit = messageLimit;
+  }
+}

@@ -1,0 +1,100 @@
+package org.bilbrook.server.replica;
+
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes a leadership's log entries: the batch, the outcomes and the control records. */
+final class EntryWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(EntryWriter.class);
+
+  private final MutableDirectBuffer entry;
+  private final ControlWriter control;
+  private final OrderMerger merger;
+  private final LeaderSessions sessions;
+  private long nextBatchNumber;
+  private long nextSequence;
+  private boolean isHalted;
+  private int batchLength;
+  private int outcomesOffset;
+  private int controlOffset;
+  private int limit;
+
+  EntryWriter(
+      MutableDirectBuffer entry,
+      ReplicatedState state,
+      OrderMerger merger,
+      LeaderSessions sessions) {
+    this.entry = entry;
+    this.merger = merger;
+    this.sessions = sessions;
+    control = new ControlWriter(entry);
+    nextBatchNumber = state.getNextBatchNumber();
+    nextSequence = state.getNextSequence();
+    isHalted = state.isHalted();
+  }
+
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  /** Returns the length of the current entry's batch, or 0. */
+  int getBatchLength() {
+    return batchLength;
+  }
+
+  /** Returns the number of the last batch in a finished entry. */
+  long getLastBatchNumber() {
+    return nextBatchNumber - 1;
+  }
+
+  void startEntry() {
+    batchLength = 0;
+    outcomesOffset = EntryView.HEADER_LENGTH;
+    controlOffset = outcomesOffset;
+  }
+
+  /** Writes the orders that {@code closedThroughNs} decides, and all outcomes that are due. */
+  void writeOrders(long closedThroughNs) {
+    batchLength =
+        merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
+    controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
+    outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
+  }
+
+  /** Writes the last section, and returns whether the entry has any content. */
+  boolean writeControlRecords(boolean isSpaceExhausted, @Nullable Document document) {
+    control.startAt(controlOffset);
+    sessions.writeChanges(control);
+    if (isSpaceExhausted != isHalted) {
+      isHalted = isSpaceExhausted;
+      LOG.warn(isHalted ? "Halting: log space is exhausted" : "Resuming: log space is available");
+      control.writeHalt(isHalted);
+    }
+    if (document != null) {
+      control.writeConfiguration(document);
+    }
+    limit = control.getLimit();
+    return limit > EntryView.HEADER_LENGTH;
+  }
+
+  /** Writes the header, and returns the entry's length. */
+  int finishEntry() {
+    EntryView.writeHeader(
+        entry,
+        nextBatchNumber,
+        nextSequence,
+        merger.getHorizonNs(),
+        batchLength,
+        controlOffset - outcomesOffset,
+        limit - controlOffset);
+    if (batchLength > 0) {
+      nextBatchNumber++;
+      nextSequence += merger.getRecordCount();
+    }
+    return limit;
+  }
+}

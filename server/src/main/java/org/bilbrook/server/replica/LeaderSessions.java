@@ -1,0 +1,92 @@
+package org.bilbrook.server.replica;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bilbrook.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's sessions, including changes that have not committed, and the sources they are on.
+ */
+final class LeaderSessions {
+  private final Session[] sessions;
+  private final @Nullable Source[] sourcesByGateway;
+  private final long[] sessionIds = new long[Limits.MAX_GATEWAY_COUNT];
+  private final List<Source> sources = new ArrayList<>();
+  private final BitSet changedGatewayIds = new BitSet();
+
+  LeaderSessions(Session[] committedSessions) {
+    sessions = committedSessions;
+    sourcesByGateway = new Source[sessions.length];
+    for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
+      attachSource(gatewayId);
+    }
+  }
+
+  Session getSession(int gatewayId) {
+    return sessions[gatewayId];
+  }
+
+  /** Returns the source of the gateway's open session, or null. */
+  @Nullable Source getSourceOf(int gatewayId) {
+    return sourcesByGateway[gatewayId];
+  }
+
+  /** Returns whether the gateway's open session is {@code sessionId} on {@code source}. */
+  boolean isCurrent(int gatewayId, Source source, long sessionId) {
+    return sessionIds[gatewayId] == sessionId && source.equals(sourcesByGateway[gatewayId]);
+  }
+
+  List<Source> getSources() {
+    return sources;
+  }
+
+  Source getSource(int sourceId) {
+    for (int i = 0; i < sources.size(); i++) {
+      if (sources.get(i).sourceId == sourceId) {
+        return sources.get(i);
+      }
+    }
+    sources.add(new Source(sourceId));
+    return sources.getLast();
+  }
+
+  List<Integer> findGatewayIds(Source source) {
+    return IntStream.range(0, sessions.length)
+        .filter(gatewayId -> sessions[gatewayId].isOpenOn(source.sourceId))
+        .boxed()
+        .toList();
+  }
+
+  /** Replaces a session, which the next log entry records. */
+  void setSession(int gatewayId, Session session) {
+    Source previousSource = sourcesByGateway[gatewayId];
+    if (previousSource != null) {
+      previousSource.sessionCount--;
+    }
+    sessions[gatewayId] = session;
+    changedGatewayIds.set(gatewayId);
+    attachSource(gatewayId);
+  }
+
+  void writeChanges(ControlWriter control) {
+    for (int gatewayId = changedGatewayIds.nextSetBit(0);
+        gatewayId >= 0;
+        gatewayId = changedGatewayIds.nextSetBit(gatewayId + 1)) {
+      control.writeSession(gatewayId, sessions[gatewayId]);
+    }
+    changedGatewayIds.clear();
+  }
+
+  private void attachSource(int gatewayId) {
+    Session session = sessions[gatewayId];
+    Source source = session.isOpen() ? getSource(session.sourceId()) : null;
+    sourcesByGateway[gatewayId] = source;
+    sessionIds[gatewayId] = session.sessionId();
+    if (source != null) {
+      source.sessionCount++;
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package org.bilbrook.server.replica;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
+import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
+import org.bilbrook.server.node.release.ImmediateDistributor;
+import org.bilbrook.server.node.time.HostMarketClock;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+
+/**
+ * Runs a leading {@link Sequencer} on synthetic orders, without a disk or a network, and discards
+ * the result. A follower never runs that code, and would otherwise load and compile it when it
+ * takes over under full load. See journal/warm-up.md.
+ */
+final class LeaderWarmUp {
+  private static final int ROUND_COUNT = 5;
+  private static final int SLOTS_PER_ROUND = 300;
+  private static final int GATEWAY_COUNT = 64;
+  private static final int MAX_RUN_ORDER_COUNT = 12;
+  private static final int MAX_PAYLOAD_LENGTH = 64;
+  private static final int SLOT_NS = 500_000;
+  private static final long SESSION_ID = 1;
+
+  /** Each round starts with a handover of this many slots, which takes the paths of a backlog. */
+  private static final int HANDOVER_SLOT_COUNT = 60;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final CachedNanoClock clock = new CachedNanoClock();
+  private final UnsafeBuffer payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH]);
+  private final UnsafeBuffer message = new UnsafeBuffer(new byte[128 * 1024]);
+  private final UnsafeBuffer records = new UnsafeBuffer(new byte[2048]);
+  private final FragmentWriter writer = new FragmentWriter();
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+  private final Connection connection = new DiscardingConnection();
+  private final Sequencer sequencer =
+      new Sequencer(
+          new Sequencer.Services(
+              SequencerSettings.DEFAULTS,
+              new WarmUpLog(),
+              new ImmediateDistributor(),
+              new HostMarketClock(clock, 0),
+              clock,
+              Runnable::run,
+              Runnable::run,
+              random));
+  private final ConnectionHandler handler = sequencer.acceptSource(connection);
+  private final long[] nextSequences = new long[GATEWAY_COUNT];
+  private long fragmentNumber;
+
+  private LeaderWarmUp() {
+    Arrays.fill(nextSequences, 1);
+  }
+
+  /** Returns the number of orders that it sequenced. */
+  static long runWarmUp() {
+    var warmUp = new LeaderWarmUp();
+    warmUp.connectSource();
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      warmUp.runRound(round);
+    }
+    return warmUp.sequencer.getCounters().committedSequence.get();
+  }
+
+  private void connectSource() {
+    handler.onConnected(connection);
+    sequencer.doWork();
+    sendMessage(
+        new SourceHeartbeatEncoder().wrapAndApplyHeader(message, 0, header).sourceId(0).limit());
+    sendMessage(
+        new SourceResumeEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .term(WarmUpLog.TERM)
+            .incarnation(1)
+            .limit());
+  }
+
+  private void runRound(int round) {
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      sendClockSummary(gatewayId);
+      requestLogon(gatewayId, round);
+    }
+    for (int slot = 0; slot < SLOTS_PER_ROUND; slot++) {
+      clock.advance(SLOT_NS);
+      sendFragment(slot == HANDOVER_SLOT_COUNT);
+      sequencer.doWork();
+    }
+  }
+
+  private void sendClockSummary(int gatewayId) {
+    byte[] summary =
+        new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary().encode();
+    sendMessage(
+        new ClockSummaryReportEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .putSummary(summary, 0, summary.length)
+            .limit());
+  }
+
+  private void requestLogon(int gatewayId, int attempt) {
+    sendMessage(
+        new LogonRequestEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .sessionId(SESSION_ID)
+            .clientInstanceId(1)
+            .attempt(attempt)
+            .isReconnect(Flag.NO)
+            .handoverCause(HandoverCause.INVITATION)
+            .limit());
+  }
+
+  private void sendFragment(boolean isHandoverEnd) {
+    writer.startFragment(message, 0);
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      long sequence = nextSequences[gatewayId];
+      writer.startRun(gatewayId, SESSION_ID, sequence, sequence - 50);
+      if (isHandoverEnd) {
+        writer.addHandoverEnd();
+      } else {
+        nextSequences[gatewayId] += completeRun();
+      }
+    }
+    sendMessage(writer.finishFragment(++fragmentNumber, clock.nanoTime()));
+  }
+
+  /** Returns the number of orders in the run. */
+  private int completeRun() {
+    int count = 1 + random.nextInt(MAX_RUN_ORDER_COUNT);
+    if (random.nextInt(100) == 0) {
+      writer.addRefusals(count, RefusalReason.WINDOW_CLOSED);
+      return count;
+    }
+    int length = 0;
+    for (int i = 0; i < count; i++) {
+      int payloadLength = random.nextInt(MAX_PAYLOAD_LENGTH);
+      length +=
+          OrderRecord.writeRecord(
+              records, length, random.nextInt(2 * SLOT_NS), payload, 0, payloadLength);
+    }
+    long baseTimeNs = clock.nanoTime() - SLOT_NS;
+    writer.addOrders(count, baseTimeNs, 0, random.nextInt(SLOT_NS), records, 0, length);
+    return count;
+  }
+
+  private void sendMessage(int length) {
+    handler.onMessage(connection, message, 0, length, clock.nanoTime());
+  }
+}

@@ -1,0 +1,261 @@
+package org.bilbrook.server.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.release.BatchDistributor;
+
+/**
+ * One term of leadership: decides when to propose an entry, and connects the parts that merge,
+ * encode, track and answer it. Everything here is speculative and is discarded when the term ends.
+ */
+final class Leadership {
+  private static final long TICK_INTERVAL_NS = 2_000_000;
+
+  /** A longer gap between ticks is the leader's own stall, for which no source is evicted. */
+  private static final long MAX_TICK_DURATION_NS = 10_000_000;
+
+  /** Coalesces the refusals of a halt, so that they consume the reserved space slowly. */
+  private static final long HALTED_ENTRY_INTERVAL_NS = 100_000_000;
+
+  /** A model is published again this often, so that retention never deletes the one in force. */
+  private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
+
+  /** A horizon that is further behind market time than this is working through a backlog. */
+  private static final long MIN_BACKLOG_AGE_NS = 100_000_000;
+
+  private final long term;
+  private final Sequencer.Services services;
+  private final ReplicatedLog log;
+  private final BatchDistributor distributor;
+  private final ModelUpdater models;
+  private final MutableDirectBuffer entry;
+  private final EntryWriter writer;
+  private final LeaderSessions sessions;
+  private final OrderMerger merger;
+  private final OutcomeDispatcher dispatcher;
+  private final SourceManager sources;
+  private final ProposalTracker proposals;
+  private final DocumentChanger documents;
+  private PublishableModel model;
+  private int entryLength;
+  private long dispatchedBatchNumber = -1;
+  private long lastClosedThroughNs;
+  private long lastProposalNs = Long.MIN_VALUE / 2;
+  private long lastTickNs;
+  private long lastModelNs;
+  private boolean isMergeDue = true;
+  private boolean wasBatchFull;
+
+  Leadership(
+      long term,
+      ReplicatedState state,
+      Sequencer.Services services,
+      ModelUpdater models,
+      SequencerCounters counters,
+      MutableDirectBuffer entryBuffer,
+      long nowNs) {
+    this.term = term;
+    this.services = services;
+    this.models = models;
+    log = services.log();
+    proposals =
+        new ProposalTracker(
+            counters.stages, services.monotonicClock(), services.settings().maxEntriesInFlight());
+    documents = new DocumentChanger(proposals);
+    distributor = services.distributor();
+    entry = entryBuffer;
+    model = models.getModel();
+    sessions = new LeaderSessions(state.copySessions());
+    merger =
+        new OrderMerger(
+            state.getHorizonNs(),
+            state.getOutcomes()::getNextGatewaySequence,
+            model,
+            services.random(),
+            services.orderingExecutor());
+    dispatcher = new OutcomeDispatcher(state, sessions);
+    sources =
+        new SourceManager(
+            sessions, merger, dispatcher, models, proposals::addReleaseAction, counters);
+    writer = new EntryWriter(entryBuffer, state, merger, sessions);
+    lastTickNs = nowNs;
+    lastModelNs = nowNs;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  SourceManager getSources() {
+    return sources;
+  }
+
+  boolean isHalted() {
+    return writer.isHalted();
+  }
+
+  /** Proposes {@code document}, unless another change is in progress. */
+  void changeDocument(Document document, CompletableFuture<Boolean> future) {
+    documents.startChange(document, future);
+  }
+
+  /** Takes a clock summary, which holds from the time through which its source has closed. */
+  void onClockSummary(SourceLink link, ClockSummary summary) {
+    Source source = sessions.getSource(link.getSourceId());
+    Source sessionSource = sessions.getSourceOf(summary.gatewayId());
+    // A source resends summaries with its fragments, also after the gateway has left it.
+    if (sessionSource == null || sessionSource.equals(source)) {
+      long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
+      models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);
+    }
+  }
+
+  /** Follows the commit of this leadership's oldest uncommitted entry. */
+  void onEntryApplied(long index, EntryView committed) {
+    proposals.onEntryCommitted(index);
+    dispatcher.onEntryApplied(committed);
+    if (committed.hasBatch()) {
+      distributor.onCommitted(committed.getBatchNumber());
+    }
+  }
+
+  /** Proposes the next entry if one is due, and returns the work count. */
+  int proposeEntry(long nowNs) {
+    boolean isBatchUndistributed = false;
+    if (entryLength == 0 && canPropose() && nowNs - lastProposalNs >= getEntryIntervalNs()) {
+      long marketTimeNs = services.marketClock().getTimeNs();
+      long summaryDueTimeNs = models.applyDueSummaries(merger.getMinOpenTimeNs());
+      adoptModel(nowNs);
+      long closedThroughNs = Math.min(summaryDueTimeNs, sources.getClosedThroughNs(marketTimeNs));
+      if (isMergeDue
+          || merger.hasResults()
+          || (closedThroughNs != lastClosedThroughNs && merger.hasOrders())) {
+        lastClosedThroughNs = closedThroughNs;
+        writeEntry(closedThroughNs);
+        if (writer.getBatchLength() > 0) {
+          proposals.recordMerge(marketTimeNs - closedThroughNs, nowNs);
+          isBatchUndistributed = true;
+        }
+      }
+    }
+    // The append goes first, because the commit takes longer than the batch's distribution.
+    boolean isAppended = entryLength > 0 && log.append(term, entry, 0, entryLength);
+    if (isBatchUndistributed) {
+      distributor.onProposed(
+          writer.getLastBatchNumber(), entry, EntryView.HEADER_LENGTH, writer.getBatchLength());
+    }
+    if (!isAppended) {
+      return 0;
+    }
+    entryLength = 0;
+    lastProposalNs = nowNs;
+    return 1;
+  }
+
+  /** Sends the replies and outcomes of the entries that are now released. */
+  int releaseEntries() {
+    long releasedBatchNumber = distributor.getReleasedBatchNumber();
+    int workCount = proposals.releaseEntries(releasedBatchNumber);
+    if (workCount > 0 || releasedBatchNumber != dispatchedBatchNumber) {
+      dispatchedBatchNumber = releasedBatchNumber;
+      dispatcher.dispatchOutcomes(releasedBatchNumber);
+    }
+    return workCount;
+  }
+
+  /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
+  void runTimers(long nowNs, IntPredicate hasConnected) {
+    long elapsedNs = nowNs - lastTickNs;
+    if (elapsedNs < TICK_INTERVAL_NS) {
+      return;
+    }
+    lastTickNs = nowNs;
+    // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
+    isMergeDue = true;
+    if (canPropose()) {
+      long timeoutNs = services.settings().evictionTimeoutNs();
+      sources.evictStalledSources(
+          Math.min(elapsedNs, MAX_TICK_DURATION_NS), timeoutNs, hasConnected);
+    }
+    if (models.pollPrior()) {
+      sendPrior();
+    }
+    dispatcher.dispatchOutcomes(dispatchedBatchNumber);
+  }
+
+  void close() {
+    sessions.getSources().forEach(source -> source.setPaused(false));
+    documents.failPendingChange();
+  }
+
+  private boolean canPropose() {
+    return proposals.hasCapacity() && services.marketClock().isSynchronized();
+  }
+
+  private long getEntryIntervalNs() {
+    if (isHalted()) {
+      return HALTED_ENTRY_INTERVAL_NS;
+    }
+    // Waiting saves the relays messages only while it makes batches larger.
+    return wasBatchFull || sources.isAnyPaused() ? 0 : distributor.getMinBatchIntervalNs();
+  }
+
+  private void adoptModel(long nowNs) {
+    if (!model.prepared().equals(models.getModel().prepared())
+        || nowNs - lastModelNs > MODEL_REPEAT_INTERVAL_NS) {
+      model = models.getModel();
+      merger.setModel(model);
+      lastModelNs = nowNs;
+    }
+  }
+
+  private void sendPrior() {
+    byte[] prior = models.getEncodedPrior();
+    for (Source source : sessions.getSources()) {
+      SourceLink link = source.getOpenLink();
+      if (link != null && prior != null) {
+        link.sendPrior(prior);
+      }
+    }
+  }
+
+  /** Writes the next entry and sets {@link #entryLength}, unless there is nothing to log. */
+  private void writeEntry(long closedThroughNs) {
+    List<Source> allSources = sessions.getSources();
+    Document document = documents.takeUnwrittenDocument();
+    writer.startEntry();
+    // A document and a full batch together could exceed the limit of an entry.
+    if (document == null) {
+      allSources.forEach(source -> source.progress.resolveAll());
+      writer.writeOrders(closedThroughNs);
+      wasBatchFull = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
+      isMergeDue = wasBatchFull;
+      sources.updateFlowControl();
+    }
+    if (writer.writeControlRecords(log.isSpaceExhausted(), document)
+        || proposals.hasReleaseActions()) {
+      entryLength = writer.finishEntry();
+      allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
+      proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
+    } else if (!proposals.hasUncommittedEntries()) {
+      allSources.forEach(source -> createProgressReport(source).run());
+    }
+  }
+
+  /** Returns an action that tells a source's present connection what is resolved at present. */
+  private Runnable createProgressReport(Source source) {
+    SourceLink link = source.link;
+    long resolvedNumber = source.progress.getResolvedNumber();
+    return () -> {
+      if (link != null) {
+        link.setProgress(resolvedNumber, proposals.getCommitIndex());
+      }
+    };
+  }
+}

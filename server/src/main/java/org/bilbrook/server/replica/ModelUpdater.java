@@ -1,0 +1,245 @@
+package org.bilbrook.server.replica;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.ordering.ModelBuilder;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.Model;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a model ready for the sequencer's thread, computing one at a time on an executor. A leader
+ * builds models and the asymmetry prior from clock summaries. A follower prepares the logged model,
+ * so that little or no computation remains when it takes over.
+ */
+final class ModelUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(ModelUpdater.class);
+  private static final long URGENT_INTERVAL_NS = 20_000_000;
+  private static final long FOLLOWER_INTERVAL_NS = 1_000_000_000;
+
+  /** Lets every ingress report to a new leader, so that the prior is fitted to the whole market. */
+  private static final long FIRST_FIT_DELAY_NS = 600_000_000;
+
+  private record Result(PublishableModel model, @Nullable AsymmetryPrior prior) {}
+
+  private final Executor executor;
+  private final long intervalNs;
+  private final ModelBuilder builder = new ModelBuilder();
+  private final @Nullable ClockSummary[] summaries = new ClockSummary[Limits.MAX_GATEWAY_COUNT];
+
+  /** The last summaries received, which are ahead of {@link #summaries} during a backlog. */
+  private final @Nullable ClockSummary[] latestSummaries =
+      new ClockSummary[Limits.MAX_GATEWAY_COUNT];
+
+  /** The summaries that have revised the model since the pending computation started. */
+  private final Map<Integer, ClockSummary> revisionsByGateway = new HashMap<>();
+
+  private SummarySchedule schedule = new SummarySchedule();
+  private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private byte @Nullable [] encodedPrior;
+  private byte[] followedModel = new byte[0];
+  private @Nullable CompletableFuture<Result> computation;
+  private long lastResultNs = Long.MIN_VALUE / 2;
+  private long leadershipStartNs;
+  private boolean hasNewSummary;
+  private boolean hasStatusChange;
+  private boolean hasNewPrior;
+
+  ModelUpdater(Executor executor, long intervalNs) {
+    this.executor = executor;
+    this.intervalNs = intervalNs;
+  }
+
+  void onLeadershipGained(long nowNs) {
+    leadershipStartNs = nowNs;
+    encodedPrior = null;
+    Arrays.fill(summaries, null);
+    Arrays.fill(latestSummaries, null);
+    revisionsByGateway.clear();
+    schedule = new SummarySchedule();
+  }
+
+  /**
+   * Makes {@code loggedModel} the current model, on the calling thread, and discards the pending
+   * computation. The prepared model lags the log after a replay. Call it before a leadership
+   * starts.
+   *
+   * @param loggedModel the committed model, or an empty array
+   */
+  void adoptLoggedModel(byte[] loggedModel) {
+    computation = null;
+    followedModel = loggedModel;
+    if (loggedModel.length > 0 && !Arrays.equals(loggedModel, model.encoded())) {
+      model = decodeModel(loggedModel, model.prepared());
+    }
+  }
+
+  /**
+   * Takes a summary. A model is built too slowly to follow a backlog, so there a summary that
+   * concerns a flag waits for {@link #applyDueSummaries}.
+   *
+   * @param timeNs the market time from which the summary holds
+   * @param isBacklogged whether the horizon is far behind market time
+   */
+  void onSummary(ClockSummary summary, long timeNs, boolean isBacklogged) {
+    int gatewayId = summary.gatewayId();
+    latestSummaries[gatewayId] = summary;
+    boolean concernsFlag =
+        summary.status().isFlagged()
+            || model.prepared().getModel().getEntry(gatewayId).getFlags() != 0;
+    if (schedule.hasSummary(gatewayId) || (isBacklogged && concernsFlag)) {
+      schedule.addSummary(summary, timeNs);
+    } else {
+      storeSummary(summary);
+    }
+  }
+
+  /**
+   * Puts the flags and penalties that hold at {@code openTimeNs} into the model.
+   *
+   * @return the market time up to which orders may be sequenced before the next call
+   */
+  long applyDueSummaries(long openTimeNs) {
+    if (schedule.getDueTimeNs() <= openTimeNs) {
+      Collection<ClockSummary> dueSummaries = schedule.releaseSummaries(openTimeNs);
+      for (ClockSummary summary : dueSummaries) {
+        storeSummary(summary);
+        revisionsByGateway.put(summary.gatewayId(), summary);
+      }
+      revisePenalties(dueSummaries);
+    }
+    return schedule.getDueTimeNs();
+  }
+
+  PublishableModel getModel() {
+    return model;
+  }
+
+  /**
+   * Returns a gateway's last summary. Without one from this leadership, it returns one with the
+   * flag that the model has, or an empty array.
+   */
+  byte[] getEncodedSummary(int gatewayId) {
+    return Optional.ofNullable(latestSummaries[gatewayId])
+        .or(() -> ModelBuilder.recoverSummary(model.prepared().getModel(), gatewayId))
+        .map(ClockSummary::encode)
+        .orElse(new byte[0]);
+  }
+
+  /** Returns the prior, or null until this leadership has fitted one. */
+  byte @Nullable [] getEncodedPrior() {
+    return encodedPrior;
+  }
+
+  /** Returns whether the prior has changed since the last call. */
+  boolean pollPrior() {
+    boolean wasNew = hasNewPrior;
+    hasNewPrior = false;
+    return wasNew;
+  }
+
+  /**
+   * Collects a finished computation and starts the next one that is due.
+   *
+   * @param loggedModel the committed model, or an empty array
+   */
+  void updateModel(long nowNs, boolean isLeader, byte[] loggedModel) {
+    if (computation != null) {
+      collectResult(computation, nowNs);
+    } else if (!isLeader) {
+      if (nowNs - lastResultNs >= FOLLOWER_INTERVAL_NS) {
+        prepareLoggedModel(loggedModel);
+      }
+    } else if (hasNewSummary
+        && nowNs - lastResultNs >= (hasStatusChange ? URGENT_INTERVAL_NS : intervalNs)) {
+      buildModel(nowNs - leadershipStartNs >= FIRST_FIT_DELAY_NS);
+    }
+  }
+
+  private void storeSummary(ClockSummary summary) {
+    ClockSummary previous = summaries[summary.gatewayId()];
+    hasStatusChange |= previous != null && previous.status() != summary.status();
+    hasNewSummary = true;
+    summaries[summary.gatewayId()] = summary;
+  }
+
+  private void revisePenalties(Collection<ClockSummary> changedSummaries) {
+    PreparedModel revised = ModelBuilder.revisePenalties(model.prepared(), changedSummaries);
+    if (!revised.equals(model.prepared())) {
+      model = new PublishableModel(revised);
+    }
+  }
+
+  private void prepareLoggedModel(byte[] loggedModel) {
+    revisionsByGateway.clear();
+    if (Arrays.equals(loggedModel, followedModel) || loggedModel.length == 0) {
+      return;
+    }
+    followedModel = loggedModel;
+    PreparedModel previous = model.prepared();
+    computation =
+        CompletableFuture.supplyAsync(
+            () -> new Result(decodeModel(loggedModel, previous), null), executor);
+  }
+
+  private static PublishableModel decodeModel(byte[] encoded, PreparedModel previous) {
+    Model decoded = Model.decode(new UnsafeBuffer(encoded), 0, encoded.length);
+    return new PublishableModel(previous.prepareNext(decoded), encoded);
+  }
+
+  private void buildModel(boolean shouldFitPrior) {
+    hasNewSummary = false;
+    hasStatusChange = false;
+    revisionsByGateway.clear();
+    @Nullable ClockSummary[] copy = summaries.clone();
+    PublishableModel current = model;
+    AsymmetryPrior currentPrior = prior;
+    computation =
+        CompletableFuture.supplyAsync(
+            () -> {
+              List<ClockSummary> latest = Arrays.stream(copy).filter(Objects::nonNull).toList();
+              return new Result(
+                  builder
+                      .buildModel(current.prepared(), latest)
+                      .map(PublishableModel::new)
+                      .orElse(current),
+                  shouldFitPrior ? AsymmetryPrior.fitPrior(currentPrior, latest) : null);
+            },
+            executor);
+  }
+
+  private void collectResult(CompletableFuture<Result> future, long nowNs) {
+    if (!future.isDone()) {
+      return;
+    }
+    computation = null;
+    lastResultNs = nowNs;
+    if (future.isCompletedExceptionally()) {
+      // The model in force keeps every promise, so trading continues under it.
+      LOG.error("Keeping the current clock model: its successor failed", future.exceptionNow());
+      return;
+    }
+    model = future.resultNow().model();
+    revisePenalties(revisionsByGateway.values());
+    AsymmetryPrior fittedPrior = future.resultNow().prior();
+    if (fittedPrior != null) {
+      prior = fittedPrior;
+      encodedPrior = fittedPrior.encode();
+      hasNewPrior = true;
+    }
+  }
+}

@@ -1,0 +1,383 @@
+package org.bilbrook.server.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayQueue;
+import org.bilbrook.core.ordering.BatchOrderer;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
+
+/**
+ * Merges the runs of all sources into batches and outcomes. It lives for one leadership, and
+ * allocates nothing per order.
+ */
+final class OrderMerger {
+  private static final byte[] NO_MODEL = new byte[0];
+  private static final int MAX_RESULT_COUNT = 4096;
+  private static final int MAX_RESULT_BYTES = 192 * 1024;
+  private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
+  private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
+  private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
+  private static final int MAX_HELD_ORDER_COUNT = 1024 * 1024;
+  private static final int MAX_HELD_RUN_COUNT = 128 * 1024;
+  private static final int MAX_HELD_BYTES = 48 * 1024 * 1024;
+
+  /** With more runs than this, neighbouring refusals merge even if their reasons differ. */
+  private static final int MAX_DISTINCT_RUN_COUNT = 8192;
+
+  private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
+  private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
+  private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
+  private final RunBuffer runs = new RunBuffer();
+  private final RunScanner scanner = new RunScanner();
+  private final ConcurrentOrderer orderer;
+  private final BatchAssembler assembler = new BatchAssembler();
+  private final BatchWriter batch = new BatchWriter();
+  private final PendingTimes times;
+  private final RandomGenerator seedSource;
+  private PreparedModel model;
+  private byte[] unpublishedModel = NO_MODEL;
+  private long modelVersion;
+  private long scanNumber;
+  private int maxPayloadLength;
+  private int listedCount;
+  private int orderCount;
+  private int recordCount;
+
+  /**
+   * Creates a merger that continues the log.
+   *
+   * @param committedGatewaySequences each gateway's first sequence number without a logged outcome
+   * @param seedSource draws the tie seeds, which firms must not be able to predict
+   */
+  OrderMerger(
+      long horizonNs,
+      IntToLongFunction committedGatewaySequences,
+      PublishableModel model,
+      RandomGenerator seedSource,
+      Executor orderingExecutor) {
+    orderer = new ConcurrentOrderer(orderingExecutor);
+    this.times = new PendingTimes(horizonNs);
+    // Created together, so that they are neighbours in memory.
+    Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
+    this.seedSource = seedSource;
+    this.model = model.prepared();
+    setModel(model);
+  }
+
+  /** Orders by {@code newModel} from the next batch on, which publishes it. */
+  void setModel(PublishableModel newModel) {
+    model = newModel.prepared();
+    unpublishedModel = newModel.encoded();
+    times.setModel(model);
+    Arrays.setAll(penaltiesNs, model::getPenaltyNs);
+    Arrays.setAll(
+        movementsNs,
+        id ->
+            Math.abs(model.getShapeOffsetNs(id)) + penaltiesNs[id] + model.getMovementBoundNs(id));
+  }
+
+  /** Returns the time from which an order can still be sequenced without clamping. */
+  long getMinOpenTimeNs() {
+    return times.getHorizonNs() + model.getMaxEarlyShiftNs();
+  }
+
+  long getHorizonNs() {
+    return times.getHorizonNs();
+  }
+
+  boolean hasOrders() {
+    return times.getCount() > 0;
+  }
+
+  boolean hasResults() {
+    return !resultGatewayIds.isEmpty();
+  }
+
+  /**
+   * Returns whether enough is queued that only the sources that hold the horizon should be read.
+   */
+  boolean isBacklogged() {
+    return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
+        || runs.getCount() > MAX_BACKLOG_RUN_COUNT;
+  }
+
+  /** Returns whether no source that is ahead may be read, not even during a handover. */
+  boolean isFull() {
+    return times.getCount() > MAX_HELD_ORDER_COUNT
+        || runs.getCount() > MAX_HELD_RUN_COUNT
+        || runs.getRecordBytes() > MAX_HELD_BYTES;
+  }
+
+  /** Discards a gateway's orders without an outcome. */
+  void resetGateway(int gatewayId) {
+    if (queues[gatewayId].isEmpty()) {
+      return;
+    }
+    times.removeGateway(gatewayId);
+    for (int i = resultGatewayIds.size(); i > 0; i--) {
+      int resultGatewayId = resultGatewayIds.pollInt();
+      if (resultGatewayId != gatewayId) {
+        resultGatewayIds.addInt(resultGatewayId);
+      }
+    }
+    queues[gatewayId].clear();
+  }
+
+  /** Notes a confirmation, which the gateway's next outcome block logs. */
+  void confirmOutcomes(int gatewayId, long gatewaySequence) {
+    queues[gatewayId].confirmOutcomes(gatewaySequence);
+  }
+
+  long getNextInputSequence(int gatewayId) {
+    return queues[gatewayId].getNextInputSequence();
+  }
+
+  /**
+   * Queues the orders of a run that are not yet known, which after a failover may be none.
+   *
+   * @return false, with nothing queued, if the run would leave a gap in its gateway's sequence
+   * @throws FormatException if the records are malformed; nothing is queued
+   */
+  boolean addRun(
+      RunHeaderDecoder header,
+      int recordsOffset,
+      FragmentProgress progress,
+      long fragmentNumber,
+      boolean isHalted) {
+    GatewayQueue queue = queues[header.gatewayId()];
+    long knownCount = queue.getNextInputSequence() - header.firstGatewaySequence();
+    if (knownCount < 0) {
+      return false;
+    }
+    queue.confirmOutcomes(header.confirmedGatewaySequence());
+    if (knownCount >= header.count()) {
+      return true;
+    }
+    int newCount = header.count() - (int) knownCount;
+    RunKind kind = header.kind();
+    RefusalReason reason;
+    if (kind == RunKind.RESULTS || (kind == RunKind.ORDERS && !isHalted)) {
+      scanner.scanRecords(header, recordsOffset, (int) knownCount);
+      reason = kind == RunKind.ORDERS ? scanner.findRefusalReason(header, getHorizonNs()) : null;
+    } else {
+      reason =
+          kind == RunKind.ORDERS
+              ? RefusalReason.HALTED
+              : RefusalReason.fromCode(header.refusalReason());
+    }
+    Run run;
+    if (reason == null) {
+      run = addAccepted(header, recordsOffset, (int) knownCount);
+    } else {
+      if (queue.tryExtendRefusals(newCount, reason, runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
+        return true;
+      }
+      run = runs.addRun(queue.getGatewayId(), reason, newCount);
+      listQueue(queue);
+    }
+    run.progress = progress;
+    run.fragmentNumber = fragmentNumber;
+    queue.addRun(run);
+    return true;
+  }
+
+  /**
+   * Writes the next batch at {@code offset}, unless it would be empty. {@link
+   * #writePrivateSections} must follow.
+   *
+   * @param buffer wraps a whole byte array
+   * @param closedThroughNs no source will send an order whose time is below it
+   * @return the batch's length, or 0
+   */
+  int writeBatch(
+      MutableDirectBuffer buffer,
+      int offset,
+      long closedThroughNs,
+      long batchNumber,
+      long firstSequence) {
+    times.selectKeys(
+        closedThroughNs - model.getMaxEarlyShiftNs(),
+        maxPayloadLength,
+        id -> queues[id].getMaxPayloadLength());
+    orderCount = times.getSelectedCount();
+    int resultCount = countFittingResults();
+    recordCount = orderCount + resultCount;
+    if (recordCount == 0) {
+      return 0;
+    }
+    if (unpublishedModel.length > 0) {
+      modelVersion = batchNumber;
+    }
+    long baseTimeNs = times.getBaseTimeNs();
+    long tieSeed = seedSource.nextLong();
+    batch.startBatch(
+        buffer,
+        offset,
+        batchNumber,
+        firstSequence,
+        modelVersion,
+        unpublishedModel,
+        baseTimeNs,
+        tieSeed,
+        orderCount,
+        resultCount);
+    unpublishedModel = NO_MODEL;
+    long[] keys = times.getSelectedKeys();
+    countRecords(keys);
+    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
+    startGroups();
+    assembler.takeRecords(runs, recordCount);
+    orderer.awaitKeys();
+    int payloadsOffset = batch.getPayloadOffset();
+    assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
+    for (int index = orderCount; index < recordCount; index++) {
+      int gatewayId = resultGatewayIds.pollInt();
+      queues[gatewayId].clearDeclaredBound();
+      assembler.writeResultHeader(batch, index, gatewayId, baseTimeNs);
+    }
+    assembler.copyPayloads(
+        runs.getRecords().byteArray(), buffer.byteArray(), payloadsOffset, recordCount);
+    return batch.getLength();
+  }
+
+  int getOrderCount() {
+    return orderCount;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  /**
+   * Writes the last batch's stamps and then all outcomes that are due, and updates the {@link
+   * FragmentProgress} of every run that remains.
+   *
+   * @return the offset after the last outcome block
+   */
+  int writePrivateSections(MutableDirectBuffer buffer, int offset, long firstSequence) {
+    int limit = assembler.writeStampOffsets(buffer, offset, orderCount);
+    short[] batchIndexes = assembler.getBatchIndexes();
+    int refusalLimit = limit + MAX_TRAILING_REFUSAL_BYTES + recordCount * Short.BYTES;
+    int queueCount = listedCount;
+    listedCount = 0;
+    for (int i = 0; i < queueCount; i++) {
+      GatewayQueue queue = queues[listedGatewayIds[i]];
+      limit = queue.writeOutcomes(buffer, limit, firstSequence, batchIndexes, refusalLimit);
+      queue.isListed = false;
+      if (queue.hasDueRefusals()) {
+        listQueue(queue);
+      }
+    }
+    scanRuns();
+    return limit;
+  }
+
+  /** Frees the finished runs, and derives bounds and retained fragments from the others. */
+  private void scanRuns() {
+    scanNumber++;
+    maxPayloadLength = 0;
+    for (int i = 0; i < runs.getCount(); i++) {
+      Run run = runs.getRun(i);
+      if (run.isFinished) {
+        continue;
+      }
+      GatewayQueue queue = queues[run.gatewayId];
+      queue.resetMaxima(scanNumber);
+      if (run.undecidedCount > 0) {
+        requireNonNull(run.progress).retainFragment(run.fragmentNumber);
+      } else if (run.refusalReason != null
+          || run.maxTimeNs < times.getMinPendingTimeNs(run.gatewayId)) {
+        run.isFinished = true;
+        continue;
+      }
+      queue.includeInMaxima(run);
+      maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
+    }
+    runs.removeFinishedRuns();
+  }
+
+  private void listQueue(GatewayQueue queue) {
+    if (!queue.isListed) {
+      queue.isListed = true;
+      listedGatewayIds[listedCount++] = queue.getGatewayId();
+    }
+  }
+
+  /** Lists the gateways of the batch, and counts their records. */
+  private void countRecords(long[] keys) {
+    var results = resultGatewayIds.iterator();
+    for (int i = 0; i < recordCount; i++) {
+      int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
+      if (assembler.countRecord(gatewayId)) {
+        listQueue(queues[gatewayId]);
+      }
+    }
+  }
+
+  private void startGroups() {
+    int indexOffset = 0;
+    for (int i = 0; i < listedCount; i++) {
+      int gatewayId = listedGatewayIds[i];
+      long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
+      indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
+    }
+  }
+
+  private int countFittingResults() {
+    int resultCount = 0;
+    int byteCount = 0;
+    for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
+      byteCount += queues[iterator.nextValue()].getMaxPayloadLength();
+      if (resultCount == MAX_RESULT_COUNT || byteCount > MAX_RESULT_BYTES) {
+        break;
+      }
+    }
+    return resultCount;
+  }
+
+  private Run addAccepted(RunHeaderDecoder header, int recordsOffset, int knownCount) {
+    DirectBuffer buffer = header.buffer();
+    int gatewayId = header.gatewayId();
+    int limit = recordsOffset + header.recordsLength();
+    int longestLength = scanner.getMaxPayloadLength();
+    int offset = scanner.getFirstNewOffset();
+    Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
+    runs.addRecords(buffer, offset, limit - offset);
+    run.maxPayloadLength = longestLength;
+    maxPayloadLength = Math.max(maxPayloadLength, longestLength);
+    run.meanRecordLength = header.recordsLength() / header.count();
+    run.baseStampNs = header.baseStampNs();
+    run.boundNs = header.boundNs();
+    if (header.kind() == RunKind.RESULTS) {
+      for (int i = 0; i < run.queuedCount; i++) {
+        resultGatewayIds.addInt(gatewayId);
+      }
+      return run;
+    }
+    long baseTimeNs = header.baseStampNs() - header.correctionNs();
+    long maxTimeNs = Long.MIN_VALUE;
+    times.ensureCapacity(run.queuedCount);
+    for (; offset < limit; offset += OrderRecord.getRecordLength(buffer, offset)) {
+      long timeNs = baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset);
+      maxTimeNs = Math.max(maxTimeNs, timeNs);
+      times.addTime(gatewayId, timeNs);
+    }
+    run.maxTimeNs = maxTimeNs;
+    return run;
+  }
+}

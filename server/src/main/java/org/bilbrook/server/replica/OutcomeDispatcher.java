@@ -1,0 +1,100 @@
+package org.bilbrook.server.replica;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.replica.OutcomeQueue.BlockConsumer;
+
+/**
+ * Sends committed outcomes to the source of each gateway's session, but only once their batch is
+ * released, because an acknowledgement reveals a position.
+ */
+final class OutcomeDispatcher {
+  private final OutcomeStore store;
+  private final LeaderSessions sessions;
+  private final long inheritedBatchNumber;
+  private final OutcomeQueue unsent = new OutcomeQueue();
+  private final BitSet rewoundGatewayIds = new BitSet();
+  private final Map<Integer, LongConsumer> preambles = new HashMap<>();
+  private final BlockConsumer liveSender = this::sendLiveBlock;
+
+  OutcomeDispatcher(ReplicatedState state, LeaderSessions sessions) {
+    this.store = state.getOutcomes();
+    this.sessions = sessions;
+    inheritedBatchNumber = state.getNextBatchNumber() - 1;
+  }
+
+  void onEntryApplied(EntryView entry) {
+    unsent.appendSection(
+        entry.getNextBatchNumber() - 1,
+        entry.getBuffer(),
+        entry.getOutcomesOffset(),
+        entry.getOutcomesLength());
+  }
+
+  /** Schedules all unconfirmed outcomes of a gateway to be sent again. */
+  void rewindGateway(int gatewayId) {
+    rewoundGatewayIds.set(gatewayId);
+  }
+
+  /**
+   * Rewinds a gateway, and runs {@code preamble} before anything is resent, with the first gateway
+   * sequence number that is resent or {@link Long#MAX_VALUE}.
+   */
+  void rewindGateway(int gatewayId, LongConsumer preamble) {
+    rewindGateway(gatewayId);
+    preambles.put(gatewayId, preamble);
+  }
+
+  void dispatchOutcomes(long releasedBatchNumber) {
+    while (unsent.getFirstGateBatchNumber() <= releasedBatchNumber) {
+      unsent.removeFirstSection(liveSender);
+    }
+    // The outcomes of earlier terms are not in the live queue, so a rewind must cover them all.
+    if (!rewoundGatewayIds.isEmpty() && inheritedBatchNumber <= releasedBatchNumber) {
+      resendOutcomes(releasedBatchNumber);
+    }
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      SourceLink link = sources.get(i).link;
+      if (link != null) {
+        link.flushOutcomes();
+      }
+    }
+  }
+
+  private void resendOutcomes(long releasedBatchNumber) {
+    store.forEachUnconfirmed(
+        (block, gateBatchNumber) -> {
+          if (rewoundGatewayIds.get(block.getGatewayId())
+              && gateBatchNumber <= releasedBatchNumber) {
+            LongConsumer preamble = preambles.remove(block.getGatewayId());
+            if (preamble != null) {
+              preamble.accept(block.getFirstGatewaySequence());
+            }
+            sendBlock(block);
+          }
+        });
+    preambles.values().forEach(preamble -> preamble.accept(Long.MAX_VALUE));
+    preambles.clear();
+    rewoundGatewayIds.clear();
+  }
+
+  private void sendLiveBlock(OutcomeBlock block, long gateBatchNumber) {
+    if (!rewoundGatewayIds.get(block.getGatewayId())) {
+      sendBlock(block);
+    }
+  }
+
+  /** Without a link nothing is lost, since a logon or a resumption rewinds the gateway. */
+  private void sendBlock(OutcomeBlock block) {
+    Source source = sessions.getSourceOf(block.getGatewayId());
+    if (source != null && source.link != null) {
+      source.link.addOutcomeBlock(block);
+    }
+  }
+}

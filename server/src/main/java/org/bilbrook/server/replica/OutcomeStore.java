@@ -1,0 +1,110 @@
+package org.bilbrook.server.replica;
+
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.replica.OutcomeQueue.BlockConsumer;
+
+/**
+ * The committed outcomes that their gateways have not confirmed, so that a resent order gets its
+ * first outcome through any ingress. Nearly all are confirmed within milliseconds, so they pass
+ * through one shared queue, and only the rest are filed by gateway.
+ */
+final class OutcomeStore {
+  private static final int MIN_RECENT_LENGTH = 256 * 1024;
+
+  /** Confirmations wait behind a backlog, during which filing would slow the leader further. */
+  private static final int MAX_RECENT_LENGTH = 16 * 1024 * 1024;
+
+  /**
+   * About four million outcomes. Only a client that keeps sending without confirming can exceed it,
+   * and then loses its oldest ones.
+   */
+  private static final int MAX_LENGTH_PER_GATEWAY = 8 * 1024 * 1024;
+
+  /** A section leaves the shared queue once it has this many confirmed blocks for each other. */
+  private static final int CONFIRMED_BLOCKS_PER_FILED_BLOCK = 31;
+
+  private static final BlockConsumer DISCARD = (_, _) -> {};
+
+  private final OutcomeQueue recent = new OutcomeQueue();
+  private final Int2ObjectHashMap<OutcomeQueue> olderByGateway = new Int2ObjectHashMap<>();
+  private final long[] nextSequences = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
+  private final OutcomeBlock block = new OutcomeBlock();
+  private final BlockConsumer archiver = this::archiveBlock;
+  private final BlockConsumer confirmationCounter =
+      (candidate, _) ->
+          this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
+  private int confirmedExcess;
+
+  OutcomeStore() {
+    Arrays.fill(nextSequences, 1);
+  }
+
+  void addOutcomes(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
+    for (int next = offset; next < offset + length; next += block.getLength()) {
+      int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
+      nextSequences[gatewayId] = block.getNextGatewaySequence();
+      confirmedSequences[gatewayId] =
+          Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());
+    }
+    recent.appendSection(gateBatchNumber, buffer, offset, length);
+    while (recent.getLength() > MAX_RECENT_LENGTH
+        || (recent.getLength() > MIN_RECENT_LENGTH && isFirstSectionMostlyConfirmed())) {
+      recent.removeFirstSection(archiver);
+    }
+  }
+
+  /** Returns a gateway's first sequence number without a committed outcome. */
+  long getNextGatewaySequence(int gatewayId) {
+    return nextSequences[gatewayId];
+  }
+
+  /**
+   * Visits each gateway's unconfirmed blocks in sequence. They include its last block, because a
+   * confirmation is logged only with a later one.
+   */
+  void forEachUnconfirmed(BlockConsumer consumer) {
+    BlockConsumer filter =
+        (candidate, gateBatchNumber) -> {
+          if (!isConfirmed(candidate)) {
+            consumer.acceptBlock(candidate, gateBatchNumber);
+          }
+        };
+    for (OutcomeQueue queue : olderByGateway.values()) {
+      removeObsoleteBlocks(queue);
+      queue.forEachBlock(filter);
+    }
+    recent.forEachBlock(filter);
+  }
+
+  private boolean isFirstSectionMostlyConfirmed() {
+    confirmedExcess = 0;
+    recent.forEachFirstSectionBlock(confirmationCounter);
+    return confirmedExcess >= 0;
+  }
+
+  private void archiveBlock(OutcomeBlock aged, long gateBatchNumber) {
+    if (isConfirmed(aged)) {
+      return;
+    }
+    OutcomeQueue queue =
+        olderByGateway.computeIfAbsent(aged.getGatewayId(), _ -> new OutcomeQueue());
+    removeObsoleteBlocks(queue);
+    queue.appendSection(gateBatchNumber, aged.getBuffer(), aged.getOffset(), aged.getLength());
+  }
+
+  private void removeObsoleteBlocks(OutcomeQueue queue) {
+    while (queue.getLength() > MAX_LENGTH_PER_GATEWAY
+        || (queue.getLength() > 0 && isConfirmed(queue.getFirstBlock()))) {
+      queue.removeFirstSection(DISCARD);
+    }
+  }
+
+  private boolean isConfirmed(OutcomeBlock candidate) {
+    return candidate.getNextGatewaySequence() - 1 <= confirmedSequences[candidate.getGatewayId()];
+  }
+}

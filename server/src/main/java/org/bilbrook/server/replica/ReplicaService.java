@@ -1,0 +1,129 @@
+package org.bilbrook.server.replica;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.archive.BatchArchive;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ReleaseService;
+import org.bilbrook.server.replica.log.LogNodeService;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+
+/** Starts a replica: its log, its release service and the sequencer's thread. */
+public final class ReplicaService {
+
+  private record Status(boolean leader, long committedSequence, boolean halted, long evictions) {}
+
+  private ReplicaService() {}
+
+  public static ConfigurationStore start(NodeContext context) {
+    Network network = context.createNetwork();
+    ReplicatedLog log = LogNodeService.start(context, network::wakeup);
+    ExecutorService modelExecutor =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
+    context.closeOnShutdown(modelExecutor::shutdownNow);
+    if (NodeContext.isWarmUpEnabled()) {
+      // Not on the model thread, which must prepare the logged model meanwhile.
+      Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
+    }
+    var sequencer =
+        new Sequencer(
+            new Sequencer.Services(
+                context.getSettings(SequencerSettings.DEFAULTS),
+                log,
+                ReleaseService.start(context, new BatchArchive(log.openReader())),
+                context.getMarketClock(),
+                network.getClock(),
+                modelExecutor,
+                startOrderingThread(context),
+                new SecureRandom()));
+    listenForSources(context, network, sequencer);
+    context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
+    registerMonitoring(context, sequencer);
+    return sequencer;
+  }
+
+  private static void runWarmUps() {
+    BatchCipher.warmUp();
+    LeaderWarmUp.runWarmUp();
+  }
+
+  /** One waiting task suffices, because each orders whichever keys are pending. */
+  private static Executor startOrderingThread(NodeContext context) {
+    var executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("ordering").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    // Otherwise the sequencer's thread would create it, and pass on its own CPU.
+    executor.prestartCoreThread();
+    context.closeOnShutdown(executor::shutdownNow);
+    return executor;
+  }
+
+  private static void listenForSources(NodeContext context, Network network, Sequencer sequencer) {
+    Set<String> ingressNames =
+        context.getCluster().getNodes(NodeRole.INGRESS).stream()
+            .map(NodeConfig::name)
+            .collect(Collectors.toSet());
+    NodeConfig node = context.getNode();
+    network.listen(
+        node.getBindAddress(node.ports().getSequencerPort()),
+        Security.forMutualServer(context.getTlsMaterial()),
+        connection -> {
+          if (!ingressNames.contains(connection.getPeerName())) {
+            connection.close("peer " + connection.getPeerName() + " is not an ingress");
+          }
+          return sequencer.acceptSource(connection);
+        });
+  }
+
+  private static void registerMonitoring(NodeContext context, Sequencer sequencer) {
+    SequencerCounters counters = sequencer.getCounters();
+    context.addStatus(
+        "sequencer",
+        () ->
+            new Status(
+                sequencer.isLeader(),
+                counters.committedSequence.get(),
+                counters.haltState.get() != 0,
+                counters.evictionCount.get()));
+    context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
+    NodeMetrics metrics = context.getMetrics();
+    metrics.addGauge(
+        "sequencer_committed_sequence",
+        "Last sequence number that this replica has applied",
+        counters.committedSequence::get);
+    metrics.addGauge(
+        "sequencer_halted",
+        "1 while orders are refused for lack of space",
+        counters.haltState::get);
+    metrics.addCounter(
+        "sequencer_evictions",
+        "Ingress workers evicted by this replica",
+        counters.evictionCount::get);
+    metrics.addCounter(
+        "sequencer_leaderships", "Terms that this replica has led", counters.leadershipCount::get);
+    metrics.addCounter(
+        "sequencer_models", "Clock models that this replica has applied", counters.modelCount::get);
+  }
+}

@@ -1,0 +1,186 @@
+package org.bilbrook.server.replica;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.MutableInteger;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+
+/**
+ * The state that every replica derives from the committed log.
+ *
+ * <p>A snapshot is {@code i32 format version, i32 modelLength}, the model, and a log entry without
+ * a batch whose outcome blocks and control records rebuild the rest.
+ */
+final class ReplicatedState {
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_HEADER_LENGTH = 8;
+
+  private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
+  private final OutcomeStore outcomes = new OutcomeStore();
+  private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+  private long nextBatchNumber = 1;
+  private long nextSequence = 1;
+  private long horizonNs;
+  private byte[] encodedModel = new byte[0];
+  private boolean isHalted;
+  private Document document = Document.EMPTY;
+
+  ReplicatedState() {
+    Arrays.fill(sessions, Session.NONE);
+  }
+
+  static ReplicatedState decodeSnapshot(byte[] snapshot) {
+    try {
+      return readSnapshot(snapshot);
+    } catch (IndexOutOfBoundsException e) {
+      throw new FormatException("a field of the snapshot is out of range: " + e.getMessage());
+    }
+  }
+
+  private static ReplicatedState readSnapshot(byte[] snapshot) {
+    var buffer = new UnsafeBuffer(snapshot);
+    FormatException.checkVersion("snapshot", buffer.getInt(0, LITTLE_ENDIAN), SNAPSHOT_VERSION);
+    int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+    Objects.checkFromIndexSize(SNAPSHOT_HEADER_LENGTH, modelLength, snapshot.length);
+    int entryOffset = SNAPSHOT_HEADER_LENGTH + modelLength;
+    var state = new ReplicatedState();
+    state.encodedModel = Arrays.copyOfRange(snapshot, SNAPSHOT_HEADER_LENGTH, entryOffset);
+    state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
+    return state;
+  }
+
+  byte[] encodeSnapshot() {
+    var entry = new ExpandableArrayBuffer(256 * 1024);
+    var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
+    outcomes.forEachUnconfirmed(
+        (block, _) ->
+            entry.putBytes(
+                outcomesLimit.getAndAdd(block.getLength()),
+                block.getBuffer(),
+                block.getOffset(),
+                block.getLength()));
+    int limit = outcomesLimit.get();
+    var control = new ControlWriter(entry);
+    control.startAt(limit);
+    for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
+      if (!sessions[gatewayId].equals(Session.NONE)) {
+        control.writeSession(gatewayId, sessions[gatewayId]);
+      }
+    }
+    control.writeHalt(isHalted);
+    control.writeConfiguration(document);
+    int entryLength = control.getLimit();
+    EntryView.writeHeader(
+        entry,
+        nextBatchNumber,
+        nextSequence,
+        horizonNs,
+        0,
+        limit - EntryView.HEADER_LENGTH,
+        entryLength - limit);
+
+    var snapshot =
+        new UnsafeBuffer(new byte[SNAPSHOT_HEADER_LENGTH + encodedModel.length + entryLength]);
+    snapshot.putInt(0, SNAPSHOT_VERSION, LITTLE_ENDIAN);
+    snapshot.putInt(Integer.BYTES, encodedModel.length, LITTLE_ENDIAN);
+    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
+    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
+    return snapshot.byteArray();
+  }
+
+  /** Applies the next committed entry, and fails if it does not continue the total order. */
+  void applyEntry(EntryView entry) {
+    if (entry.getBatchNumber() != nextBatchNumber || entry.getFirstSequence() != nextSequence) {
+      throw new IllegalStateException(
+          "log entry starts at batch %d and sequence %d, expected batch %d and sequence %d"
+              .formatted(
+                  entry.getBatchNumber(), entry.getFirstSequence(), nextBatchNumber, nextSequence));
+    }
+    if (entry.hasBatch() && entry.getBatch().hasModel()) {
+      encodedModel = entry.getBatch().copyModelBytes();
+    }
+    applySections(entry);
+  }
+
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  long getHorizonNs() {
+    return horizonNs;
+  }
+
+  /** Returns the model in force; empty before the first. */
+  byte[] getEncodedModel() {
+    return encodedModel;
+  }
+
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  Document getDocument() {
+    return document;
+  }
+
+  Session[] copySessions() {
+    return sessions.clone();
+  }
+
+  OutcomeStore getOutcomes() {
+    return outcomes;
+  }
+
+  private void applySections(EntryView entry) {
+    nextBatchNumber = entry.getNextBatchNumber();
+    nextSequence = entry.getNextSequence();
+    horizonNs = entry.getHorizonNs();
+    DirectBuffer buffer = entry.getBuffer();
+    outcomes.addOutcomes(
+        nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
+    int controlOffset = entry.getControlOffset();
+    int offset = controlOffset;
+    while (offset < controlOffset + entry.getControlLength()) {
+      int length = buffer.getInt(offset, LITTLE_ENDIAN);
+      applyControlRecord(buffer, offset + Integer.BYTES, length);
+      offset += Integer.BYTES + length;
+    }
+  }
+
+  private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
+    int templateId = MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length);
+    switch (templateId) {
+      case SessionRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new SessionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        sessions[decoder.gatewayId()] = Session.decode(decoder);
+      }
+      case HaltRecordDecoder.TEMPLATE_ID ->
+          isHalted =
+              new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
+      case ConfigurationRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+        decoder.getDocument(content, 0, content.length);
+        document = new Document(decoder.version(), content);
+      }
+      default -> throw new FormatException("unknown control record " + templateId);
+    }
+  }
+}

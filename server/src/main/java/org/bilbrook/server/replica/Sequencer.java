@@ -1,0 +1,315 @@
+package org.bilbrook.server.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.log.LogListener;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportDecoder;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
+import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.StandbyAgent;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's state machine. It applies the committed log, keeps a connection with every source,
+ * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore}
+ * methods may be called from other threads.
+ */
+public final class Sequencer implements StandbyAgent, LogListener, ConfigurationStore {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+  private static final long HEARTBEAT_INTERVAL_NS = 50_000_000;
+
+  /** Closes the connection of a source that vanished without a reset. */
+  private static final long SOURCE_IDLE_TIMEOUT_NS = 10_000_000_000L;
+
+  /**
+   * What a sequencer depends on.
+   *
+   * @param distributor its duty cycle is run by the sequencer
+   * @param modelExecutor runs computations of up to seconds
+   * @param orderingExecutor may order the keys of a large batch while the sequencer reads its
+   *     records; it may also discard the task
+   * @param random draws the tie seeds, which firms must not be able to predict
+   */
+  public record Services(
+      SequencerSettings settings,
+      ReplicatedLog log,
+      BatchDistributor distributor,
+      MarketClock marketClock,
+      NanoClock monotonicClock,
+      Executor modelExecutor,
+      Executor orderingExecutor,
+      RandomGenerator random) {}
+
+  private record DocumentChange(
+      long expectedVersion, Document document, CompletableFuture<Boolean> future) {}
+
+  private final Services services;
+  private final SequencerCounters counters = new SequencerCounters();
+  private final ModelUpdater models;
+  private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
+  private final EntryView entry = new EntryView();
+  private final List<SourceHandler> handlers = new ArrayList<>();
+  private final IntHashSet connectedSourceIds = new IntHashSet();
+  private final Queue<DocumentChange> documentChanges = new ConcurrentLinkedQueue<>();
+  private ReplicatedState state = new ReplicatedState();
+  private @Nullable Leadership leadership;
+  private long nextHeartbeatNs;
+  private volatile Document document = Document.EMPTY;
+  private volatile boolean isLeader;
+
+  public Sequencer(Services services) {
+    this.services = services;
+    models = new ModelUpdater(services.modelExecutor(), services.settings().modelIntervalNs());
+    nextHeartbeatNs = getNowNs();
+  }
+
+  /** Returns the handler of a connection from an authenticated ingress. */
+  public ConnectionHandler acceptSource(Connection connection) {
+    return new SourceHandler(new SourceLink(connection));
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = services.log().poll(this);
+    long nowNs = getNowNs();
+    models.updateModel(nowNs, leadership != null, state.getEncodedModel());
+    submitDocumentChange();
+    Leadership current = leadership;
+    if (current != null) {
+      current.runTimers(nowNs, connectedSourceIds::contains);
+      workCount += current.proposeEntry(nowNs);
+    }
+    workCount += services.distributor().doWork();
+    if (current != null) {
+      workCount += current.releaseEntries();
+    }
+    if (nowNs - nextHeartbeatNs >= 0) {
+      sendHeartbeats(nowNs);
+    }
+    return workCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "sequencer";
+  }
+
+  @Override
+  public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
+    state.applyEntry(entry.wrap(buffer, offset, length));
+    publishState();
+    if (entry.hasBatch() && entry.getBatch().hasModel()) {
+      counters.modelCount.incrementAndGet();
+    }
+    if (leadership != null) {
+      leadership.onEntryApplied(index, entry);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    // The ingress warm-up also calls this method. The log reports each elected leader at INFO.
+    LOG.debug("Leading term {} from sequence {}", term, state.getNextSequence());
+    models.adoptLoggedModel(state.getEncodedModel());
+    long nowNs = getNowNs();
+    services.marketClock().advanceTo(state.getHorizonNs());
+    services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
+    models.onLeadershipGained(nowNs);
+    leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
+    isLeader = true;
+    counters.leadershipCount.incrementAndGet();
+    sendHeartbeats(nowNs);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leadership != null) {
+      LOG.info("No longer leading term {}", leadership.getTerm());
+      isLeader = false;
+      leadership.close();
+      leadership = null;
+      services.distributor().onLeadershipLost();
+      sendHeartbeats(getNowNs());
+    }
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return state.encodeSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    state = ReplicatedState.decodeSnapshot(snapshot);
+    publishState();
+  }
+
+  @Override
+  public Document getDocument() {
+    return document;
+  }
+
+  @Override
+  public boolean isOnStandby() {
+    return !isLeader;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return isLeader;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareAndSet(long expectedVersion, byte[] content) {
+    if (content.length > MAX_DOCUMENT_LENGTH) {
+      throw new IllegalArgumentException(
+          "document has " + content.length + " bytes; the limit is " + MAX_DOCUMENT_LENGTH);
+    }
+    var future = new CompletableFuture<Boolean>();
+    documentChanges.add(
+        new DocumentChange(expectedVersion, new Document(expectedVersion + 1, content), future));
+    return future;
+  }
+
+  SequencerCounters getCounters() {
+    return counters;
+  }
+
+  private long getNowNs() {
+    return services.monotonicClock().nanoTime();
+  }
+
+  private long getLeaderTerm() {
+    return leadership == null ? 0 : leadership.getTerm();
+  }
+
+  private void publishState() {
+    document = state.getDocument();
+    counters.committedSequence.setRelease(state.getNextSequence() - 1);
+    counters.haltState.setRelease(state.isHalted() ? 1 : 0);
+  }
+
+  private void submitDocumentChange() {
+    DocumentChange change = documentChanges.poll();
+    if (change == null) {
+      return;
+    }
+    if (leadership != null && change.expectedVersion() == document.version()) {
+      leadership.changeDocument(change.document(), change.future());
+    } else {
+      change.future().complete(false);
+    }
+  }
+
+  private void sendHeartbeats(long nowNs) {
+    nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    for (SourceHandler handler : handlers) {
+      handler.link.sendHeartbeat(getLeaderTerm());
+      handler.idleNs += HEARTBEAT_INTERVAL_NS;
+      if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
+        handler.link.getConnection().close("the source sent nothing within the idle timeout");
+      }
+    }
+  }
+
+  /** Decodes the messages of one source. */
+  private final class SourceHandler implements ConnectionHandler {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final FragmentDecoder fragment = new FragmentDecoder();
+    private final SourceLink link;
+    private long idleNs;
+
+    SourceHandler(SourceLink link) {
+      this.link = link;
+    }
+
+    @Override
+    public void onConnected(Connection connection) {
+      connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
+      handlers.add(this);
+      link.sendHeartbeat(getLeaderTerm());
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      idleNs = 0;
+      int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
+      header.wrap(buffer, offset);
+      if (templateId == SourceHeartbeatDecoder.TEMPLATE_ID) {
+        var heartbeat = new SourceHeartbeatDecoder().wrapAndApplyHeader(buffer, offset, header);
+        link.setSourceId(heartbeat.sourceId());
+        link.setDraining(heartbeat.isDraining() == Flag.YES);
+        connectedSourceIds.add(heartbeat.sourceId());
+        services.log().reportObservedCommit(heartbeat.observedCommitIndex());
+      } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
+        throw new FormatException("the first message of a source must be SourceHeartbeat");
+      } else if (leadership != null) {
+        onLeaderMessage(leadership, buffer, offset, length);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      handlers.remove(this);
+      LOG.info("Ingress worker {} disconnected: {}", link.getSourceId(), reason);
+    }
+
+    private void onLeaderMessage(Leadership current, DirectBuffer buffer, int offset, int length) {
+      SourceManager sources = current.getSources();
+      switch (header.templateId()) {
+        case FragmentDecoder.TEMPLATE_ID -> {
+          fragment.wrapAndApplyHeader(buffer, offset, header);
+          sources.onFragment(link, fragment, offset + length, current.isHalted());
+        }
+        case SourceResumeDecoder.TEMPLATE_ID -> {
+          var resume = new SourceResumeDecoder().wrapAndApplyHeader(buffer, offset, header);
+          if (resume.term() == current.getTerm()) {
+            sources.onResume(link, resume.term(), resume.incarnation());
+          }
+        }
+        case LogonRequestDecoder.TEMPLATE_ID ->
+            sources.onLogonRequest(
+                link, new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
+        case ConfirmationsDecoder.TEMPLATE_ID ->
+            sources.onConfirmations(
+                new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
+        case ClockSummaryReportDecoder.TEMPLATE_ID -> {
+          var report = new ClockSummaryReportDecoder().wrapAndApplyHeader(buffer, offset, header);
+          var summary = new UnsafeBuffer();
+          report.wrapSummary(summary);
+          current.onClockSummary(link, ClockSummary.decode(summary, 0, summary.capacity()));
+        }
+        default -> throw new FormatException("unknown sequencer message " + header.templateId());
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package org.bilbrook.server.replica;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Figures that the sequencer's thread writes and the admin threads read. */
+final class SequencerCounters {
+  final StageTimer stages = new StageTimer();
+  final AtomicLong committedSequence = new AtomicLong();
+  final AtomicLong evictionCount = new AtomicLong();
+  final AtomicLong leadershipCount = new AtomicLong();
+  final AtomicLong modelCount = new AtomicLong();
+  final AtomicLong haltState = new AtomicLong();
+}

@@ -1,0 +1,36 @@
+package org.bilbrook.server.replica;
+
+import static org.bilbrook.protocol.SettingRanges.checkMinimum;
+
+import org.bilbrook.server.node.config.HostSize;
+import org.bilbrook.transport.Processors;
+
+/**
+ * Settings of the leader.
+ *
+ * @param evictionTimeoutNs how long an ingress worker may close no slot before its sessions are
+ *     closed, so that the market continues without it
+ * @param modelIntervalNs the shortest interval between two fits of the clock models
+ * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
+ *     into a larger batch
+ */
+public record SequencerSettings(
+    long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
+  public static final SequencerSettings DEFAULTS = createDefaults(Processors.getCount());
+
+  public SequencerSettings {
+    checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
+    checkMinimum("model_interval", modelIntervalNs, 1, "ns");
+    checkMinimum("max_entries_in_flight", maxEntriesInFlight, 1, "");
+  }
+
+  /**
+   * Returns the defaults for a host with {@code coreCount} cores. The eviction timeout exceeds the
+   * ingresses' default {@code silence_timeout} on such a host, so that gateways leave a silent
+   * ingress before it is evicted.
+   */
+  public static SequencerSettings createDefaults(int coreCount) {
+    return new SequencerSettings(
+        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 8);
+  }
+}

@@ -1,0 +1,105 @@
+package org.bilbrook.server.replica;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about one ingress worker. */
+final class Source {
+  /** A closed connection is evidence of a failure, so it shortens the eviction timeout. */
+  private static final int SHORT_TIMEOUT_DIVISOR = 4;
+
+  /** A replica that has just started needs longer to complete its TLS handshakes. */
+  private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
+
+  final int sourceId;
+
+  /** The connection on which the source resumed in this leadership; it may have closed since. */
+  @Nullable SourceLink link;
+
+  FragmentProgress progress = new FragmentProgress();
+  long incarnation;
+  long closedThroughNs = Long.MIN_VALUE;
+  int sessionCount;
+
+  /** Whether the leader has stopped reading, to bound its backlog. */
+  boolean isPaused;
+
+  /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
+  private long stalledNs;
+
+  /** The part of {@link #stalledNs} since a gateway last left. */
+  private long sinceDepartureNs;
+
+  /** The part of {@link #sinceDepartureNs} since the link closed. */
+  private long disconnectedNs;
+
+  private boolean isSuspected;
+
+  Source(int sourceId) {
+    this.sourceId = sourceId;
+  }
+
+  /** Returns the link if it is open. */
+  @Nullable SourceLink getOpenLink() {
+    return link == null || link.getConnection().isClosed() ? null : link;
+  }
+
+  long getStalledNs() {
+    return stalledNs;
+  }
+
+  /** Returns whether the link has closed, or half the eviction timeout has passed in a stall. */
+  boolean isSuspected() {
+    return isSuspected;
+  }
+
+  /** Returns whether the source is failing or stopping, so that its gateways must move. */
+  boolean isLeaving() {
+    return isSuspected || isLinkClosed() || isDraining();
+  }
+
+  void recordProgress() {
+    stalledNs = 0;
+  }
+
+  /** Records that one of the source's gateways has logged on again. */
+  void recordDeparture() {
+    sinceDepartureNs = 0;
+  }
+
+  /** Adds time during which the leader was ready for this source's fragments. */
+  void recordWait(long waitedNs, long timeoutNs) {
+    stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
+    sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
+    disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
+    isSuspected = disconnectedNs > 0 || stalledNs > timeoutNs / 2;
+  }
+
+  /**
+   * Returns whether the market must continue without this source. An eviction refuses the orders of
+   * the gateways that remain, so it waits up to half a timeout longer while they are leaving.
+   *
+   * @param hasConnected whether the source has ever connected to this replica
+   */
+  boolean isEvictionDue(long timeoutNs, boolean hasConnected) {
+    long shortTimeoutNs = timeoutNs / SHORT_TIMEOUT_DIVISOR;
+    long stallTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
+    long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
+    return stalledNs > stallTimeoutNs + extensionNs
+        || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
+  }
+
+  void setPaused(boolean shouldPause) {
+    if (isPaused != shouldPause && link != null) {
+      link.getConnection().setReadEnabled(!shouldPause);
+      isPaused = shouldPause;
+    }
+  }
+
+  private boolean isLinkClosed() {
+    return link != null && link.getConnection().isClosed();
+  }
+
+  private boolean isDraining() {
+    return link != null && link.isDraining();
+  }
+}

@@ -1,0 +1,144 @@
+package org.bilbrook.server.replica;
+
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateEncoder;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SessionClosedEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedEncoder;
+import org.bilbrook.transport.Connection;
+
+/** Encodes a replica's messages to one source. A source that stops reading is disconnected. */
+final class SourceLink {
+  static final int UNKNOWN_SOURCE_ID = -1;
+
+  private static final int OUTCOMES_HEADER_LENGTH =
+      MessageHeaderEncoder.ENCODED_LENGTH + OutcomesEncoder.BLOCK_LENGTH;
+  private static final int OUTCOMES_FLUSH_LENGTH = 512 * 1024;
+  private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
+
+  private final Connection connection;
+  private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer outcomes = new ExpandableArrayBuffer();
+  private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+  private final OutcomesEncoder outcomesEncoder = new OutcomesEncoder();
+  private int sourceId = UNKNOWN_SOURCE_ID;
+  private int outcomesLength = OUTCOMES_HEADER_LENGTH;
+  private long resolvedFragmentNumber;
+  private long sentFragmentNumber;
+  private long commitIndex;
+  private boolean isDraining;
+
+  SourceLink(Connection connection) {
+    this.connection = connection;
+    connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  int getSourceId() {
+    return sourceId;
+  }
+
+  void setSourceId(int sourceId) {
+    this.sourceId = sourceId;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  void setDraining(boolean isDraining) {
+    this.isDraining = isDraining;
+  }
+
+  void sendHeartbeat(long leaderTerm) {
+    var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
+    sendMessage(message, encoder.leaderTerm(leaderTerm).limit());
+  }
+
+  void sendSourceAccepted(long term, List<Integer> gatewayIds, LeaderSessions sessions) {
+    var encoder = new SourceAcceptedEncoder().wrapAndApplyHeader(message, 0, header).term(term);
+    var group = encoder.sessionsCount(gatewayIds.size());
+    for (int gatewayId : gatewayIds) {
+      group.next().gatewayId(gatewayId).sessionId(sessions.getSession(gatewayId).sessionId());
+    }
+    sendMessage(message, encoder.limit());
+    resolvedFragmentNumber = 0;
+    sentFragmentNumber = 0;
+  }
+
+  void sendLogonAccepted(
+      int gatewayId,
+      long sessionId,
+      long nextGatewaySequence,
+      long firstUnconfirmedSequence,
+      long closedThroughNs,
+      boolean isHandover,
+      byte[] summary) {
+    flushOutcomes();
+    var encoder =
+        new LogonAcceptedEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .sessionId(sessionId)
+            .nextGatewaySequence(nextGatewaySequence)
+            .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
+            .closedThroughNs(closedThroughNs)
+            .isHandover(isHandover ? Flag.YES : Flag.NO)
+            .putSummary(summary, 0, summary.length);
+    sendMessage(message, encoder.limit());
+  }
+
+  void sendSessionClosed(int gatewayId, long sessionId, CloseReason reason) {
+    var encoder = new SessionClosedEncoder().wrapAndApplyHeader(message, 0, header);
+    sendMessage(message, encoder.gatewayId(gatewayId).sessionId(sessionId).reason(reason).limit());
+  }
+
+  void sendPrior(byte[] prior) {
+    var encoder = new AsymmetryPriorUpdateEncoder().wrapAndApplyHeader(message, 0, header);
+    sendMessage(message, encoder.putPrior(prior, 0, prior.length).limit());
+  }
+
+  /** Sets the progress that the next outcomes message reports. */
+  void setProgress(long resolvedFragmentNumber, long commitIndex) {
+    this.resolvedFragmentNumber = resolvedFragmentNumber;
+    this.commitIndex = commitIndex;
+  }
+
+  void addOutcomeBlock(OutcomeBlock block) {
+    int length = block.getLength();
+    outcomes.putBytes(outcomesLength, block.getBuffer(), block.getOffset(), length);
+    outcomesLength += length;
+    if (outcomesLength >= OUTCOMES_FLUSH_LENGTH) {
+      flushOutcomes();
+    }
+  }
+
+  void flushOutcomes() {
+    if (outcomesLength > OUTCOMES_HEADER_LENGTH || resolvedFragmentNumber > sentFragmentNumber) {
+      outcomesEncoder
+          .wrapAndApplyHeader(outcomes, 0, header)
+          .resolvedFragmentNumber(resolvedFragmentNumber)
+          .commitIndex(commitIndex);
+      sendMessage(outcomes, outcomesLength);
+      outcomesLength = OUTCOMES_HEADER_LENGTH;
+      sentFragmentNumber = resolvedFragmentNumber;
+    }
+  }
+
+  private void sendMessage(DirectBuffer buffer, int length) {
+    if (!connection.send(buffer, 0, length) && !connection.isClosed()) {
+      connection.close("the send queue to source " + sourceId + " is full");
+    }
+  }
+}

@@ -1,0 +1,323 @@
+package org.bilbrook.server.replica;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
+import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
+import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's side of the source protocol: resumption, logons, fragments, flow control and
+ * eviction. A reply that depends on a session change is sent only after the entry that records the
+ * change is committed and released.
+ */
+final class SourceManager {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceManager.class);
+
+  /** A source that closes slots this far beyond a gateway's departure has not failed. */
+  private static final long LIVENESS_MARGIN_NS = 5_000_000;
+
+  /**
+   * A source is read this far beyond the horizon whatever the backlog. Otherwise sources that are
+   * ahead would fill the backlog, and the one that is behind would add one slot to each batch.
+   */
+  private static final long MIN_LOOKAHEAD_NS = 3_000_000;
+
+  private final LeaderSessions sessions;
+  private final OrderMerger merger;
+  private final OutcomeDispatcher dispatcher;
+  private final ModelUpdater models;
+  private final Consumer<Runnable> releaseActions;
+  private final SequencerCounters counters;
+  private final RunHeaderDecoder run = new RunHeaderDecoder();
+  private final Handovers handovers = new Handovers();
+  private final ArrayDeque<LogonRequest> deferredLogons = new ArrayDeque<>();
+  private boolean isAnySourceSuspected;
+
+  /**
+   * Creates a manager.
+   *
+   * @param releaseActions runs an action once the next log entry is committed and released
+   */
+  SourceManager(
+      LeaderSessions sessions,
+      OrderMerger merger,
+      OutcomeDispatcher dispatcher,
+      ModelUpdater models,
+      Consumer<Runnable> releaseActions,
+      SequencerCounters counters) {
+    this.sessions = sessions;
+    this.merger = merger;
+    this.dispatcher = dispatcher;
+    this.models = models;
+    this.releaseActions = releaseActions;
+    this.counters = counters;
+  }
+
+  void onResume(SourceLink link, long term, long incarnation) {
+    Source source = sessions.getSource(link.getSourceId());
+    SourceLink previousLink = source.getOpenLink();
+    source.setPaused(false);
+    if (previousLink != null && !previousLink.equals(link)) {
+      previousLink.getConnection().close("source " + source.sourceId + " connected again");
+    }
+    if (source.incarnation != incarnation) {
+      source.incarnation = incarnation;
+      source.progress = new FragmentProgress();
+      source.closedThroughNs = Long.MIN_VALUE;
+    }
+    source.link = link;
+    source.recordProgress();
+    for (int gatewayId : sessions.findGatewayIds(source)) {
+      handovers.remove(gatewayId);
+      Session session = sessions.getSession(gatewayId);
+      if (session.incarnation() == incarnation) {
+        dispatcher.rewindGateway(gatewayId);
+      } else {
+        sessions.setSession(gatewayId, session.toClosed());
+      }
+    }
+    link.sendSourceAccepted(term, sessions.findGatewayIds(source), sessions);
+    byte[] prior = models.getEncodedPrior();
+    if (prior != null) {
+      link.sendPrior(prior);
+    }
+  }
+
+  void onLogonRequest(SourceLink link, LogonRequestDecoder message) {
+    long sourceTimeNs = sessions.getSource(link.getSourceId()).closedThroughNs;
+    processLogon(LogonRequest.decode(link, message, sourceTimeNs));
+  }
+
+  private void processLogon(LogonRequest request) {
+    SourceLink link = request.link();
+    Source source = findResumedSource(link);
+    if (source == null) {
+      return;
+    }
+    int gatewayId = request.gatewayId();
+    long sessionId = request.sessionId();
+    Session previous = sessions.getSession(gatewayId);
+    boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
+    if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect()) {
+      CloseReason reason = isSameInstance ? CloseReason.STALE : CloseReason.REPLACED;
+      releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
+      return;
+    }
+    Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
+    if (previousSource != null && isCauseUnknown(request, previousSource)) {
+      deferredLogons.add(request);
+      return;
+    }
+    boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
+    if (previousSource != null) {
+      previousSource.recordDeparture();
+    }
+    if (previous.sessionId() != sessionId) {
+      closeSession(gatewayId, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
+      merger.resetGateway(gatewayId);
+    }
+    sessions.setSession(
+        gatewayId,
+        new Session(
+            source.sourceId,
+            source.incarnation,
+            sessionId,
+            request.clientInstanceId(),
+            request.attempt()));
+    long nextSequence = merger.getNextInputSequence(gatewayId);
+    // The horizon may pass this floor only once the source has closed the same slots.
+    long floorNs = merger.getMinOpenTimeNs();
+    if (isHandover) {
+      handovers.add(gatewayId, floorNs);
+    }
+    LongConsumer reply =
+        firstResentSequence ->
+            link.sendLogonAccepted(
+                gatewayId,
+                sessionId,
+                nextSequence,
+                Math.min(firstResentSequence, nextSequence),
+                floorNs,
+                isHandover,
+                models.getEncodedSummary(gatewayId));
+    releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
+  }
+
+  void onConfirmations(ConfirmationsDecoder message) {
+    for (var gateway : message.gateways()) {
+      merger.confirmOutcomes(gateway.gatewayId(), gateway.confirmedGatewaySequence());
+    }
+  }
+
+  /** Queues the runs of a fragment, which end at {@code limit}. */
+  void onFragment(SourceLink link, FragmentDecoder fragment, int limit, boolean isHalted) {
+    Source source = findResumedSource(link);
+    if (source == null) {
+      return;
+    }
+    DirectBuffer buffer = fragment.buffer();
+    long fragmentNumber = fragment.fragmentNumber();
+    for (int offset = fragment.limit(); offset < limit; ) {
+      int recordsOffset = offset + FragmentWriter.RUN_HEADER_LENGTH;
+      run.wrap(buffer, offset, RunHeaderDecoder.BLOCK_LENGTH, RunHeaderDecoder.SCHEMA_VERSION);
+      if (recordsOffset > limit
+          || run.recordsLength() < 0
+          || run.recordsLength() > limit - recordsOffset) {
+        throw new FormatException("a run exceeds fragment " + fragmentNumber);
+      }
+      boolean isCurrent = sessions.isCurrent(run.gatewayId(), source, run.sessionId());
+      if (isCurrent && run.kind() == RunKind.HANDOVER_END) {
+        handovers.remove(run.gatewayId());
+      } else if (isCurrent
+          && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
+        LOG.warn(
+            "Closing the session of gateway {}: source {} sent gateway sequence {}, expected {}",
+            run.gatewayId(),
+            source.sourceId,
+            run.firstGatewaySequence(),
+            merger.getNextInputSequence(run.gatewayId()));
+        closeSession(run.gatewayId(), CloseReason.EVICTED);
+      }
+      offset = recordsOffset + run.recordsLength();
+    }
+    source.progress.onFragmentReceived(fragmentNumber);
+    if (fragment.closedThroughNs() > source.closedThroughNs) {
+      source.closedThroughNs = fragment.closedThroughNs();
+      source.recordProgress();
+    }
+    updateFlowControl(source);
+  }
+
+  /**
+   * Returns the time through which every source with a session has closed, at most {@code nowNs}.
+   */
+  long getClosedThroughNs(long nowNs) {
+    long closedThroughNs = Math.min(nowNs, handovers.getFloorNs());
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      if (source.sessionCount > 0) {
+        closedThroughNs = Math.min(closedThroughNs, Math.max(0, source.closedThroughNs));
+      }
+    }
+    return closedThroughNs;
+  }
+
+  boolean isAnyPaused() {
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      if (sources.get(i).isPaused) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Resumes reading from the sources that the backlog no longer excludes. */
+  void updateFlowControl() {
+    List<Source> sources = sessions.getSources();
+    for (int i = 0; i < sources.size(); i++) {
+      updateFlowControl(sources.get(i));
+    }
+  }
+
+  /**
+   * Evicts the sources that have closed no slot for too long, ends overdue handovers, and retries
+   * the deferred logons.
+   *
+   * @param waitedNs the time since the last call during which the leader was ready for fragments
+   * @param hasConnected tells whether a source has ever connected to this replica
+   */
+  void evictStalledSources(long waitedNs, long timeoutNs, IntPredicate hasConnected) {
+    for (int gatewayId : handovers.findExpired(waitedNs, timeoutNs)) {
+      LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
+      closeSession(gatewayId, CloseReason.EVICTED);
+    }
+    isAnySourceSuspected = false;
+    for (Source source : sessions.getSources()) {
+      source.recordWait(waitedNs, timeoutNs);
+      isAnySourceSuspected |= source.isSuspected();
+    }
+    for (int count = deferredLogons.size(); count > 0; count--) {
+      processLogon(deferredLogons.remove());
+    }
+    for (Source source : sessions.getSources()) {
+      if (source.isEvictionDue(timeoutNs, hasConnected.test(source.sourceId))) {
+        LOG.warn(
+            "Evicting ingress worker {} with {} sessions: it closed no slot for {} ms",
+            source.sourceId,
+            source.sessionCount,
+            source.getStalledNs() / 1_000_000);
+        counters.evictionCount.incrementAndGet();
+        sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
+      }
+    }
+  }
+
+  /**
+   * A handover stalls the market, so only the service can be its cause, never the gateway alone.
+   */
+  private static boolean isHandoverDue(LogonRequest request, Source previousSource) {
+    return request.handoverCause() == HandoverCause.INVITATION
+        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE && previousSource.isLeaving());
+  }
+
+  /**
+   * A gateway can notice the failure of its source before the leader does. Its logon then waits
+   * until that source has either closed later slots or failed.
+   */
+  private static boolean isCauseUnknown(LogonRequest request, Source previousSource) {
+    return request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+        && previousSource.sourceId != request.link().getSourceId()
+        && !previousSource.isLeaving()
+        && previousSource.closedThroughNs <= request.sourceTimeNs() + LIVENESS_MARGIN_NS;
+  }
+
+  private void updateFlowControl(Source source) {
+    // The logons and resent orders that end a stall are behind the fragments of that stall.
+    boolean isAwaitingGateways = isAnySourceSuspected || !handovers.isEmpty();
+    source.setPaused(
+        source.sessionCount > 0
+            && source.getOpenLink() != null
+            && (isAwaitingGateways ? merger.isFull() : merger.isBacklogged())
+            && source.closedThroughNs > merger.getMinOpenTimeNs() + MIN_LOOKAHEAD_NS);
+  }
+
+  /** Closes a gateway's session, if it has one. Its queued orders remain until its next logon. */
+  private void closeSession(int gatewayId, CloseReason reason) {
+    Source source = sessions.getSourceOf(gatewayId);
+    if (source == null) {
+      return;
+    }
+    Session session = sessions.getSession(gatewayId);
+    handovers.remove(gatewayId);
+    sessions.setSession(gatewayId, session.toClosed());
+    releaseActions.accept(
+        () -> {
+          SourceLink link = source.getOpenLink();
+          if (link != null) {
+            link.sendSessionClosed(gatewayId, session.sessionId(), reason);
+          }
+        });
+  }
+
+  /** Returns null for a message that was meant for an earlier leadership of this replica. */
+  private @Nullable Source findResumedSource(SourceLink link) {
+    Source source = sessions.getSource(link.getSourceId());
+    return link.equals(source.link) ? source : null;
+  }
+}

@@ -1,0 +1,58 @@
+package org.bilbrook.server.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/** The durations of the leader's stages. The sequencer's thread records, and any thread reads. */
+final class StageTimer {
+  private static final long MAX_DURATION_NS = 60_000_000_000L;
+
+  /** The stages of a batch, in order. */
+  enum Stage {
+    /** From the end of its last slot until the merge starts. */
+    WINDOW,
+    MERGE,
+    /** From the proposal until the commit is applied. */
+    COMMIT,
+    /** From then until the batch is released to every participant. */
+    RELEASE
+  }
+
+  /** One stage's durations over batches. */
+  record Summary(String stage, long count, long p50Us, long p99Us, long maxUs) {}
+
+  private final Map<Stage, SingleWriterRecorder> recorders = new EnumMap<>(Stage.class);
+
+  StageTimer() {
+    for (Stage stage : Stage.values()) {
+      recorders.put(stage, new SingleWriterRecorder(1000, MAX_DURATION_NS, 2));
+    }
+  }
+
+  void recordDuration(Stage stage, long durationNs) {
+    requireNonNull(recorders.get(stage)).recordValue(Math.clamp(durationNs, 0, MAX_DURATION_NS));
+  }
+
+  /** Returns the durations since the previous call. */
+  List<Summary> drainSummaries() {
+    List<Summary> summaries = new ArrayList<>();
+    for (Stage stage : Stage.values()) {
+      Histogram durationsNs = requireNonNull(recorders.get(stage)).getIntervalHistogram();
+      summaries.add(
+          new Summary(
+              stage.name().toLowerCase(Locale.ROOT),
+              durationsNs.getTotalCount(),
+              durationsNs.getValueAtPercentile(50) / 1000,
+              durationsNs.getValueAtPercentile(99) / 1000,
+              durationsNs.getMaxValue() / 1000));
+    }
+    return summaries;
+  }
+}

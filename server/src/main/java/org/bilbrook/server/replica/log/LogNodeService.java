@@ -1,0 +1,149 @@
+package org.bilbrook.server.replica.log;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import org.bilbrook.log.LogMembership;
+import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.replica.LogService;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
+
+/** Starts the log within a replica node, with its status, metrics and admin commands. */
+public final class LogNodeService {
+  static final String STATUS_COMMAND = "log.status";
+  static final String TRANSFER_COMMAND = "log.transfer";
+  static final String RECOVER_COMMAND = "log.recover";
+  static final String SCRUB_COMMAND = "log.scrub";
+  static final String TARGET_ARGUMENT = "target";
+
+  private static final long COMMAND_TIMEOUT_SECONDS = 5;
+
+  private LogNodeService() {}
+
+  /** Starts the log; {@code wakeup} wakes the thread that polls it when events are ready. */
+  public static ReplicatedLog start(NodeContext context, Runnable wakeup) {
+    Path directory = context.getNode().getLogDirectory();
+    if (context.isCreatingCluster()) {
+      LogDirectory.createLog(directory);
+    }
+    LogSettings settings = context.getSettings(LogSettings.DEFAULTS);
+    var service =
+        new LogService(
+            directory,
+            createMembership(
+                context.getCluster(), context.getNode().name(), context.getTlsMaterial()),
+            settings.resolveExportDirectory(context.getCluster().getDirectory()),
+            context::createNetwork,
+            wakeup,
+            error -> context.failNode("log", error));
+    context.closeOnShutdown(service);
+    context.addPollingLoop(service.getConsensusLoop());
+    // Nobody trades until the replicas have compiled their code, so they take every CPU for that.
+    context.suspendPinningWhile(service::isClusterCold);
+    ReplicatedLog log = service.getLog();
+    context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
+    context.addStatus("log", log::getStatus);
+    context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
+    addMetrics(context, log);
+    context.addAdminCommand(STATUS_COMMAND, _ -> log.getStatus());
+    context.addAdminCommand(
+        TRANSFER_COMMAND,
+        arguments ->
+            awaitStart(service.transferLeadership(arguments.getOrDefault(TARGET_ARGUMENT, ""))));
+    context.addAdminCommand(RECOVER_COMMAND, _ -> awaitStart(service.forceRecovery()));
+    context.addAdminCommand(
+        SCRUB_COMMAND,
+        _ -> {
+          service.startScrub();
+          return true;
+        });
+    return log;
+  }
+
+  /** Returns the replicas of {@code cluster}, as seen from {@code localName}. */
+  public static LogMembership createMembership(
+      ClusterConfig cluster, String localName, TlsMaterial material) {
+    return new LogMembership(
+        localName,
+        cluster.getNodes(NodeRole.REPLICA).stream()
+            .map(node -> createMember(node, node.name().equals(localName)))
+            .toList(),
+        Security.forMutualServer(material),
+        peerName -> Security.forClient(material, peerName));
+  }
+
+  private static LogMembership.Member createMember(NodeConfig node, boolean isLocal) {
+    IntFunction<InetSocketAddress> address = isLocal ? node::getBindAddress : node::getAddress;
+    return new LogMembership.Member(
+        node.name(),
+        address.apply(node.ports().getLogPort()),
+        address.apply(node.ports().getHistoryPort()));
+  }
+
+  private static void addMetrics(NodeContext context, ReplicatedLog log) {
+    record Gauge(String name, String help, ToDoubleFunction<LogStatus> value) {}
+    Gauge[] gauges = {
+      new Gauge("log_term", "Current consensus term", LogStatus::term),
+      new Gauge("log_commit_index", "Committed length of the log in bytes", LogStatus::commitIndex),
+      new Gauge("log_first_index", "Position of the oldest readable byte", LogStatus::firstIndex),
+      new Gauge("log_free_bytes", "Free space on the log's disk", LogStatus::freeBytes),
+      new Gauge(
+          "log_restored",
+          "1 if the replica votes and holds the whole retained history",
+          status -> status.restored() ? 1 : 0),
+      new Gauge(
+          "log_leader",
+          "1 if the replica leads",
+          status -> status.role() == LogStatus.Role.LEADER ? 1 : 0)
+    };
+    for (Gauge gauge : gauges) {
+      context
+          .getMetrics()
+          .addGauge(gauge.name(), gauge.help(), () -> gauge.value().applyAsDouble(log.getStatus()));
+    }
+    context
+        .getMetrics()
+        .addCounter(
+            "log_elections",
+            "Elections in which the replica has stood",
+            () -> log.getStatus().electionCount());
+    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
+      context
+          .getMetrics()
+          .addGauge(
+              "log_follower_lag_bytes",
+              "Committed bytes that a follower does not hold; 0 unless this replica leads",
+              () -> getLagBytes(log.getStatus(), replica.name()),
+              "follower",
+              replica.name());
+    }
+  }
+
+  private static long getLagBytes(LogStatus status, String followerName) {
+    return status.followers().stream()
+        .filter(follower -> follower.name().equals(followerName))
+        .mapToLong(follower -> status.commitIndex() - follower.matchIndex())
+        .reduce(0, Math::max);
+  }
+
+  private static boolean awaitStart(CompletableFuture<Void> operation) throws Exception {
+    try {
+      operation.get(COMMAND_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package org.bilbrook.server.replica.log;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.AdminJson;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's procedures on running replicas. A refusal is an {@link IOException}. */
+public final class LogOperations {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final AdminClient client;
+  private final List<NodeConfig> replicas;
+
+  public LogOperations(AdminClient client) {
+    this.client = client;
+    replicas = client.getCluster().getNodes(NodeRole.REPLICA);
+  }
+
+  /** Returns the status of each replica that answers, by name. */
+  public Map<String, LogStatus> collectStatus() throws IOException {
+    var statusByName = new LinkedHashMap<String, LogStatus>();
+    for (var reply : callReplicas(LogNodeService.STATUS_COMMAND).entrySet()) {
+      JsonNode result = reply.getValue().result();
+      if (result != null) {
+        statusByName.put(reply.getKey().name(), parseStatus(result));
+      }
+    }
+    return statusByName;
+  }
+
+  /** Returns the status of one replica, or throws if it does not answer. */
+  public LogStatus getStatus(NodeConfig replica) throws IOException {
+    return parseStatus(
+        client.callNode(replica, LogNodeService.STATUS_COMMAND, Map.of(), CALL_TIMEOUT));
+  }
+
+  /**
+   * Moves the leadership while trading, and returns the new leader's name.
+   *
+   * @param targetName empty for any follower
+   */
+  public String transferLeadership(String targetName) throws IOException {
+    NodeConfig leader = client.findLeader(ELECTION_TIMEOUT);
+    if (leader.name().equals(targetName)) {
+      return targetName;
+    }
+    client.callNode(
+        leader,
+        LogNodeService.TRANSFER_COMMAND,
+        Map.of(LogNodeService.TARGET_ARGUMENT, targetName),
+        CALL_TIMEOUT);
+    long deadlineNs = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNs < 0) {
+      String name = client.findLeader(ELECTION_TIMEOUT).name();
+      if (targetName.isEmpty() ? !name.equals(leader.name()) : name.equals(targetName)) {
+        return name;
+      }
+      AdminClient.awaitRetry();
+    }
+    throw new IOException("the transfer from " + leader.name() + " did not complete");
+  }
+
+  /**
+   * Checks that the other replicas can do without the disk of {@code name}, and moves the
+   * leadership away from it.
+   */
+  public void prepareReplacement(String name) throws IOException {
+    if (replicas.stream().noneMatch(replica -> replica.name().equals(name))) {
+      throw new IOException("'" + name + "' is not a replica");
+    }
+    Map<String, LogStatus> others = collectStatus();
+    LogStatus replaced = others.remove(name);
+    for (var other : others.entrySet()) {
+      if (!other.getValue().restored()) {
+        throw new IOException(
+            other.getKey() + " is not restored yet (" + other.getValue().detail() + ")");
+      }
+    }
+    int quorumSize = replicas.size() / 2 + 1;
+    if (others.size() < quorumSize) {
+      throw new IOException(
+          "without " + name + " only " + others.keySet() + " answer, which is no majority");
+    }
+    if (replaced != null && replaced.role() == LogStatus.Role.LEADER) {
+      transferLeadership("");
+    }
+  }
+
+  /** Returns what {@link #forceRecovery} would keep and what it may lose. */
+  public String describeRecovery() throws IOException {
+    Map<String, LogStatus> statusByName = collectStatus();
+    var text = new StringBuilder();
+    for (NodeConfig replica : replicas) {
+      LogStatus status = statusByName.get(replica.name());
+      if (status != null && status.role() == LogStatus.Role.LEADER) {
+        throw new IOException(replica.name() + " is leading, so recovery is not needed");
+      }
+      text.append(replica.name()).append(": ").append(describeLog(status)).append('\n');
+    }
+    if (statusByName.size() <= replicas.size() / 2) {
+      throw new IOException(
+          "only " + statusByName.keySet() + " answer; start a majority, on empty disks if need be");
+    }
+    var best =
+        statusByName.entrySet().stream()
+            .max(Comparator.comparing(entry -> getVersion(entry.getValue())))
+            .orElseThrow();
+    long endPosition = best.getValue().lastIndex();
+    long observedPosition =
+        statusByName.values().stream().mapToLong(LogStatus::observedIndex).max().orElseThrow();
+    text.append(
+        "Recovery keeps the log of %s, to position %d.\n".formatted(best.getKey(), endPosition));
+    text.append(
+        observedPosition > endPosition
+            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress has seen a commit at position %d.\n"
+                .formatted(observedPosition - 1)
+            : "Any later entry that was only on a lost or unreachable disk will be lost, with its"
+                + " acknowledged orders.\n");
+    return text.append("The sequence numbers of lost orders will be assigned again.").toString();
+  }
+
+  /** Recovers from the replicas that answer, and returns the new leader's name. */
+  public String forceRecovery() throws IOException {
+    var replies = callReplicas(LogNodeService.RECOVER_COMMAND);
+    try {
+      return client.findLeader(ELECTION_TIMEOUT).name();
+    } catch (IOException e) {
+      throw new IOException(
+          "recovery elected no leader: "
+              + replies.entrySet().stream()
+                  .filter(reply -> reply.getValue().result() == null)
+                  .map(reply -> reply.getKey().name() + ": " + reply.getValue().error())
+                  .toList(),
+          e);
+    }
+  }
+
+  /** Starts to verify and repair all complete segments, and returns the replicas that did. */
+  public List<String> startScrub() throws IOException {
+    return callReplicas(LogNodeService.SCRUB_COMMAND).entrySet().stream()
+        .filter(reply -> reply.getValue().result() != null)
+        .map(reply -> reply.getKey().name())
+        .toList();
+  }
+
+  private Map<NodeConfig, AdminClient.Reply> callReplicas(String command) throws IOException {
+    return client.callNodes(replicas, command, Map.of(), CALL_TIMEOUT);
+  }
+
+  private static LogStatus parseStatus(JsonNode result) throws IOException {
+    return AdminJson.MAPPER.treeToValue(result, LogStatus.class);
+  }
+
+  private static String describeLog(@Nullable LogStatus status) {
+    if (status == null) {
+      return "unreachable";
+    }
+    return (status.intact() ? "intact" : "wiped or damaged") + ", ends at " + getVersion(status);
+  }
+
+  private static LogVersion getVersion(LogStatus status) {
+    return new LogVersion(status.lastTerm(), status.lastIndex());
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes the files of a new cluster. */
+package org.bilbrook.server.setup;

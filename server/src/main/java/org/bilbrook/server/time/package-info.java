@@ -1,2 +1,0 @@
-/** Market time: the clock that all service nodes share. */
-package org.bilbrook.server.time;

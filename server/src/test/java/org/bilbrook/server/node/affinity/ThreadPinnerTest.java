@@ -1,0 +1,92 @@
+package org.bilbrook.server.node.affinity;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.Poller;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class ThreadPinnerTest {
+  private static final class BusyAgent implements Agent {
+    @Override
+    public int doWork() {
+      return 1;
+    }
+
+    @Override
+    public String roleName() {
+      return "busy";
+    }
+  }
+
+  @Test
+  void separatesBusyThreadFromOthersAndRestoresAffinity(@TempDir Path directory) throws Exception {
+    assumeTrue(Files.exists(Path.of("/proc/thread-self/schedstat")), "needs scheduler statistics");
+    int ownId = LinuxThreads.getCurrentThreadId();
+    BitSet allCpus = LinuxThreads.getAffinity(ownId);
+    assumeTrue(allCpus.cardinality() >= 2, "needs two CPUs");
+    try (EventLoop loop =
+        EventLoop.start(
+            "busy", new NioNetwork(), IdlePolicy.LOW_LATENCY, _ -> {}, List.of(new BusyAgent()))) {
+      int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
+      var isSuspended = new AtomicBoolean();
+      List<EventLoop> loops = new CopyOnWriteArrayList<>();
+      AutoCloseable pinning =
+          ThreadPinner.start(loops, isSuspended::get, directory.resolve("claims"));
+      loops.add(loop);
+      try {
+        assertTrue(
+            Poller.waitUntil(
+                () -> !LinuxThreads.getAffinity(loopId).intersects(LinuxThreads.getAffinity(ownId)),
+                Duration.ofSeconds(60)));
+
+        Process child = ThreadPinner.startProcess(new ProcessBuilder("nproc"));
+        String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+        assertEquals(allCpus.cardinality(), Integer.parseInt(output.strip()));
+
+        isSuspended.set(true);
+        assertTrue(
+            Poller.waitUntil(
+                () -> allCpus.equals(LinuxThreads.getAffinity(loopId)), Duration.ofSeconds(60)));
+        isSuspended.set(false);
+        assertTrue(
+            Poller.waitUntil(
+                () -> LinuxThreads.getAffinity(loopId).cardinality() == 1, Duration.ofSeconds(60)));
+      } finally {
+        pinning.close();
+      }
+      assertEquals(allCpus, LinuxThreads.getAffinity(loopId));
+      assertEquals(allCpus, LinuxThreads.getAffinity(ownId));
+    }
+  }
+
+  @Test
+  void reportsClaimedCpuUntilItIsReleased(@TempDir Path directory) throws Exception {
+    BitSet cpus = BitSet.valueOf(new long[] {0b1110});
+    try (var claims = new CpuClaims(directory.resolve("claims"))) {
+      assertTrue(claims.tryClaim(2));
+      assertFalse(claims.findUnclaimed(cpus).get(2));
+      claims.releaseClaim(2);
+      assertEquals(cpus, claims.findUnclaimed(cpus));
+    }
+  }
+}

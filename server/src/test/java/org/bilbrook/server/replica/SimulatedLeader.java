@@ -1,0 +1,102 @@
+package org.bilbrook.server.replica;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.Model;
+import org.bilbrook.server.node.release.ImmediateDistributor;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+
+/** A real sequencer on an in-memory log, without relays, for the tests of other packages. */
+public final class SimulatedLeader {
+  /** A committed record whose payload starts with a 64-bit {@code tag}. */
+  public record Committed(
+      int gatewayId, long tag, long correctedTimeNs, int declaredBoundNs, int penaltyNs) {}
+
+  private final InMemoryLog log = new InMemoryLog();
+  private final Simulation simulation;
+  private final MarketClock marketClock;
+  private final SequencerSettings settings;
+  private SimulatedNetwork network;
+
+  public SimulatedLeader(
+      Simulation simulation, MarketClock marketClock, SequencerSettings settings) {
+    this.settings = settings;
+    this.simulation = simulation;
+    this.marketClock = marketClock;
+  }
+
+  /** Starts a leader of a new term at {@code address}, from the committed log. */
+  public void start(InetSocketAddress address) {
+    log.startTerm(0);
+    var sequencer =
+        new Sequencer(
+            new Sequencer.Services(
+                settings,
+                log,
+                new ImmediateDistributor(),
+                marketClock,
+                simulation.getClock(),
+                Runnable::run,
+                Runnable::run,
+                simulation.getRandom()));
+    log.poll(sequencer);
+    network = simulation.createNetwork(address.getHostString());
+    network.listen(address, Security.PLAIN, sequencer::acceptSource);
+    simulation.addAgent(network, sequencer);
+  }
+
+  /** Ends the leader; its uncommitted entries are lost. */
+  public void crash() {
+    network.close();
+  }
+
+  public void pause() {
+    network.setPaused(true);
+  }
+
+  public void setCommitting(boolean isCommitting) {
+    log.isCommitting = isCommitting;
+  }
+
+  /** Returns the number of committed batches that publish a model. */
+  public long countModels() {
+    return log.committed.stream()
+        .map(bytes -> new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length))
+        .filter(entry -> entry.hasBatch() && entry.getBatch().hasModel())
+        .count();
+  }
+
+  /** Returns the total order; the record with sequence number n is at index n - 1. */
+  public List<Committed> readFeed() {
+    List<Committed> feed = new ArrayList<>();
+    Model model = PreparedModel.createInitial().getModel();
+    for (byte[] bytes : log.committed) {
+      BatchView batch = new EntryView().wrap(new UnsafeBuffer(bytes), 0, bytes.length).getBatch();
+      if (batch.getRecordCount() > 0 && batch.hasModel()) {
+        byte[] encoded = batch.copyModelBytes();
+        model = Model.decode(new UnsafeBuffer(encoded), 0, encoded.length);
+      }
+      int offset = batch.getFirstPayloadOffset();
+      for (int index = 0; index < batch.getRecordCount(); index++) {
+        int length = batch.getPayloadLength(index);
+        feed.add(
+            new Committed(
+                batch.getGatewayId(index),
+                length < Long.BYTES ? -1 : batch.getBuffer().getLong(offset),
+                batch.getCorrectedTimeNs(index),
+                batch.getDeclaredBoundNs(index),
+                model.getEntry(batch.getGatewayId(index)).getPenaltyNs()));
+        offset += length;
+      }
+    }
+    return feed;
+  }
+}

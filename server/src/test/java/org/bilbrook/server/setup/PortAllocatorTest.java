@@ -1,0 +1,31 @@
+package org.bilbrook.server.setup;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PortAllocatorTest {
+  @Test
+  void concurrentAllocatorsReturnDisjointRanges() throws IOException {
+    int portCount = 100;
+    List<PortAllocator> allocators = new ArrayList<>();
+    BitSet usedPorts = new BitSet();
+    try {
+      for (int index = 0; index < 6; index++) {
+        PortAllocator allocator = new PortAllocator();
+        allocators.add(allocator);
+        for (int rangeIndex = 0; rangeIndex < 3; rangeIndex++) {
+          int firstPort = allocator.allocatePorts(portCount);
+          assertTrue(usedPorts.get(firstPort, firstPort + portCount).isEmpty());
+          usedPorts.set(firstPort, firstPort + portCount);
+        }
+      }
+    } finally {
+      allocators.forEach(PortAllocator::close);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package org.bilbrook.transport;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A seeded in-memory disk that can lose power in mid-write, fail, fill up and flip bits. */
+public final class MemoryDisk implements Disk {
+  private static final int BLOCK_LENGTH = 512;
+  private static final int SECTOR_LENGTH = 128;
+
+  /** Thrown by the operation during which the power fails. */
+  public static final class PowerLoss extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private static final class Inode {
+    byte[] content = {};
+    long modifiedTimeMs;
+  }
+
+  private final Random random;
+  private final LongSupplier clockMs;
+  private final Map<String, Inode> files = new TreeMap<>();
+  private final List<Runnable> unsyncedWriteUndos = new ArrayList<>();
+  private Runnable writeHook = () -> {};
+  private long capacityBytes = 1L << 40;
+  private int operationsUntilPowerLoss;
+  private boolean isFailing;
+  private boolean isSyncSkipped;
+  private long readByteCount;
+
+  public MemoryDisk(Random random, LongSupplier clockMs) {
+    this.random = random;
+    this.clockMs = clockMs;
+  }
+
+  /** Returns an independent copy of the files. */
+  public MemoryDisk createCopy() {
+    var copy = new MemoryDisk(random, clockMs);
+    files.forEach((name, inode) -> copy.replaceFile(name, inode.content));
+    return copy;
+  }
+
+  /** Makes the given modification from now, counted from 1, partial and fatal. */
+  public void schedulePowerLoss(int operationCount) {
+    operationsUntilPowerLoss = operationCount;
+  }
+
+  /** Makes every modification fail, as after a failed fsync. */
+  public void setFailing(boolean isFailing) {
+    this.isFailing = isFailing;
+  }
+
+  /** A planted bug: recent writes return without being durable. */
+  public void setSyncSkipped(boolean isSyncSkipped) {
+    this.isSyncSkipped = isSyncSkipped;
+  }
+
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Runs {@code hook} before each modification, in place of the threads that run meanwhile. */
+  public void setWriteHook(Runnable hook) {
+    writeHook = hook;
+  }
+
+  /** Loses what was not synced, and cancels a scheduled power loss. */
+  public void cutPower() {
+    unsyncedWriteUndos.reversed().forEach(Runnable::run);
+    unsyncedWriteUndos.clear();
+    operationsUntilPowerLoss = 0;
+  }
+
+  public void flipBit(String name, int offset) {
+    files.get(name).content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+  }
+
+  public long getReadByteCount() {
+    return readByteCount;
+  }
+
+  @Override
+  public int getBlockLength() {
+    return BLOCK_LENGTH;
+  }
+
+  @Override
+  public File openForReading(String name) {
+    return hasFile(name) ? new MemoryFile(files.get(name)) : null;
+  }
+
+  @Override
+  public File openForWriting(String name) {
+    modifyState(() -> files.putIfAbsent(name, new Inode()));
+    return new MemoryFile(files.get(name));
+  }
+
+  @Override
+  public void allocateFile(String name, int length) {
+    modifyState(() -> growFile(files.computeIfAbsent(name, _ -> new Inode()), length));
+  }
+
+  @Override
+  public void writeZeros(String name, int offset, int length) {
+    modifyState(() -> Arrays.fill(files.get(name).content, offset, offset + length, (byte) 0));
+  }
+
+  @Override
+  public byte[] readAll(String name) {
+    return hasFile(name) ? files.get(name).content.clone() : null;
+  }
+
+  @Override
+  public void replaceFile(String name, byte[] content) {
+    var inode = new Inode();
+    inode.content = content.clone();
+    inode.modifiedTimeMs = clockMs.getAsLong();
+    modifyState(() -> files.put(name, inode));
+  }
+
+  @Override
+  public void renameFile(String source, String target) {
+    modifyState(
+        () -> {
+          requireFile(source);
+          files.put(target, files.remove(source));
+        });
+  }
+
+  @Override
+  public boolean renameIfAbsent(String source, String target) {
+    modifyState(() -> files.putIfAbsent(target, requireFile(source)));
+    if (!files.get(source).equals(files.get(target))) {
+      return false;
+    }
+    deleteFile(source);
+    return true;
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    modifyState(() -> files.remove(name));
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    return files.containsKey(name);
+  }
+
+  @Override
+  public boolean hasOtherLinks(String name) {
+    return Collections.frequency(files.values(), requireFile(name)) > 1;
+  }
+
+  @Override
+  public void visitNames(Consumer<String> visitor) {
+    List.copyOf(files.keySet()).forEach(visitor);
+  }
+
+  @Override
+  public long getModifiedTimeMs(String name) {
+    return requireFile(name).modifiedTimeMs;
+  }
+
+  @Override
+  public long getFreeBytes() {
+    long freeBytes = capacityBytes;
+    for (Inode inode : files.values()) {
+      freeBytes -= inode.content.length;
+    }
+    return freeBytes;
+  }
+
+  private void modifyState(Runnable change) {
+    writeHook.run();
+    boolean isInterrupted = startOperation();
+    if (!isInterrupted || random.nextBoolean()) {
+      change.run();
+    }
+    if (isInterrupted) {
+      throw new PowerLoss();
+    }
+  }
+
+  private Inode requireFile(String name) {
+    if (!hasFile(name)) {
+      throw new UncheckedIOException(new IOException(name + " does not exist"));
+    }
+    return files.get(name);
+  }
+
+  /** Returns whether the power fails during this operation. */
+  private boolean startOperation() {
+    if (isFailing) {
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
+    return operationsUntilPowerLoss > 0 && --operationsUntilPowerLoss == 0;
+  }
+
+  private void growFile(Inode inode, int length) {
+    if (length > inode.content.length) {
+      if (length - inode.content.length > getFreeBytes()) {
+        throw new UncheckedIOException(new IOException("No space left on device"));
+      }
+      inode.content = Arrays.copyOf(inode.content, length);
+    }
+  }
+
+  private final class MemoryFile implements File {
+    private final Inode inode;
+
+    MemoryFile(Inode inode) {
+      this.inode = inode;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+      checkAlignment(offset, target);
+      readByteCount += target.remaining();
+      int start = (int) Math.min(offset, inode.content.length);
+      target.put(Arrays.copyOfRange(inode.content, start, start + target.remaining()));
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+      checkAlignment(offset, source);
+      writeHook.run();
+      boolean isInterrupted = startOperation();
+      growFile(inode, (int) offset + source.remaining());
+      if (isSyncSkipped) {
+        byte[] previous = inode.content.clone();
+        unsyncedWriteUndos.add(() -> inode.content = previous);
+        if (unsyncedWriteUndos.size() > 8) {
+          unsyncedWriteUndos.removeFirst();
+        }
+      }
+      for (int index = 0; index < source.remaining(); index += SECTOR_LENGTH) {
+        if (!isInterrupted || random.nextBoolean()) {
+          source.get(source.position() + index, inode.content, (int) offset + index, SECTOR_LENGTH);
+        }
+      }
+      inode.modifiedTimeMs = clockMs.getAsLong();
+      if (isInterrupted) {
+        throw new PowerLoss();
+      }
+    }
+
+    @Override
+    public void close() {}
+
+    private static void checkAlignment(long offset, ByteBuffer buffer) {
+      if (offset % BLOCK_LENGTH != 0 || buffer.remaining() % BLOCK_LENGTH != 0) {
+        throw new AssertionError(buffer.remaining() + " bytes at " + offset + " are unaligned");
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.bilbrook.tools.acceptance;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Takes the free space of a local cluster below its reserve with one large file. The reserve is 70%
+ * of the free space at the start, so other programs keep most of it. Trading resumes an eighth
+ * above the reserve, so the run itself must use less than a fifth.
+ */
+final class DiskFiller {
+  private static final Duration HALT_TIMEOUT = Duration.ofNanos(RefusalCheck.HALT_TIMEOUT_NS);
+
+  private final Path clusterDirectory;
+  private final long reserveBytes;
+
+  DiskFiller(Path clusterDirectory) throws IOException {
+    this.clusterDirectory = clusterDirectory;
+    reserveBytes = getFreeBytes() / 10 * 7;
+  }
+
+  /** Sets the reserve in the cluster file, before the nodes start. */
+  void configureReserve() throws IOException {
+    Path file = clusterDirectory.resolve("cluster.toml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst(
+                "(?m)^# reserved_space_bytes = .*$", "reserved_space_bytes = " + reserveBytes));
+  }
+
+  /** Returns once the space has been free again for long enough that trading must have resumed. */
+  void fillDisk(RecordingContext context, long durationMs)
+      throws IOException, InterruptedException {
+    Path file = clusterDirectory.resolve("filler");
+    long length = Math.max(1, getFreeBytes() - reserveBytes / 20 * 19);
+    file.toFile().deleteOnExit();
+    long startNs = System.nanoTime();
+    try {
+      ClusterNode.runCommand(
+          new ProcessBuilder("fallocate", "--length", Long.toString(length), file.toString()));
+      Thread.sleep(HALT_TIMEOUT.plusSeconds(1).plusMillis(durationMs));
+    } finally {
+      context.reportFullDisk(startNs);
+      Files.deleteIfExists(file);
+    }
+    Thread.sleep(HALT_TIMEOUT);
+  }
+
+  private long getFreeBytes() throws IOException {
+    return Files.getFileStore(clusterDirectory).getUsableSpace();
+  }
+}

@@ -1,0 +1,74 @@
+package org.bilbrook.tools.command;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.bilbrook.tools.peer.Comparison;
+import org.bilbrook.tools.run.InterruptOnShutdown;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code bilbrook compare}. */
+@Command(
+    name = "compare",
+    description = "Run a scenario's load on this service and on Aeron Cluster, alternately.",
+    footer = "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input.",
+    showDefaultValues = true)
+final class CompareCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+
+  @Parameters(paramLabel = "SCENARIO", description = "The scenario file; its faults are ignored.")
+  private @Nullable Path scenarioFile;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write all figures as JSON.")
+  private @Nullable Path reportFile;
+
+  @Option(names = "--repeats", paramLabel = "N", description = "Measurements of each figure.")
+  private int repeatCount = 3;
+
+  @Option(
+      names = "--trial-seconds",
+      paramLabel = "SECONDS",
+      description = "Measured time of each run in the search for the highest rate.")
+  private double trialSeconds = 5;
+
+  @Override
+  public Integer call() throws Exception {
+    if (repeatCount < 1 || !(trialSeconds > 0)) {
+      throw new IllegalArgumentException("--repeats and --trial-seconds must be positive");
+    }
+    PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
+    var comparison = new Comparison(Objects.requireNonNull(scenarioFile), output);
+    // The report is opened first, so that an unwritable path fails before the long measurement.
+    try (Writer report =
+        reportFile == null ? Writer.nullWriter() : Files.newBufferedWriter(reportFile)) {
+      return InterruptOnShutdown.callTask(() -> runComparison(comparison, report, output));
+    }
+  }
+
+  private int runComparison(Comparison comparison, Writer report, PrintWriter output)
+      throws Exception {
+    Comparison.Result result = comparison.compareSystems(repeatCount, (long) (trialSeconds * 1e9));
+    new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(report, result);
+    output.printf(
+        Locale.ROOT,
+        "p99_ratio %.2f, throughput_ratio %.2f%n",
+        result.p99Ratio(),
+        result.throughputRatio());
+    output.flush();
+    return result.promiseBroken() ? 1 : 0;
+  }
+}

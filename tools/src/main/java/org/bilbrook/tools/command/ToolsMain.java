@@ -1,0 +1,24 @@
+package org.bilbrook.tools.command;
+
+import java.util.List;
+import org.bilbrook.cli.BilbrookCommand;
+
+/** The command line with the measuring commands, which are not on a node's class path. */
+public final class ToolsMain {
+  static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          BenchCommand.class,
+          BenchCoordinatorCommand.class,
+          BenchLoadCommand.class,
+          BenchReleaseCommand.class,
+          CompareCommand.class,
+          SimulateCommand.class,
+          AcceptanceCommand.class);
+
+  private ToolsMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(BilbrookCommand.executeCommand(SUBCOMMANDS, arguments));
+  }
+}

@@ -1,0 +1,108 @@
+package org.bilbrook.tools.fault;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.tools.network.Impairment;
+import org.bilbrook.tools.scenario.Scenario.Fault;
+
+/** A node process on this machine and the faults that apply to it. Faults may overlap. */
+final class FaultableNode {
+  private final LocalNode node;
+  private final ImpairmentFlag flag;
+  private final DiskImage diskImage;
+  private final Path scratchDirectory;
+  private final List<Fault.Kind> activeFaults = new ArrayList<>();
+  private boolean isKilled;
+  private boolean isPaused;
+
+  FaultableNode(LocalNode node, Path clusterFile) throws IOException {
+    this.node = node;
+    flag = new ImpairmentFlag(clusterFile, node.getName());
+    flag.setImpairment(Impairment.NONE);
+    scratchDirectory = node.getDataDirectory().resolveSibling(node.getName() + ".faults");
+    diskImage =
+        new DiskImage(
+            node.getDataDirectory(),
+            node.getConfig().getLogDirectory(),
+            scratchDirectory.resolve("image"));
+  }
+
+  NodeConfig getConfig() {
+    return node.getConfig();
+  }
+
+  void captureDiskImage(DiskImage.CommitPositionSource source) throws IOException {
+    diskImage.captureImage(source);
+  }
+
+  /** Starts a fault without waiting for its effect, so that several nodes fail together. */
+  synchronized void startFault(Fault.Kind kind) throws IOException {
+    activeFaults.add(kind);
+    applyActiveFaults();
+  }
+
+  /** Applies the disk part of a fault that has started, once the process has ended. */
+  synchronized void damageDisk(Fault.Kind kind) throws IOException {
+    if (kind != Fault.Kind.WIPE_DISK && kind != Fault.Kind.RESTORE_OLD_DISK) {
+      return;
+    }
+    node.kill();
+    // Deleting gigabytes now would stall the other replicas, which share this file system.
+    Files.createDirectories(scratchDirectory);
+    if (Files.exists(node.getDataDirectory())) {
+      Files.move(
+          node.getDataDirectory(),
+          Files.createTempDirectory(scratchDirectory, "discarded").resolve("data"));
+    }
+    if (kind == Fault.Kind.RESTORE_OLD_DISK) {
+      diskImage.restoreDisk();
+    } else {
+      Files.createDirectories(node.getDataDirectory());
+    }
+  }
+
+  synchronized void endFault(Fault.Kind kind) throws IOException {
+    activeFaults.remove(kind);
+    applyActiveFaults();
+  }
+
+  private void applyActiveFaults() throws IOException {
+    flag.setImpairment(
+        activeFaults.stream()
+            .filter(kind -> kind != Fault.Kind.PAUSE)
+            .map(Impairment::forFault)
+            .max(Comparator.naturalOrder())
+            .orElse(Impairment.NONE));
+    if (activeFaults.stream().anyMatch(Fault.Kind::killsProcess)) {
+      if (activeFaults.stream()
+          .filter(Fault.Kind::killsProcess)
+          .allMatch(Fault.Kind.TERMINATE::equals)) {
+        node.sendTerminate();
+      } else {
+        node.sendKill();
+      }
+      isKilled = true;
+      isPaused = false;
+      return;
+    }
+    if (isKilled) {
+      node.awaitExit();
+      node.start();
+      isKilled = false;
+    }
+    if (isPaused != activeFaults.contains(Fault.Kind.PAUSE)) {
+      isPaused = !isPaused;
+      if (isPaused) {
+        node.pause();
+      } else {
+        node.resume();
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.bilbrook.tools.load;
+
+/**
+ * The state of one simulated client at one moment.
+ *
+ * @param index the gateway's identifier or the participant's index
+ * @param nodeName the ingress or relay that the client uses or tries; empty while it is killed
+ * @param isReady whether a gateway is logged on, or a participant is live
+ * @param isScheduleComplete whether the client has no further order to submit
+ * @param outstandingCount a gateway's orders without an outcome
+ * @param lastSequence the highest sequence number acknowledged or delivered, or 0
+ */
+public record ClientStatus(
+    int index,
+    String nodeName,
+    boolean isReady,
+    boolean isScheduleComplete,
+    long acknowledgedCount,
+    long refusedCount,
+    long outstandingCount,
+    long lastSequence) {}

@@ -1,0 +1,250 @@
+package org.bilbrook.tools.load;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.BatchDecryptor;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.node.affinity.DescriptorTable;
+import org.bilbrook.server.node.affinity.ThreadPinner;
+import org.bilbrook.tools.check.DeliveryRecorder;
+import org.bilbrook.tools.check.GatewayRecorder;
+import org.bilbrook.tools.check.RunRecorder;
+import org.bilbrook.tools.scenario.Scenario.Fault;
+import org.bilbrook.tools.scenario.Workload;
+import org.bilbrook.transport.NioNetwork;
+
+/** The load threads of one process. Thread-safe once constructed. */
+public final class LoadGenerator implements AutoCloseable {
+  private static final int MAX_CLIENT_ERROR_COUNT = 20;
+
+  /**
+   * The clients that one process drives.
+   *
+   * @param gateways credentials by gateway identifier
+   * @param participants credentials by participant index
+   * @param participantsNamedByFault indexes of participants that get a separate thread
+   * @param faultyRelays names of relays whose participants get separate threads
+   * @param startSequence where participants start; see {@code ParticipantSettings}
+   */
+  public record Clients(
+      Map<Integer, Credentials> gateways,
+      Map<Integer, Credentials> participants,
+      Set<Integer> participantsNamedByFault,
+      Set<String> faultyRelays,
+      long startSequence) {}
+
+  private record Placement(LoadThread<?> thread, SimulatedClient client) {}
+
+  private final Workload workload;
+  private final TrueClock trueClock;
+  private final List<LoadThread<SimulatedGateway>> gatewayThreads = new ArrayList<>();
+  private final List<LoadThread<SimulatedParticipant>> participantThreads = new ArrayList<>();
+  private final Map<Integer, Placement> gatewayPlacements = new HashMap<>();
+  private final Map<Integer, Placement> participantPlacements = new HashMap<>();
+  private final BlockingQueue<String> clientErrors =
+      new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
+  private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
+  private final int pinnedParticipantThreadCount;
+  private volatile AutoCloseable pinning = () -> {};
+
+  /** Starts the threads, on which all clients start to log on. */
+  public LoadGenerator(
+      Workload workload,
+      TrueClock trueClock,
+      Clients clients,
+      int gatewayThreadCount,
+      int participantThreadCount) {
+    this.workload = workload;
+    this.trueClock = trueClock;
+    DescriptorTable.reserveCapacity();
+    Map<Integer, Endpoint> workers = new HashMap<>();
+    clients.participants().forEach((index, firm) -> workers.put(index, firm.relays().getFirst()));
+    workers.keySet().removeAll(clients.participantsNamedByFault());
+    List<Integer> named =
+        clients.participants().keySet().stream()
+            .filter(clients.participantsNamedByFault()::contains)
+            .sorted()
+            .toList();
+    try {
+      ThreadAssignment.assignParticipants(workers, clients.faultyRelays(), participantThreadCount)
+          .forEach(indexes -> startParticipantThread(clients, indexes));
+      pinnedParticipantThreadCount = participantThreads.size();
+      if (!named.isEmpty()) {
+        startParticipantThread(clients, named);
+      }
+      ThreadAssignment.assignGateways(workload, clients.gateways().keySet(), gatewayThreadCount)
+          .forEach(gatewayIds -> startGatewayThread(clients, gatewayIds));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns once every participant records its deliveries; no order may be sent before. */
+  public void startRecording(RunRecorder recorder) throws InterruptedException {
+    var feedTap = new FeedTap(recorder.getFeedRecorder());
+    for (LoadThread<SimulatedParticipant> thread : participantThreads) {
+      DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
+      thread.setRecorderFlusher(deliveries::flush);
+      thread.executeTask(
+          () -> thread.getClients().forEach(client -> client.startRecording(deliveries, feedTap)));
+    }
+    for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
+      GatewayRecorder orders = recorder.createGatewayRecorder();
+      thread.setRecorderFlusher(orders::flush);
+      thread.executeTask(
+          () -> thread.getClients().forEach(client -> client.startRecording(orders)));
+    }
+    getStatus();
+  }
+
+  /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
+  public void startLoad(long measurementStartNs) {
+    // The further thread, of participants that a fault names, must not take a measured one's CPU.
+    pinning =
+        ThreadPinner.start(
+            Stream.concat(
+                    gatewayThreads.stream(),
+                    participantThreads.stream().limit(pinnedParticipantThreadCount))
+                .<Executor>map(thread -> thread::executeTask)
+                .toList(),
+            () -> false);
+    participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
+    for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
+      thread.setMeasurementStartNs(measurementStartNs);
+      thread.executeTask(() -> thread.getClients().forEach(SimulatedGateway::startLoad));
+    }
+  }
+
+  /** Starts or ends {@code fault} on one client; does nothing if another process drives it. */
+  public void setFaultActive(Fault fault, int clientIndex, boolean isActive) {
+    Placement placement =
+        (fault.target() == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
+            .get(clientIndex);
+    if (placement != null) {
+      placement
+          .thread()
+          .executeTask(() -> placement.client().setFaultActive(fault.kind(), isActive));
+    }
+  }
+
+  /**
+   * Asks every thread for the state of its clients.
+   *
+   * @throws IllegalStateException if a load thread has failed
+   */
+  public LoadStatus getStatus() throws InterruptedException {
+    return new LoadStatus(collectStatuses(gatewayThreads), collectStatuses(participantThreads));
+  }
+
+  /** Returns how long after they were due the gateways sent their frames, since warm-up. */
+  public Histogram getFrameLateness() throws InterruptedException {
+    Histogram total = ThreadContext.createLatenessHistogram();
+    for (LoadThread<?> thread : gatewayThreads) {
+      total.add(awaitReply(thread::requestLateness));
+    }
+    return total;
+  }
+
+  /** Returns the first messages about clients that have ended by themselves. */
+  public List<String> getClientErrors() {
+    return List.copyOf(clientErrors);
+  }
+
+  /** Stops all threads, after which no recorder is called. */
+  @Override
+  public void close() {
+    CloseHelper.close(pinning);
+    CloseHelper.closeAll(gatewayThreads);
+    CloseHelper.closeAll(participantThreads);
+  }
+
+  private void startGatewayThread(Clients clients, List<Integer> gatewayIds) {
+    ThreadContext context = createContext();
+    var payloadBuffer = new UnsafeBuffer(new byte[Limits.MAX_PAYLOAD_LENGTH]);
+    List<SimulatedGateway> gateways = new ArrayList<>();
+    for (int gatewayId : gatewayIds) {
+      Credentials credentials = Objects.requireNonNull(clients.gateways().get(gatewayId));
+      gateways.add(new SimulatedGateway(gatewayId, credentials, context, payloadBuffer));
+    }
+    gatewayThreads.add(
+        startThread(
+            "gateways-" + gatewayThreads.size(), context, gatewayIds, gateways, gatewayPlacements));
+  }
+
+  private void startParticipantThread(Clients clients, List<Integer> indexes) {
+    ThreadContext context = createContext();
+    var decryptor = new BatchDecryptor();
+    List<SimulatedParticipant> participants = new ArrayList<>();
+    for (int index : indexes) {
+      Credentials credentials = Objects.requireNonNull(clients.participants().get(index));
+      participants.add(
+          new SimulatedParticipant(
+              index, credentials, clients.startSequence(), context, decryptor));
+    }
+    String name = "participants-" + participantThreads.size();
+    participantThreads.add(
+        startThread(name, context, indexes, participants, participantPlacements));
+  }
+
+  private <C extends SimulatedClient> LoadThread<C> startThread(
+      String name,
+      ThreadContext context,
+      List<Integer> indexes,
+      List<C> clients,
+      Map<Integer, Placement> placements) {
+    var thread = new LoadThread<>(name, context, clients, threadFailure::completeExceptionally);
+    for (int position = 0; position < indexes.size(); position++) {
+      placements.put(indexes.get(position), new Placement(thread, clients.get(position)));
+    }
+    return thread;
+  }
+
+  private ThreadContext createContext() {
+    return new ThreadContext(workload, new NioNetwork(trueClock), clientErrors::offer);
+  }
+
+  private List<ClientStatus> collectStatuses(List<? extends LoadThread<?>> threads)
+      throws InterruptedException {
+    List<ClientStatus> statuses = new ArrayList<>();
+    for (LoadThread<?> thread : threads) {
+      statuses.addAll(awaitReply(thread::requestStatuses));
+    }
+    statuses.sort(Comparator.comparingInt(ClientStatus::index));
+    return statuses;
+  }
+
+  /** A thread that has failed rejects the request or never answers it. */
+  private <T> T awaitReply(Supplier<CompletableFuture<T>> request) throws InterruptedException {
+    try {
+      CompletableFuture<T> reply;
+      try {
+        reply = request.get();
+      } catch (RejectedExecutionException e) {
+        reply = new CompletableFuture<>();
+      }
+      CompletableFuture.anyOf(reply, threadFailure).get();
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("a load thread failed", e.getCause());
+    }
+  }
+}

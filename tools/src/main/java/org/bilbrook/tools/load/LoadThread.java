@@ -1,0 +1,130 @@
+package org.bilbrook.tools.load;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.agrona.ErrorHandler;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+
+/** One thread that drives many simulated clients over one real network. */
+final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
+  /** The network is polled after this many clients have sent, so that reads stay timely. */
+  private static final int MAX_SENDS_PER_POLL = 2;
+
+  private final ThreadContext context;
+  private final List<C> clients;
+  private final EventLoop eventLoop;
+  private Runnable recorderFlusher = () -> {};
+
+  /** Starts the thread, on which the clients start to log on. */
+  LoadThread(String name, ThreadContext context, List<C> clients, ErrorHandler errorHandler) {
+    this.context = context;
+    this.clients = List.copyOf(clients);
+    eventLoop =
+        EventLoop.start(
+            name,
+            context.getRealNetwork(),
+            IdlePolicy.LOW_LATENCY,
+            errorHandler,
+            List.of(new DutyCycle(name)));
+  }
+
+  /** Returns the clients, which only a task passed to {@link #executeTask} may use. */
+  List<C> getClients() {
+    return clients;
+  }
+
+  /** Sets the action that publishes recorded events. */
+  void setRecorderFlusher(Runnable flusher) {
+    executeTask(() -> recorderFlusher = flusher);
+  }
+
+  void setMeasurementStartNs(long timeNs) {
+    executeTask(() -> context.setMeasurementStartNs(timeNs));
+  }
+
+  void executeTask(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  CompletableFuture<List<ClientStatus>> requestStatuses() {
+    return CompletableFuture.supplyAsync(
+        () -> clients.stream().map(SimulatedClient::getStatus).toList(), eventLoop);
+  }
+
+  CompletableFuture<Histogram> requestLateness() {
+    return CompletableFuture.supplyAsync(context::copyLateness, eventLoop);
+  }
+
+  @Override
+  public void close() {
+    eventLoop.close();
+  }
+
+  private final class DutyCycle implements Agent {
+    private final String name;
+    private final SimulatedClient[] clientArray = clients.toArray(new SimulatedClient[0]);
+
+    /** Compact, because visiting each idle client would take microseconds of cache misses. */
+    private final long[] dueTimesNs = new long[clientArray.length];
+
+    DutyCycle(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void onStart() {
+      IntStream.range(0, clientArray.length)
+          .forEach(index -> clientArray[index].start(() -> dueTimesNs[index] = 0));
+    }
+
+    @Override
+    public int doWork() {
+      int workCount = context.getTimerQueue().runDueTimers();
+      long nowNs = context.getTrueClock().nanoTime();
+      int sendCount = 0;
+      for (int count = dueTimesNs.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
+        int index = findEarliestIndex();
+        if (dueTimesNs[index] > nowNs) {
+          break;
+        }
+        SimulatedClient client = clientArray[index];
+        if (client.doWork(nowNs) > 0) {
+          sendCount++;
+          nowNs = context.getTrueClock().nanoTime();
+        }
+        dueTimesNs[index] = Math.max(nowNs + 1, client.getDueTimeNs(nowNs));
+      }
+      if (context.takeUnflushedEvents()) {
+        recorderFlusher.run();
+      }
+      return workCount + sendCount;
+    }
+
+    /** Any other order lets a busy thread delay some client by a whole pass over the others. */
+    private int findEarliestIndex() {
+      int earliestIndex = 0;
+      long earliestNs = dueTimesNs[0];
+      for (int index = 1; index < dueTimesNs.length; index++) {
+        if (dueTimesNs[index] < earliestNs) {
+          earliestNs = dueTimesNs[index];
+          earliestIndex = index;
+        }
+      }
+      return earliestIndex;
+    }
+
+    @Override
+    public void onClose() {
+      recorderFlusher.run();
+    }
+
+    @Override
+    public String roleName() {
+      return name;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Measures the replicated log by itself. */
+package org.bilbrook.tools.log;

@@ -1,0 +1,148 @@
+package org.bilbrook.tools.network;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.transport.Acceptor;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Listener;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+
+/**
+ * One client's or node's view of a real network, with its own monotonic clock, path delays and
+ * {@link Impairment}. Many instances can share one real network and one {@link TimerQueue}; their
+ * thread then polls those two directly.
+ */
+public class ImpairedNetwork implements Network {
+  private final Network realNetwork;
+  private final TimerQueue timerQueue;
+  private final ClientTimeline timeline;
+  private final ReadThrottle readThrottle;
+  private final Set<ImpairedConnection> connections = new LinkedHashSet<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private Impairment impairment = Impairment.NONE;
+  private Runnable eventListener = () -> {};
+
+  /** The clock of {@code realNetwork} must be the true clock of the other two arguments. */
+  public ImpairedNetwork(Network realNetwork, TimerQueue timerQueue, ClientTimeline timeline) {
+    this.realNetwork = realNetwork;
+    this.timerQueue = timerQueue;
+    this.timeline = timeline;
+    readThrottle = new ReadThrottle(getTrueClockNs());
+  }
+
+  /** Sets an action that runs whenever a handler of this network is about to be called. */
+  public final void setEventListener(Runnable listener) {
+    eventListener = listener;
+  }
+
+  public final Impairment getImpairment() {
+    return impairment;
+  }
+
+  /** Changes the impairment. Handlers see the effects when the timer queue next runs. */
+  public final void setImpairment(Impairment newImpairment) {
+    if (newImpairment == impairment) {
+      return;
+    }
+    impairment = newImpairment;
+    if (impairment == Impairment.SLOW_READ) {
+      readThrottle.startThrottling(getTrueClockNs());
+    } else {
+      readThrottle.stopThrottling();
+    }
+    List.copyOf(connections).forEach(ImpairedConnection::onImpairmentChanged);
+  }
+
+  @Override
+  public final Listener listen(InetSocketAddress address, Security security, Acceptor acceptor) {
+    Listener listener =
+        realNetwork.listen(
+            address,
+            security,
+            accepted ->
+                addConnection(accepted.getRemoteAddress()).adoptConnection(accepted, acceptor));
+    listeners.add(listener);
+    return listener;
+  }
+
+  @Override
+  public final Connection connect(
+      InetSocketAddress address, Security security, ConnectionHandler handler) {
+    ImpairedConnection connection = addConnection(address);
+    connection.openConnection(
+        handler, realHandler -> realNetwork.connect(address, security, realHandler));
+    return connection;
+  }
+
+  @Override
+  public int poll() {
+    return realNetwork.poll() + timerQueue.runDueTimers();
+  }
+
+  @Override
+  public int awaitAndPoll(long timeoutNs) {
+    return realNetwork.awaitAndPoll(timeoutNs) + timerQueue.runDueTimers();
+  }
+
+  @Override
+  public final void flush() {
+    realNetwork.flush();
+  }
+
+  @Override
+  public final void wakeup() {
+    realNetwork.wakeup();
+  }
+
+  @Override
+  public final NanoClock getClock() {
+    return timeline;
+  }
+
+  /** Closes this view's listeners and connections, as a crash would, but not the real network. */
+  @Override
+  public void close() {
+    listeners.forEach(Listener::close);
+    List.copyOf(connections).forEach(ImpairedConnection::abortConnection);
+  }
+
+  final void notifyEventListener() {
+    eventListener.run();
+  }
+
+  final TimerQueue getTimerQueue() {
+    return timerQueue;
+  }
+
+  final ClientTimeline getTimeline() {
+    return timeline;
+  }
+
+  final ReadThrottle getReadThrottle() {
+    return readThrottle;
+  }
+
+  final long getTrueClockNs() {
+    return realNetwork.getClock().nanoTime();
+  }
+
+  final boolean isReadBlocked() {
+    return impairment == Impairment.READ_PAUSED || impairment == Impairment.PARTITIONED;
+  }
+
+  final void removeConnection(ImpairedConnection connection) {
+    connections.remove(connection);
+  }
+
+  private ImpairedConnection addConnection(InetSocketAddress remoteAddress) {
+    var connection = new ImpairedConnection(this, remoteAddress);
+    connections.add(connection);
+    return connection;
+  }
+}

@@ -1,0 +1,63 @@
+package org.bilbrook.tools.peer;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the highest rate that a system holds with p99 under 20 ms, to within 12%. */
+final class RateSearch {
+  static final double MAX_P99_US = 20_000;
+
+  private static final double RESOLUTION = 1.12;
+  private static final double FIRST_STEP = 1.55;
+  private static final double MIN_RATE = 1000;
+
+  /** Runs a system once. */
+  @FunctionalInterface
+  interface Trial {
+    TrialResult runAt(double ordersPerSecond) throws IOException, InterruptedException;
+  }
+
+  private final Trial trial;
+  private final List<TrialResult> trials = new ArrayList<>();
+  private final List<Double> highestRates = new ArrayList<>();
+  private double startRate;
+
+  RateSearch(Trial trial, double startRate) {
+    this.trial = trial;
+    this.startRate = startRate;
+  }
+
+  /** Searches once. A repetition starts at the previous result, in smaller steps. */
+  void searchOnce() throws IOException, InterruptedException {
+    double step = highestRates.isEmpty() ? FIRST_STEP : RESOLUTION;
+    double heldRate = 0;
+    double failedRate = Double.POSITIVE_INFINITY;
+    double rate = startRate;
+    while (failedRate > heldRate * RESOLUTION * 1.001 && rate >= MIN_RATE) {
+      TrialResult result = trial.runAt(rate);
+      trials.add(result);
+      if (result.valid() && result.p99Us() < MAX_P99_US) {
+        heldRate = rate;
+      } else {
+        failedRate = rate;
+      }
+      if (heldRate == 0) {
+        rate /= step;
+      } else {
+        rate = Double.isInfinite(failedRate) ? rate * step : Math.sqrt(heldRate * failedRate);
+      }
+    }
+    highestRates.add(heldRate);
+    startRate = Math.max(heldRate, MIN_RATE);
+  }
+
+  /** Returns each search's result, which is 0 if no rate was held. */
+  List<Double> getHighestRates() {
+    return highestRates;
+  }
+
+  List<TrialResult> getTrials() {
+    return trials;
+  }
+}

@@ -1,0 +1,249 @@
+package org.bilbrook.tools.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.HdrHistogram.Histogram;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.tools.fault.FaultInjector;
+import org.bilbrook.tools.fault.NodeControl;
+import org.bilbrook.tools.fault.NodeFaults;
+import org.bilbrook.tools.load.ClientStatus;
+import org.bilbrook.tools.load.LoadGenerator;
+import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
+import org.jspecify.annotations.Nullable;
+
+/** One process's part of a run: logon, load with faults and progress, and the final drain. */
+public final class LoadSession {
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration LOGON_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Draining ends without success after this long without a new outcome or delivery. */
+  private static final Duration DRAIN_IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Tells a draining process what the other load processes have reached. */
+  @FunctionalInterface
+  public interface DrainTarget {
+    /** Returns whether the whole run has drained, given this process's {@code status}. */
+    boolean isDrained(LoadStatus status);
+
+    /** Returns a count that changes with every outcome and delivery of the whole run. */
+    default long getProgressCount(LoadStatus status) {
+      return status.getProgressCount();
+    }
+  }
+
+  private final Workload workload;
+  private final TrueClock clock;
+  private final LoadGenerator load;
+  private final @Nullable NodeControl nodeControl;
+  private final List<LocalNode> nodes;
+  private final PrintWriter output;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private final List<String> summaryLines = new ArrayList<>();
+  private long measurementStartNs;
+
+  /** {@code nodeControl} is null if this process has started no node. */
+  public LoadSession(
+      Workload workload,
+      TrueClock clock,
+      LoadGenerator load,
+      @Nullable NodeControl nodeControl,
+      PrintWriter output) {
+    this.workload = workload;
+    this.clock = clock;
+    this.load = load;
+    this.nodeControl = nodeControl;
+    this.output = output;
+    nodes = nodeControl == null ? List.of() : nodeControl.nodes();
+  }
+
+  /** Waits until every gateway is logged on and every participant is live. */
+  public LoadStatus awaitLogons() throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + LOGON_TIMEOUT.toNanos();
+    while (true) {
+      LoadStatus status = load.getStatus();
+      collectProblems();
+      if (!problems.isEmpty()) {
+        throw new IOException("the run cannot start: " + problems.iterator().next());
+      }
+      if (status.isEveryClientReady()) {
+        return status;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            "after " + LOGON_TIMEOUT.toSeconds() + " s, only " + describeReadiness(status));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
+  public void runLoad(
+      RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
+      throws IOException, InterruptedException {
+    measurementStartNs = plan.measurementStartNs();
+    NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
+    load.startLoad(measurementStartNs);
+    try (var injector =
+        new FaultInjector(
+            plan.drawFaultPlan(workload),
+            clock,
+            measurementStartNs,
+            load,
+            nodeFaults,
+            faultListener,
+            this::printEvent)) {
+      reportProgress(injector);
+      while (!injector.isFinished()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    if (nodeControl != null) {
+      summaryLines.add(StageMonitor.describeIngressWorkers(nodeControl));
+    }
+    drainClients(drainTarget);
+    if (nodeControl != null) {
+      summaryLines.add(StageMonitor.drainStages(nodeControl));
+    }
+    collectProblems();
+  }
+
+  /** Returns lines about processor use, and about nodes and clients that failed by themselves. */
+  public List<String> getSummaryLines() {
+    List<String> lines = new ArrayList<>(summaryLines);
+    lines.add(problems.isEmpty() ? "Unplanned node or client failures: none" : "Problems:");
+    problems.forEach(problem -> lines.add("  " + problem));
+    return lines;
+  }
+
+  private void reportProgress(FaultInjector injector) throws IOException, InterruptedException {
+    Scenario scenario = workload.getScenario();
+    LoadStatus previous = load.getStatus();
+    long previousNs = -scenario.warmupNs();
+    CpuMonitor cpuMonitor = null;
+    while (previousNs < scenario.durationNs()) {
+      if (previousNs == 0) {
+        cpuMonitor = new CpuMonitor(nodes);
+        if (nodeControl != null) {
+          StageMonitor.drainStages(nodeControl);
+        }
+      }
+      long nextSecondNs = (Math.floorDiv(previousNs, SECOND_NS) + 1) * SECOND_NS;
+      long timeNs = Math.min(nextSecondNs, scenario.durationNs());
+      clock.sleepUntil(measurementStartNs + timeNs);
+      LoadStatus status = load.getStatus();
+      if (cpuMonitor != null) {
+        cpuMonitor.sampleUsage();
+      }
+      printProgress(previous, status, timeNs - previousNs, timeNs <= 0 ? " (warm-up)" : "");
+      collectProblems();
+      injector.isFinished();
+      previous = status;
+      previousNs = timeNs;
+    }
+    if (cpuMonitor != null) {
+      summaryLines.add(cpuMonitor.describeUsage());
+    }
+    Histogram lateness = load.getFrameLateness();
+    if (lateness.getTotalCount() > 0) {
+      summaryLines.add(
+          String.format(
+              Locale.ROOT,
+              "Load generator: %,.0f frames/s, late by p50 %.0f, p99 %.0f, p99.9 %.0f, max %.0f us",
+              lateness.getTotalCount() * 1e9 / scenario.durationNs(),
+              lateness.getValueAtPercentile(50) / 1e3,
+              lateness.getValueAtPercentile(99) / 1e3,
+              lateness.getValueAtPercentile(99.9) / 1e3,
+              lateness.getMaxValue() / 1e3));
+    }
+  }
+
+  private void drainClients(DrainTarget target) throws InterruptedException {
+    LoadStatus status = load.getStatus();
+    long progressCount = target.getProgressCount(status);
+    long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+    LoadStatus printedStatus = status;
+    long printTimeNs = clock.nanoTime();
+    while (!target.isDrained(status)) {
+      Thread.sleep(POLL_INTERVAL);
+      status = load.getStatus();
+      long elapsedNs = clock.nanoTime() - printTimeNs;
+      if (elapsedNs >= SECOND_NS) {
+        printProgress(printedStatus, status, elapsedNs, " (draining)");
+        printedStatus = status;
+        printTimeNs += elapsedNs;
+      }
+      if (target.getProgressCount(status) != progressCount) {
+        progressCount = target.getProgressCount(status);
+        deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+      } else if (System.nanoTime() - deadlineNs > 0) {
+        problems.add(
+            "no progress for %d s after the load: %d orders have no outcome, %d participants lack the last batch, %s"
+                .formatted(
+                    DRAIN_IDLE_TIMEOUT.toSeconds(),
+                    status.sumGateways(ClientStatus::outstandingCount),
+                    status.countParticipantsBefore(status.getLastSequence()),
+                    describeReadiness(status)));
+        return;
+      }
+    }
+  }
+
+  private void collectProblems() throws IOException {
+    List<String> found = new ArrayList<>(load.getClientErrors());
+    for (LocalNode node : nodes) {
+      var exitStatus = node.getUnexpectedExitStatus();
+      if (exitStatus.isPresent()) {
+        found.add(
+            "%s exited with status %d: %s"
+                .formatted(node.getName(), exitStatus.getAsInt(), node.describeExit()));
+      }
+    }
+    for (String problem : found) {
+      if (problems.add(problem) && measurementStartNs != 0) {
+        printEvent(problem);
+      }
+    }
+  }
+
+  private void printProgress(LoadStatus previous, LoadStatus status, long elapsedNs, String phase) {
+    long acknowledgedCount =
+        status.sumGateways(ClientStatus::acknowledgedCount)
+            - previous.sumGateways(ClientStatus::acknowledgedCount);
+    printEvent(
+        String.format(
+            Locale.ROOT,
+            "%,.0f acknowledged/s, %,d refused, %,d outstanding, %s%s",
+            acknowledgedCount * 1e9 / elapsedNs,
+            status.sumGateways(ClientStatus::refusedCount),
+            status.sumGateways(ClientStatus::outstandingCount),
+            describeReadiness(status),
+            phase));
+  }
+
+  private static String describeReadiness(LoadStatus status) {
+    return "%d/%d gateways on, %d/%d participants live"
+        .formatted(
+            status.getReadyGatewayCount(),
+            status.gateways().size(),
+            status.getReadyParticipantCount(),
+            status.participants().size());
+  }
+
+  private void printEvent(String message) {
+    output.println(
+        String.format(
+            Locale.ROOT, "%6.1f s  %s", (clock.nanoTime() - measurementStartNs) / 1e9, message));
+    output.flush();
+  }
+}

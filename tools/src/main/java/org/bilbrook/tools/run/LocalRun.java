@@ -1,0 +1,179 @@
+package org.bilbrook.tools.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.tools.check.FaultTimeline;
+import org.bilbrook.tools.check.PromiseChecker;
+import org.bilbrook.tools.check.RunFacts;
+import org.bilbrook.tools.fault.FaultPlan;
+import org.bilbrook.tools.fault.NodeControl;
+import org.bilbrook.tools.load.ClientStatus;
+import org.bilbrook.tools.load.LoadGenerator;
+import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.misbehaviour.MisbehavingClients;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
+
+/** Runs a scenario against a new cluster on this machine, and leaves no process or data behind. */
+public final class LocalRun {
+  /** Time to set up the checker and the fault threads before the first order. */
+  private static final long START_DELAY_NS = 700_000_000;
+
+  /** Each gateway opens its standby connection after its logon, and that handshake is not load. */
+  private static final long START_DELAY_PER_GATEWAY_NS = 3_000_000;
+
+  private static final long FIRST_SEQUENCE = 1;
+
+  private final Scenario scenario;
+  private final Workload workload;
+  private final RunOptions options;
+  private final PrintWriter output;
+  private final ThreadLayout layout;
+
+  /** {@code output} receives the progress. */
+  public LocalRun(Scenario scenario, RunOptions options, PrintWriter output) {
+    this.scenario = scenario;
+    this.options = options;
+    this.output = output;
+    workload = new Workload(scenario);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    layout = options.layoutOverride().apply(ThreadLayout.computeLayout(workload, coreCount));
+  }
+
+  /**
+   * Runs the scenario. An interrupt ends the run early, with the same clean-up.
+   *
+   * @throws IOException if the cluster does not start or a fault cannot be injected
+   */
+  public RunResult run() throws IOException, InterruptedException {
+    try (var directory = new WorkDirectory(options.keptDirectory());
+        LocalCluster cluster = startCluster(directory.getPath())) {
+      if (Rehearsal.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
+        printLine("Warming up the load generator on a separate cluster");
+        RunResult rehearsal = Rehearsal.runRehearsal(scenario);
+        if (rehearsal.report().hasViolation()) {
+          return rehearsal;
+        }
+      }
+      List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(workload));
+      try (var misbehavingClients =
+          new MisbehavingClients(scenario.misbehaviour(), cluster, directory.getPath())) {
+        return runLoad(cluster, createClients(credentials), misbehavingClients);
+      }
+    }
+  }
+
+  private LocalCluster startCluster(Path directory) throws IOException {
+    var planner =
+        new TopologyPlanner(scenario, layout, Files.getFileStore(directory).getUsableSpace());
+    LocalTopology topology = planner.createTopology();
+    options.settings().forEach(topology::withSetting);
+    printLine(
+        "Scenario %s, seed %d: starting %s in %s"
+            .formatted(scenario.name(), scenario.seed(), planner.describeTopology(), directory));
+    if (!options.settings().isEmpty()) {
+      printLine("Settings that replace the defaults and the plan: " + options.settings());
+    }
+    return LocalCluster.start(directory, topology);
+  }
+
+  private LoadGenerator.Clients createClients(List<Credentials> credentials) {
+    int gatewayCount = scenario.load().gatewayCount();
+    Map<Integer, Credentials> gateways = new HashMap<>();
+    Map<Integer, Credentials> participants = new HashMap<>();
+    for (int index = 0; index < credentials.size(); index++) {
+      if (index < gatewayCount) {
+        gateways.put(index, credentials.get(index));
+      } else {
+        participants.put(index - gatewayCount, credentials.get(index));
+      }
+    }
+    List<String> relayNames =
+        participants.values().stream().map(firm -> firm.relays().getFirst().node()).toList();
+    return new LoadGenerator.Clients(
+        gateways,
+        participants,
+        FaultPlan.drawNamedParticipants(workload),
+        FaultPlan.drawFaultyRelays(workload, relayNames),
+        FIRST_SEQUENCE);
+  }
+
+  private RunResult runLoad(
+      LocalCluster cluster, LoadGenerator.Clients clients, MisbehavingClients misbehavingClients)
+      throws IOException, InterruptedException {
+    printLine(
+        "Logging on %d gateways (%d threads) and %d participants (%d threads)"
+            .formatted(
+                clients.gateways().size(),
+                layout.gatewayThreadCount(),
+                clients.participants().size(),
+                layout.participantThreadCount()));
+    var clock = new TrueClock();
+    try (var load =
+        new LoadGenerator(
+            workload,
+            clock,
+            clients,
+            layout.gatewayThreadCount(),
+            layout.participantThreadCount())) {
+      var control =
+          new NodeControl(cluster.getConfig(), cluster.getAdminClient(), cluster.getNodes());
+      var session = new LoadSession(workload, clock, load, control, output);
+      LoadStatus status = session.awaitLogons();
+      misbehavingClients.startClients();
+      var plan =
+          new RunPlan(
+              clock.nanoTime()
+                  + START_DELAY_NS
+                  + START_DELAY_PER_GATEWAY_NS * clients.gateways().size()
+                  + scenario.warmupNs(),
+              status.gateways().stream().map(ClientStatus::nodeName).toList(),
+              status.participants().stream().map(ClientStatus::nodeName).toList());
+      long spreadTargetNs =
+          cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
+      RunFacts facts = new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, 0);
+      var faults = new FaultTimeline(facts.faults());
+      try (var checker = new PromiseChecker(facts.withFaults(faults), options.sampleFile())) {
+        try (load) {
+          load.startRecording(checker);
+          session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
+        }
+        List<String> summaryLines = createSummaryLines(session);
+        summaryLines.addAll(misbehavingClients.stopClients());
+        return new RunResult(scenario, checker.finish(), summaryLines);
+      }
+    }
+  }
+
+  private static boolean isDrained(LoadStatus status) {
+    return status.isEveryOrderResolved()
+        && status.countParticipantsBefore(status.getLastSequence()) == 0;
+  }
+
+  private List<String> createSummaryLines(LoadSession session) {
+    List<String> lines = new ArrayList<>(session.getSummaryLines());
+    if (!options.settings().isEmpty()) {
+      lines.add("Settings that differ from the defaults: " + options.settings());
+    }
+    if (options.keptDirectory() != null) {
+      lines.add("Logs and data are kept in " + options.keptDirectory());
+    }
+    return lines;
+  }
+
+  private void printLine(String line) {
+    output.println(line);
+    output.flush();
+  }
+}

@@ -1,0 +1,30 @@
+package org.bilbrook.tools.run;
+
+import java.util.List;
+import org.bilbrook.tools.report.Report;
+import org.bilbrook.tools.scenario.Scenario;
+
+/**
+ * The checker's report, and what the harness adds to it.
+ *
+ * @param summaryLines processor use, and nodes and clients that failed by themselves
+ */
+public record RunResult(Scenario scenario, Report report, List<String> summaryLines) {
+  /** Returns 1 if a promise was broken, otherwise 2 if the run is void, otherwise 0. */
+  public int getExitStatus() {
+    return report.hasViolation() || lacksOutcomes() ? 1 : report.isVoid() ? 2 : 0;
+  }
+
+  /** Returns the summary for a terminal. */
+  public String formatSummary() {
+    return String.join("\n", summaryLines)
+        + "\n\n"
+        + report.formatSummary().stripTrailing()
+        + (lacksOutcomes() ? "\nFailed: the service left orders without an outcome" : "");
+  }
+
+  /** Each order is promised an outcome, unless the service has lost its quorum for good. */
+  private boolean lacksOutcomes() {
+    return report.orders().unresolved() > 0 && !scenario.destroysMajority();
+  }
+}

@@ -1,0 +1,70 @@
+package org.bilbrook.tools.run;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmManager;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.admin.FirmSpec;
+import org.bilbrook.tools.scenario.Misbehaviour;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
+
+/** The firms of a run: one for each gateway, and one for each participant. */
+public final class ScenarioFirms {
+  private ScenarioFirms() {}
+
+  public static String getGatewayName(int gatewayId) {
+    return "bench-gateway-" + gatewayId;
+  }
+
+  public static String getParticipantName(int index) {
+    return "bench-participant-" + index;
+  }
+
+  /** Returns the gateways' firms in order of rank, followed by the participants' firms. */
+  static List<FirmSpec> createSpecs(Workload workload) {
+    Scenario scenario = workload.getScenario();
+    return Stream.concat(
+            IntStream.range(0, scenario.load().gatewayCount())
+                .mapToObj(gatewayId -> createGatewaySpec(workload, gatewayId)),
+            IntStream.range(0, scenario.participants().count())
+                .mapToObj(index -> FirmSpec.createParticipant(getParticipantName(index))))
+        .toList();
+  }
+
+  private static FirmSpec createGatewaySpec(Workload workload, int gatewayId) {
+    Misbehaviour misbehaviour = workload.getScenario().misbehaviour();
+    long maxOrdersPerSecond =
+        misbehaviour.overLimitRanks().contains(gatewayId)
+            ? Math.max(
+                1,
+                Math.round(workload.getOrdersPerSecond(gatewayId) / misbehaviour.overLimitFactor()))
+            : Firm.NO_RATE_LIMIT;
+    return new FirmSpec(getGatewayName(gatewayId), Set.of(FirmRole.GATEWAY), 1, maxOrdersPerSecond);
+  }
+
+  /**
+   * Adds the firms that no earlier run has added.
+   *
+   * @throws IOException if the cluster has another firm with a gateway: the checker must know the
+   *     true time of every order, and a benchmark must not run on a cluster that trades
+   */
+  public static void registerMissing(Workload workload, FirmManager manager) throws IOException {
+    FirmRegistry registry = manager.getRegistry();
+    for (Firm firm : registry.getFirms()) {
+      if (firm.gatewayIds().stream().anyMatch(id -> !firm.name().equals(getGatewayName(id)))) {
+        throw new IOException(
+            "the cluster has a gateway of firm " + firm.name() + "; a benchmark needs its own");
+      }
+    }
+    manager.addFirms(
+        createSpecs(workload).stream()
+            .filter(spec -> registry.findFirm(spec.name()) == null)
+            .toList());
+  }
+}

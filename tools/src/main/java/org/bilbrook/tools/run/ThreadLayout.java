@@ -1,0 +1,144 @@
+package org.bilbrook.tools.run;
+
+import java.util.stream.IntStream;
+import org.bilbrook.tools.load.ThreadAssignment;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
+
+/**
+ * The busy threads of a run on one machine, sized from the load and the core count. The costs
+ * behind the constants are in journal/load-threads.md.
+ */
+public record ThreadLayout(
+    int gatewayThreadCount,
+    int ingressWorkerCount,
+    int relayWorkerCount,
+    int participantThreadCount) {
+
+  /** The replicas' sequencer and log threads, the checker, and all background threads. */
+  private static final int FIXED_THREAD_COUNT = 8;
+
+  /**
+   * Of the cores beyond this, a quarter stays free for the JIT, the collectors and threads that
+   * sleep and wake. With every core polling, those wait for milliseconds.
+   */
+  private static final int SMALL_HOST_CORE_COUNT = 12;
+
+  // The fixed threads check this rate, and a higher one takes further cores.
+  private static final double FIXED_CHECKER_ORDERS_PER_SECOND = 2e6;
+  private static final double CHECKER_ORDERS_PER_SECOND_PER_CORE = 5e5;
+  private static final int MAX_EXTRA_CHECKER_CORE_COUNT = 4;
+
+  private static final int MAX_THREAD_COUNT = 1024;
+  private static final int MIN_NODE_COUNT = 2;
+  private static final double MAX_UTILIZATION = 0.75;
+
+  /** Spare cores lower the utilization to this, which also leaves room for losing an ingress. */
+  private static final double MIN_UTILIZATION = 0.4;
+
+  private static final double INGRESS_FRAME_COST_NS = 10_000;
+  private static final double INGRESS_ORDER_COST_NS = 20;
+  private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
+  private static final int MAX_SMALL_RELAY_COUNT = 4;
+  private static final int PARTICIPANTS_PER_LARGE_RELAY = 60;
+  private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.5e9;
+
+  /** Validates the counts. */
+  public ThreadLayout {
+    if (IntStream.of(
+            gatewayThreadCount, ingressWorkerCount, relayWorkerCount, participantThreadCount)
+        .anyMatch(count -> count < 1 || count > MAX_THREAD_COUNT)) {
+      throw new IllegalArgumentException(
+          "every thread and worker count must be in [1, " + MAX_THREAD_COUNT + "]");
+    }
+  }
+
+  /**
+   * First gives each tier the threads that its throughput needs. If they do not fit, order entry
+   * shrinks, since it can lengthen its frame interval. Remaining cores go to the audience, because
+   * spread grows with the participants per thread, and then to order entry. A relay worker and a
+   * participant thread form a pair.
+   */
+  public static ThreadLayout computeLayout(Workload workload, int coreCount) {
+    Scenario scenario = workload.getScenario();
+    int gatewayCount = scenario.load().gatewayCount();
+    int participantCount = scenario.participants().count();
+    double gatewayCores =
+        IntStream.range(0, gatewayCount)
+            .mapToDouble(gatewayId -> ThreadAssignment.estimateCoreCount(workload, gatewayId))
+            .sum();
+    double ingressCores = estimateIngressCores(workload);
+    double copyCores =
+        participantCount
+            * scenario.load().getFeedBytesPerSecond()
+            / FEED_BYTES_PER_SECOND_PER_THREAD;
+    int availableCount =
+        coreCount
+            - FIXED_THREAD_COUNT
+            - countExtraCheckerCores(scenario.load())
+            - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
+    // Spread grows with the participants per pair, so a large audience gets one more core.
+    boolean isAudienceLarge = computeSpreadPairCount(participantCount) > MAX_SMALL_RELAY_COUNT;
+    availableCount += isAudienceLarge ? 1 : 0;
+    int copyPairCount =
+        Math.clamp(
+            (long) Math.ceil(copyCores / MAX_UTILIZATION), 1, Math.max(1, availableCount / 3));
+    // Rounding up the two tiers of order entry takes about one further core.
+    int entryCount = Math.max(0, availableCount - 2 * copyPairCount - 1);
+    double threadsPerCore =
+        Math.min(1 / MAX_UTILIZATION, entryCount / (gatewayCores + ingressCores));
+    int gatewayThreads =
+        Math.clamp((long) Math.ceil(gatewayCores * threadsPerCore), 1, gatewayCount);
+    int ingressWorkers = Math.max(MIN_NODE_COUNT, (int) Math.ceil(ingressCores * threadsPerCore));
+    int usefulPairCount =
+        Math.max(
+            computeSpreadPairCount(participantCount),
+            (int) Math.min(participantCount, Math.ceil(copyCores / MIN_UTILIZATION)));
+    int pairCount =
+        Math.clamp((availableCount - gatewayThreads - ingressWorkers) / 2, 1, usefulPairCount);
+    int relayWorkers = Math.max(MIN_NODE_COUNT, pairCount);
+    // An even number of workers needs only half as many relay processes.
+    if (isAudienceLarge
+        && gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
+      relayWorkers += relayWorkers % 2;
+    }
+    while (gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
+      double gatewayUtilization = gatewayThreads < gatewayCount ? gatewayCores / gatewayThreads : 0;
+      double ingressUtilization = ingressCores / ingressWorkers;
+      if (Math.max(gatewayUtilization, ingressUtilization) <= MIN_UTILIZATION) {
+        break;
+      } else if (gatewayUtilization > ingressUtilization) {
+        gatewayThreads++;
+      } else {
+        ingressWorkers++;
+      }
+    }
+    return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, pairCount);
+  }
+
+  /** The checker sleeps and wakes, so it runs on the cores that no polling thread has. */
+  private static int countExtraCheckerCores(Scenario.Load load) {
+    double extraRate = load.ordersPerSecond() - FIXED_CHECKER_ORDERS_PER_SECOND;
+    return Math.clamp(
+        (long) (extraRate / CHECKER_ORDERS_PER_SECOND_PER_CORE), 0, MAX_EXTRA_CHECKER_CORE_COUNT);
+  }
+
+  private static double estimateIngressCores(Workload workload) {
+    Scenario.Load load = workload.getScenario().load();
+    double framesPerSecond =
+        IntStream.range(0, load.gatewayCount())
+            .mapToDouble(gatewayId -> ThreadAssignment.estimateFramesPerSecond(workload, gatewayId))
+            .sum();
+    return (framesPerSecond * INGRESS_FRAME_COST_NS
+            + load.ordersPerSecond() * INGRESS_ORDER_COST_NS)
+        / 1e9;
+  }
+
+  /** Returns the number of pairs beyond which spread is no longer the limit. */
+  private static int computeSpreadPairCount(int participantCount) {
+    int smallCount = Math.ceilDiv(participantCount, PARTICIPANTS_PER_SMALL_RELAY);
+    return Math.max(
+        Math.min(MAX_SMALL_RELAY_COUNT, smallCount),
+        Math.ceilDiv(participantCount, PARTICIPANTS_PER_LARGE_RELAY));
+  }
+}

@@ -1,0 +1,95 @@
+package org.bilbrook.tools.run;
+
+import java.util.Arrays;
+import java.util.Locale;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.tools.fault.NodeFaults;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Scenario.Fault;
+import org.bilbrook.tools.scenario.Scenario.Fault.Target;
+
+/** Divides a layout's workers among nodes, and chooses retention, as an operator would. */
+final class TopologyPlanner {
+  private static final int MIN_NODE_COUNT = 2;
+  private static final int MAX_INGRESS_WORKERS_PER_NODE = 4;
+
+  /** A relay's default heap and its one replay thread serve a few hundred participants. */
+  private static final int MAX_RELAY_WORKERS_PER_NODE = 2;
+
+  private static final int REPLICA_COUNT = 3;
+  private static final long MAX_RETENTION_BYTES = 6L << 30;
+  private static final long MIN_RETENTION_BYTES = 1L << 30;
+
+  /** The logs may fill this share of the free space; disk faults keep further copies. */
+  private static final double MAX_DISK_SHARE = 0.4;
+
+  private record Tier(int nodeCount, int threadCount) {}
+
+  private final Scenario scenario;
+  private final Tier ingresses;
+  private final Tier relays;
+  private final long retentionBytes;
+
+  TopologyPlanner(Scenario scenario, ThreadLayout layout, long freeDiskBytes) {
+    this.scenario = scenario;
+    ingresses =
+        divideWorkers(
+            layout.ingressWorkerCount(), MAX_INGRESS_WORKERS_PER_NODE, Target.ORDER_ENTRY_NODE);
+    relays =
+        divideWorkers(layout.relayWorkerCount(), MAX_RELAY_WORKERS_PER_NODE, Target.FANOUT_NODE);
+    long limitBytes =
+        Math.clamp(
+            (long) (freeDiskBytes * MAX_DISK_SHARE / REPLICA_COUNT),
+            MIN_RETENTION_BYTES,
+            MAX_RETENTION_BYTES);
+    double logBytes =
+        scenario.load().getFeedBytesPerSecond()
+            * (scenario.warmupNs() + scenario.durationNs())
+            / 1e9;
+    retentionBytes = logBytes > limitBytes ? limitBytes : 0;
+  }
+
+  LocalTopology createTopology() {
+    LocalTopology topology =
+        LocalTopology.createDefault()
+            .withReplicas(REPLICA_COUNT)
+            .withIngresses(ingresses.nodeCount(), ingresses.threadCount())
+            .withRelays(relays.nodeCount(), relays.threadCount())
+            .withMainClass(NodeFaults.selectMainClass(scenario));
+    return retentionBytes == 0 ? topology : topology.withRetention(0, retentionBytes);
+  }
+
+  String describeTopology() {
+    return String.format(
+        Locale.ROOT,
+        "%d replicas, %d ingresses x %d threads, %d relays x %d threads%s",
+        REPLICA_COUNT,
+        ingresses.nodeCount(),
+        ingresses.threadCount(),
+        relays.nodeCount(),
+        relays.threadCount(),
+        retentionBytes == 0 ? "" : ", retention " + (retentionBytes >> 20) + " MiB");
+  }
+
+  /**
+   * Uses the fewest equal nodes that give exactly {@code workerCount} workers. There is one node
+   * more than the faults on {@code target} hit, so that some clients stay healthy.
+   */
+  private Tier divideWorkers(int workerCount, int maxWorkersPerNode, Target target) {
+    int[] counts =
+        scenario.faults().stream()
+            .filter(fault -> fault.target() == target)
+            .mapToInt(Fault::count)
+            .toArray();
+    int victimCount = Arrays.stream(counts).sum();
+    int largestCount = Arrays.stream(counts).max().orElse(0);
+    int nodeCount =
+        Math.max(
+            Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, maxWorkersPerNode)),
+            1 + Math.max(largestCount, Math.min(victimCount, workerCount)));
+    while (nodeCount < workerCount && workerCount % nodeCount != 0) {
+      nodeCount++;
+    }
+    return new Tier(nodeCount, Math.ceilDiv(workerCount, nodeCount));
+  }
+}

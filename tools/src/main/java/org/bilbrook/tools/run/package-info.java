@@ -1,0 +1,2 @@
+/** Runs a scenario from start to report: topology, cluster, load, faults, progress and clean-up. */
+package org.bilbrook.tools.run;

@@ -1,0 +1,51 @@
+package org.bilbrook.tools.scenario;
+
+import org.bilbrook.tools.scenario.Scenario.ClockGroup;
+
+/** The added one-way delays between one client and the service. Not thread-safe. */
+public final class SimulatedPath {
+  private final long uplinkDelayNs;
+  private final long downlinkDelayNs;
+  private final double meanExtraDelayNs;
+  private final SeededRandom random;
+
+  /** Creates a path with fixed delays and an exponential extra delay for each message. */
+  public SimulatedPath(
+      long uplinkDelayNs, long downlinkDelayNs, double meanExtraDelayNs, SeededRandom random) {
+    this.uplinkDelayNs = uplinkDelayNs;
+    this.downlinkDelayNs = downlinkDelayNs;
+    this.meanExtraDelayNs = meanExtraDelayNs;
+    this.random = random;
+  }
+
+  /** Creates a path that adds no delay. */
+  public static SimulatedPath createDirect() {
+    return new SimulatedPath(0, 0, 0, new SeededRandom(0, "direct path", 0));
+  }
+
+  static SimulatedPath drawPath(ClockGroup group, SeededRandom random) {
+    return new SimulatedPath(
+        Math.round(group.uplinkDelayNs().draw(random)),
+        Math.round(group.downlinkDelayNs().draw(random)),
+        group.delayJitterNs().draw(random),
+        random);
+  }
+
+  public boolean hasUplinkDelay() {
+    return uplinkDelayNs > 0 || meanExtraDelayNs > 0;
+  }
+
+  /** Draws the delay of one message to the service. */
+  public long drawUplinkDelayNs() {
+    return uplinkDelayNs + drawExtraDelayNs();
+  }
+
+  /** Draws the delay of one message from the service. */
+  public long drawDownlinkDelayNs() {
+    return downlinkDelayNs + drawExtraDelayNs();
+  }
+
+  private long drawExtraDelayNs() {
+    return meanExtraDelayNs == 0 ? 0 : Math.round(meanExtraDelayNs * random.nextExponential());
+  }
+}

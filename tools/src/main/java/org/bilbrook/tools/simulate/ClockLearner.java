@@ -1,0 +1,116 @@
+package org.bilbrook.tools.simulate;
+
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.core.ordering.ModelBuilder;
+import org.bilbrook.core.ordering.PreparedModel;
+
+/** The service's learning under one set of settings: every estimator, the prior and the model. */
+final class ClockLearner {
+  private static final long MODEL_INTERVAL_NS = 500_000_000;
+
+  private final GatewayClockEstimator[] estimators;
+  private final ClockStatus[] modelledStatuses;
+  private final long[] floorsNs;
+  private final ModelBuilder builder = new ModelBuilder();
+  private final LongArrayList timesNs = new LongArrayList();
+  private final LongArrayList boundsNs = new LongArrayList();
+  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private PreparedModel model = PreparedModel.createInitial();
+  private long nextBuildNs = Long.MIN_VALUE;
+  private long maxBuildDurationNs;
+
+  ClockLearner(int gatewayCount, ClockSettings settings) {
+    estimators = new GatewayClockEstimator[gatewayCount];
+    Arrays.setAll(estimators, gatewayId -> new GatewayClockEstimator(gatewayId, settings));
+    Arrays.stream(estimators).forEach(GatewayClockEstimator::startSession);
+    modelledStatuses = new ClockStatus[gatewayCount];
+    floorsNs = new long[gatewayCount];
+  }
+
+  /** Learns from a frame that holds the orders of {@code window} from {@code firstIndex} on. */
+  void observeFrame(
+      int gatewayId, Probe probe, long receiveTimeNs, OrderWindow window, int firstIndex) {
+    GatewayClockEstimator estimator = estimators[gatewayId];
+    estimator.setAsymmetryPrior(prior);
+    estimator.addProbe(probe, receiveTimeNs, 0);
+    long minStampNs = Long.MAX_VALUE;
+    long maxStampNs = Long.MIN_VALUE;
+    int stampCount = 0;
+    for (int index = firstIndex; index < window.getCount(); index++) {
+      long stampNs = window.stampsNs.getLong(index);
+      minStampNs = Math.min(minStampNs, stampNs);
+      maxStampNs = Math.max(maxStampNs, stampNs);
+      stampCount += index == firstIndex || stampNs != window.stampsNs.getLong(index - 1) ? 1 : 0;
+    }
+    if (stampCount > 0) {
+      estimator.observeOrders(stampCount, minStampNs, maxStampNs);
+    }
+  }
+
+  /** Appends the times and bounds of the frame that {@link #observeFrame} has just seen. */
+  void correctOrders(int gatewayId, OrderWindow window, int firstIndex) {
+    GatewayClockEstimator estimator = estimators[gatewayId];
+    long floorNs = floorsNs[gatewayId];
+    floorsNs[gatewayId] = estimator.getStatus().isBeyondWindow() ? 0 : estimator.getWatermarkNs();
+    long correctionNs = estimator.getCorrectionNs();
+    long boundNs = estimator.getBoundNs();
+    for (int index = firstIndex; index < window.getCount(); index++) {
+      long timeNs = window.stampsNs.getLong(index) - correctionNs;
+      long floorShiftNs = Math.max(0, floorNs - timeNs);
+      timesNs.addLong(timeNs + floorShiftNs);
+      boundsNs.addLong(boundNs + floorShiftNs);
+    }
+  }
+
+  /**
+   * Ends a window, and rebuilds the model periodically or after a status change, as a leader does.
+   */
+  void finishWindow(long nowNs) {
+    timesNs.clear();
+    boundsNs.clear();
+    boolean hasStatusChange = false;
+    for (int gatewayId = 0; gatewayId < estimators.length; gatewayId++) {
+      hasStatusChange |= modelledStatuses[gatewayId] != getStatus(gatewayId);
+      modelledStatuses[gatewayId] = getStatus(gatewayId);
+    }
+    if (!hasStatusChange && nowNs < nextBuildNs) {
+      return;
+    }
+    nextBuildNs = nowNs + MODEL_INTERVAL_NS;
+    List<ClockSummary> summaries =
+        Arrays.stream(estimators).map(GatewayClockEstimator::createSummary).toList();
+    long startNs = System.nanoTime();
+    model = builder.buildModel(model, summaries).orElse(model);
+    maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
+    prior = AsymmetryPrior.fitPrior(prior, summaries);
+  }
+
+  ClockStatus getStatus(int gatewayId) {
+    return estimators[gatewayId].getStatus();
+  }
+
+  PreparedModel getModel() {
+    return model;
+  }
+
+  /** Returns the stamp minus the learned error of the window's order at {@code index}. */
+  long getTimeNs(int index) {
+    return timesNs.getLong(index);
+  }
+
+  long getBoundNs(int index) {
+    return boundsNs.getLong(index);
+  }
+
+  long getMaxBuildDurationNs() {
+    return maxBuildDurationNs;
+  }
+}

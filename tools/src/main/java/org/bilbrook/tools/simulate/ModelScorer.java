@@ -1,0 +1,160 @@
+package org.bilbrook.tools.simulate;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.bilbrook.core.ordering.PairProbability;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.Model;
+import org.bilbrook.tools.check.InversionCounter;
+import org.bilbrook.tools.scenario.GatewaySchedule;
+import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
+import org.bilbrook.tools.simulate.SimulationReport.ModelResult;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the service's published probabilities and declared bounds with true time. */
+final class ModelScorer {
+  private static final int PAIRS_PER_WINDOW = 2000;
+  private static final long MAX_PAIR_GAP_NS = 500_000;
+  private static final int BIN_COUNT = 10;
+  private static final int MIN_BIN_PAIR_COUNT = 1000;
+  private static final double RATIO_SCALE = 1000;
+
+  private final ClockLearner learner;
+  private final ServiceRule service;
+  private final GatewayHealth health;
+  private final RandomGenerator random;
+  private final long[] pairCounts = new long[BIN_COUNT];
+
+  /** Per bin, the sum of published probability minus outcome. */
+  private final double[] errorSums = new double[BIN_COUNT];
+
+  private final Histogram boundRatios = new Histogram(3);
+  private final InversionCounter reportedBoundInversions = new InversionCounter();
+  private @Nullable Model lastModel;
+  private int modelCount;
+  private double maxThreshold;
+  private long outOfBoundCount;
+
+  ModelScorer(
+      ClockLearner learner, ServiceRule service, GatewayHealth health, RandomGenerator random) {
+    this.learner = learner;
+    this.service = service;
+    this.health = health;
+    this.random = random;
+  }
+
+  /** Scores the window that the service rule has just ordered. */
+  void scoreWindow(OrderWindow window, long windowDurationNs) {
+    Model model = learner.getModel().getModel();
+    modelCount += lastModel != null && model.equals(lastModel) ? 0 : 1;
+    lastModel = model;
+    maxThreshold = Math.max(maxThreshold, model.getThreshold());
+    scoreBounds(window);
+    scoreReportedBounds(window);
+    int count = window.getCount();
+    int maxRankGap = (int) (2 * MAX_PAIR_GAP_NS * count / windowDurationNs) + 4;
+    for (int i = 0; i < PAIRS_PER_WINDOW; i++) {
+      int rank = random.nextInt(count);
+      // Log-uniform, because only close pairs fill the middle bins.
+      int laterRank = rank + (int) Math.pow(maxRankGap, random.nextDouble());
+      if (laterRank < count
+          && service.getKeyNs(laterRank) - service.getKeyNs(rank) < MAX_PAIR_GAP_NS) {
+        scorePair(window, model, rank, laterRank);
+      }
+    }
+  }
+
+  ModelResult createResult(RuleScorer serviceScorer) {
+    List<EventGateway> eventGateways =
+        IntStream.range(0, health.getGatewayCount())
+            .filter(gatewayId -> !health.isHealthy(gatewayId))
+            .mapToObj(
+                gatewayId ->
+                    new EventGateway(
+                        gatewayId,
+                        learner.getStatus(gatewayId).name(),
+                        health.getDetectionMs(gatewayId),
+                        learner.getModel().getPenaltyNs(gatewayId) / 1e3,
+                        serviceScorer.getWinRatio(gatewayId)))
+            .toList();
+    long falseFlagCount =
+        IntStream.range(0, health.getGatewayCount())
+            .filter(gatewayId -> health.isHealthy(gatewayId) && health.wasFlagged(gatewayId))
+            .count();
+    return new ModelResult(
+        modelCount,
+        maxThreshold,
+        learner.getMaxBuildDurationNs() / 1e6,
+        IntStream.range(0, BIN_COUNT)
+            .filter(bin -> pairCounts[bin] >= MIN_BIN_PAIR_COUNT)
+            .mapToDouble(bin -> Math.abs(errorSums[bin]) / pairCounts[bin])
+            .max()
+            .orElse(Double.NaN),
+        boundRatios.getValueAtPercentile(50) / RATIO_SCALE,
+        boundRatios.getValueAtPercentile(99) / RATIO_SCALE,
+        outOfBoundCount,
+        reportedBoundInversions.getPairCount(),
+        (int) falseFlagCount,
+        eventGateways);
+  }
+
+  private void scoreBounds(OrderWindow window) {
+    PreparedModel model = learner.getModel();
+    for (int index = 0; index < window.getCount(); index++) {
+      int gatewayId = window.gatewayIds.getInt(index);
+      if (health.isHealthy(gatewayId)) {
+        long boundNs = learner.getBoundNs(index);
+        long errorNs = learner.getTimeNs(index) - window.trueTimesNs.getLong(index);
+        outOfBoundCount += Math.abs(errorNs) > boundNs ? 1 : 0;
+        long declaredNs =
+            boundNs
+                + Math.abs(model.getShapeOffsetNs(gatewayId))
+                + model.getMovementBoundNs(gatewayId);
+        long reportedNs = Math.max(1, window.reportedBoundsNs.getLong(index));
+        boundRatios.recordValue(Math.round(RATIO_SCALE * declaredNs / reportedNs));
+      }
+    }
+  }
+
+  private void scoreReportedBounds(OrderWindow window) {
+    for (int rank = 0; rank < window.getCount(); rank++) {
+      int index = service.getIndex(rank);
+      if (health.isHealthy(window.gatewayIds.getInt(index))) {
+        long trueTimeNs = window.trueTimesNs.getLong(index);
+        long boundNs = window.reportedBoundsNs.getLong(index);
+        reportedBoundInversions.addInterval(trueTimeNs - boundNs, trueTimeNs + boundNs);
+      }
+    }
+  }
+
+  private void scorePair(OrderWindow window, Model model, int rankA, int rankB) {
+    int indexA = service.getIndex(rankA);
+    int indexB = service.getIndex(rankB);
+    int gatewayIdA = window.gatewayIds.getInt(indexA);
+    int gatewayIdB = window.gatewayIds.getInt(indexB);
+    if (gatewayIdA == gatewayIdB
+        || !health.isHealthy(gatewayIdA)
+        || !health.isHealthy(gatewayIdB)
+        || window.raceIds.getInt(indexA) != GatewaySchedule.NO_RACE
+        || window.raceIds.getInt(indexB) != GatewaySchedule.NO_RACE) {
+      return;
+    }
+    double probability =
+        PairProbability.computeProbabilityFirst(
+            model.getEntry(gatewayIdA),
+            service.getKeyNs(rankA),
+            model.getEntry(gatewayIdB),
+            service.getKeyNs(rankB));
+    int outcome = window.trueTimesNs.getLong(indexA) < window.trueTimesNs.getLong(indexB) ? 1 : 0;
+    addOutcome(probability, outcome);
+    addOutcome(1 - probability, 1 - outcome);
+  }
+
+  private void addOutcome(double probability, int outcome) {
+    int bin = Math.min(BIN_COUNT - 1, (int) (probability * BIN_COUNT));
+    pairCounts[bin]++;
+    errorSums[bin] += probability - outcome;
+  }
+}

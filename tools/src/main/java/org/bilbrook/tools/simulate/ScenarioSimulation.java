@@ -1,0 +1,143 @@
+package org.bilbrook.tools.simulate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.tools.scenario.GatewaySchedule;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
+
+/**
+ * Runs a scenario on one thread, in windows of true time. It has no sockets, faults or closing
+ * windows, so it shows what the ordering can reach when only clocks and paths are imperfect. Every
+ * figure except the timings depends on the scenario alone.
+ */
+public final class ScenarioSimulation {
+  public static final String SERVICE_RULE = "bilbrook";
+  public static final String RAW_RULE = "raw stamps";
+  public static final String REFERENCE_RULE = "reference (true offsets)";
+
+  /** Long against any clock error, because orders of different windows are never compared. */
+  private static final long WINDOW_NS = 50_000_000;
+
+  private static final int BLOCK_ORDER_COUNT = 600;
+
+  /** The 0.75 cut computes a probability for every order, so it is scored on fewer windows. */
+  private static final int CUT_RULE_STRIDE = 10;
+
+  private final Scenario scenario;
+  private final Workload workload;
+  private final List<VirtualGateway> gateways;
+  private final ClockLearner learner;
+  private final ClockLearner strictLearner;
+  private final GatewayHealth health;
+  private final List<RuleScorer> scorers = new ArrayList<>();
+  private final ModelScorer modelScorer;
+  private final OrderWindow window = new OrderWindow();
+  private final KeySorter trueTimeSorter = new KeySorter();
+
+  private ScenarioSimulation(Scenario scenario) {
+    this.scenario = scenario;
+    workload = new Workload(scenario);
+    int gatewayCount = scenario.load().gatewayCount();
+    gateways =
+        IntStream.range(0, gatewayCount).mapToObj(id -> new VirtualGateway(workload, id)).toList();
+    ClockSettings defaults = ClockSettings.DEFAULTS;
+    learner = new ClockLearner(gatewayCount, defaults);
+    strictLearner =
+        new ClockLearner(
+            gatewayCount,
+            new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true));
+    health = new GatewayHealth(gateways.stream().map(VirtualGateway::getClock).toList());
+    ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 0));
+    scorers.add(new RuleScorer(SERVICE_RULE, service, 1, health));
+    modelScorer = new ModelScorer(learner, service, health, workload.createRandom("pairs", 0));
+  }
+
+  /** Simulates the warm-up and the whole duration of {@code scenario}. */
+  public static SimulationReport runScenario(Scenario scenario) {
+    ScenarioSimulation simulation = new ScenarioSimulation(scenario);
+    simulation.addBaselines();
+    return simulation.runWindows();
+  }
+
+  private void addBaselines() {
+    ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 1));
+    addRule(
+        "strict_reported_bounds",
+        new ServiceRule(strictLearner, workload.createRandom("tie seeds", 2)),
+        1);
+    addKeyRule("learned offsets only", (orders, index) -> learner.getTimeNs(index));
+    addKeyRule(
+        REFERENCE_RULE,
+        (orders, index) -> orders.stampsNs.getLong(index) - orders.meanErrorsNs.getLong(index));
+    addKeyRule(RAW_RULE, (orders, index) -> orders.stampsNs.getLong(index));
+    addKeyRule("arrival order", (orders, index) -> orders.arrivalTimesNs.getLong(index));
+    addRule(
+        "sampled times",
+        Baselines.createSampledRule(service, workload.createRandom("samples", 0)),
+        1);
+    addRule("cycles as ties", Baselines.createCycleRule(service), 1);
+    addRule("0.75 cut (Tommy)", Baselines.createCutRule(service), CUT_RULE_STRIDE);
+    addRule("intervals (TrueTime)", Baselines.createIntervalRule(), 1);
+  }
+
+  private void addKeyRule(String name, Baselines.KeyFunction key) {
+    addRule(name, Baselines.createKeyRule(key), 1);
+  }
+
+  private void addRule(String name, OrderingRule rule, int windowStride) {
+    scorers.add(new RuleScorer(name, rule, windowStride, health));
+  }
+
+  private SimulationReport runWindows() {
+    List<ClockLearner> learners = List.of(learner, strictLearner);
+    long orderCount = 0;
+    long startNs = -scenario.warmupNs();
+    while (startNs < scenario.durationNs()) {
+      long endNs = Math.min(startNs + WINDOW_NS, startNs < 0 ? 0 : scenario.durationNs());
+      window.clear();
+      gateways.forEach(gateway -> gateway.sendFrames(endNs, window, learners));
+      health.advanceTo(endNs, learner);
+      if (startNs >= 0 && window.getCount() > 0) {
+        List<int[]> races = findRaces();
+        int[] block = findMiddleBlock();
+        scorers.forEach(scorer -> scorer.scoreWindow(window, races, block));
+        modelScorer.scoreWindow(window, endNs - startNs);
+        orderCount += window.getCount();
+      }
+      learners.forEach(each -> each.finishWindow(endNs));
+      startNs = endNs;
+    }
+    return new SimulationReport(
+        scenario.name(),
+        orderCount,
+        scorers.stream().map(RuleScorer::createResult).toList(),
+        modelScorer.createResult(scorers.getFirst()));
+  }
+
+  private List<int[]> findRaces() {
+    Map<Integer, IntArrayList> indicesByRace = new TreeMap<>();
+    for (int index = 0; index < window.getCount(); index++) {
+      int raceId = window.raceIds.getInt(index);
+      if (raceId != GatewaySchedule.NO_RACE) {
+        indicesByRace.computeIfAbsent(raceId, _ -> new IntArrayList()).addInt(index);
+      }
+    }
+    return indicesByRace.values().stream()
+        .filter(indices -> indices.size() == scenario.load().races().gatewayCount())
+        .map(IntArrayList::toIntArray)
+        .toList();
+  }
+
+  private int[] findMiddleBlock() {
+    trueTimeSorter.sortIndices(window.getCount(), window.trueTimesNs::getLong);
+    int count = Math.min(BLOCK_ORDER_COUNT, window.getCount());
+    int first = (window.getCount() - count) / 2;
+    return IntStream.range(first, first + count).map(trueTimeSorter::getIndex).toArray();
+  }
+}

@@ -1,0 +1,152 @@
+package org.bilbrook.tools.simulate;
+
+import java.util.List;
+import org.agrona.collections.LongArrayQueue;
+import org.bilbrook.client.clock.ClockSource;
+import org.bilbrook.client.clock.ProbeSampler;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.tools.scenario.GatewaySchedule;
+import org.bilbrook.tools.scenario.MonotonicOscillator;
+import org.bilbrook.tools.scenario.SimulatedClock;
+import org.bilbrook.tools.scenario.SimulatedPath;
+import org.bilbrook.tools.scenario.Workload;
+import org.jspecify.annotations.Nullable;
+
+/** One gateway and its path in virtual time: it stamps orders and exchanges frames and replies. */
+final class VirtualGateway implements ClockSource {
+  /** The market time of scenario time 0. */
+  static final long EPOCH_NS = 1_800_000_000_000_000_000L;
+
+  private static final long MIN_FRAME_INTERVAL_NS = 1_000_000;
+  private static final long IDLE_FRAME_INTERVAL_NS = 10_000_000;
+
+  /** One-way time in the two hosts' network stacks, on top of the scenario's delays. */
+  private static final long HOST_DELAY_NS = 10_000;
+
+  private final int gatewayId;
+  private final GatewaySchedule schedule;
+  private final SimulatedClock clock;
+  private final SimulatedPath path;
+  private final MonotonicOscillator oscillator;
+
+  /** A second copy of the clock, because each must be read at non-decreasing times. */
+  private final @Nullable SimulatedClock slewingClock;
+
+  private final ProbeSampler sampler;
+  private final long startNs;
+
+  /** Pairs of a reply's arrival time and its market timestamp. */
+  private final LongArrayQueue replies = new LongArrayQueue();
+
+  private long frameTimeNs;
+  private long frameArrivalNs = Long.MIN_VALUE;
+  private long orderArrivalNs = Long.MIN_VALUE;
+  private long replyArrivalNs = Long.MIN_VALUE;
+
+  VirtualGateway(Workload workload, int gatewayId) {
+    this.gatewayId = gatewayId;
+    schedule = workload.createSchedule(gatewayId);
+    clock = workload.createGatewayClock(gatewayId);
+    path = workload.createGatewayPath(gatewayId);
+    oscillator = workload.createGatewayOscillator(gatewayId);
+    slewingClock =
+        workload.getClockGroup(gatewayId).slewsMonotonicClock()
+            ? workload.createGatewayClock(gatewayId)
+            : null;
+    startNs = -workload.getScenario().warmupNs();
+    frameTimeNs = startNs;
+    sampler = new ProbeSampler(this, () -> readMonotonicNs(frameTimeNs));
+    sendReply(startNs);
+  }
+
+  SimulatedClock getClock() {
+    return clock;
+  }
+
+  /**
+   * Appends the orders before {@code endNs} to {@code window}, and shows their frames to every
+   * learner. Orders that the first learner refuses are left out for all rules.
+   */
+  void sendFrames(long endNs, OrderWindow window, List<ClockLearner> learners) {
+    while (true) {
+      long dueNs =
+          Math.clamp(
+              schedule.getTimeNs(),
+              frameTimeNs + MIN_FRAME_INTERVAL_NS,
+              frameTimeNs + IDLE_FRAME_INTERVAL_NS);
+      if (dueNs >= endNs && schedule.getTimeNs() >= endNs) {
+        return;
+      }
+      frameTimeNs = Math.min(dueNs, endNs - 1);
+      int firstIndex = window.getCount();
+      while (schedule.getTimeNs() <= frameTimeNs) {
+        stampArrival(window);
+        schedule.advanceSchedule();
+      }
+      sendFrame(window, firstIndex, learners);
+    }
+  }
+
+  @Override
+  public long getTimeNs() {
+    return EPOCH_NS + frameTimeNs + clock.drawProbeErrorNs(frameTimeNs);
+  }
+
+  @Override
+  public long getBoundNs() {
+    return clock.getReportedBoundNs(frameTimeNs);
+  }
+
+  @Override
+  public int getStepCount() {
+    return clock.getStepCount(frameTimeNs);
+  }
+
+  private long readMonotonicNs(long timeNs) {
+    return oscillator.toReadingNs(timeNs - startNs)
+        + (slewingClock == null ? 0 : slewingClock.getSlewedErrorNs(timeNs));
+  }
+
+  private void stampArrival(OrderWindow window) {
+    long timeNs = schedule.getTimeNs();
+    long meanErrorNs = clock.getMeanErrorNs(timeNs);
+    long stampNs = EPOCH_NS + timeNs + meanErrorNs + clock.drawStampDeviationNs(timeNs);
+    // Arrival order is scored at its best: as if each order were sent at once, without a frame.
+    orderArrivalNs = Math.max(orderArrivalNs, timeNs + path.drawUplinkDelayNs());
+    for (int i = 0; i < schedule.getOrderCount(); i++) {
+      window.gatewayIds.addInt(gatewayId);
+      window.raceIds.addInt(schedule.getRaceId());
+      window.trueTimesNs.addLong(EPOCH_NS + timeNs);
+      window.stampsNs.addLong(stampNs);
+      window.meanErrorsNs.addLong(meanErrorNs);
+      window.arrivalTimesNs.addLong(EPOCH_NS + orderArrivalNs);
+      window.reportedBoundsNs.addLong(clock.getReportedBoundNs(timeNs));
+    }
+  }
+
+  private void sendFrame(OrderWindow window, int firstIndex, List<ClockLearner> learners) {
+    while (!replies.isEmpty() && replies.peekLong() <= frameTimeNs) {
+      long arrivalNs = replies.pollLong();
+      sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(arrivalNs));
+    }
+    Probe probe = sampler.sampleProbe();
+    frameArrivalNs =
+        Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + path.drawUplinkDelayNs());
+    for (ClockLearner learner : learners) {
+      learner.observeFrame(gatewayId, probe, EPOCH_NS + frameArrivalNs, window, firstIndex);
+    }
+    if (learners.getFirst().getStatus(gatewayId).isBeyondWindow()) {
+      window.truncate(firstIndex);
+    }
+    for (ClockLearner learner : learners) {
+      learner.correctOrders(gatewayId, window, firstIndex);
+    }
+    sendReply(frameArrivalNs);
+  }
+
+  private void sendReply(long timeNs) {
+    replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + path.drawDownlinkDelayNs());
+    replies.addLong(replyArrivalNs);
+    replies.addLong(EPOCH_NS + timeNs);
+  }
+}

@@ -1,0 +1,186 @@
+package org.bilbrook.tools.command;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bilbrook.cli.CommandProcess;
+import org.bilbrook.cli.CommandResult;
+import org.bilbrook.cli.Polling;
+import org.bilbrook.cli.ProcessOutputs;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.tools.scenario.Misbehaviour;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the benchmark on real processes. It asserts promises and clean-up, never a latency. */
+class BenchCommandTest {
+  private static final Path EVERY_FAULT = Path.of("../scenarios/every-fault.toml");
+  private static final Path DISTRIBUTED =
+      Path.of("src/test/resources/org/bilbrook/tools/command/distributed.toml");
+  private static final Path MISBEHAVING =
+      Path.of("src/test/resources/org/bilbrook/tools/command/misbehaving.toml");
+  private static final int SIGTERM_EXIT_STATUS = 143;
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsEveryPromiseUnderEveryFault() throws Exception {
+    Path report = directory.resolve("report.json");
+    Path sample = directory.resolve("sample.csv");
+
+    try (var bench =
+        new CommandProcess(
+            ToolsMain.class,
+            directory,
+            "bench",
+            EVERY_FAULT,
+            "--report",
+            report,
+            "--sample",
+            sample)) {
+      bench.assertExitStatus(0);
+      assertCleanRun(report, bench.readOutput());
+      assertEquals(18, bench.readOutput().lines().filter(l -> l.contains("fault ends:")).count());
+    }
+
+    assertTrue(Files.readAllLines(sample).getFirst().startsWith("sequence,gateway_id,"));
+    assertNoTemporaryFile();
+  }
+
+  @Test
+  void keepsEveryPromiseBesideMisbehavingFirms() throws Exception {
+    Path report = directory.resolve("report.json");
+
+    try (var bench =
+        new CommandProcess(ToolsMain.class, directory, "bench", MISBEHAVING, "--report", report)) {
+      bench.assertExitStatus(0);
+      String output = bench.readOutput();
+      assertCleanRun(report, output);
+      assertTrue(output.contains("RATE_LIMITED="), output);
+      for (Misbehaviour.Kind kind : Misbehaviour.Kind.values()) {
+        assertTrue(output.contains("Responses to " + kind.getKey() + " {"), output);
+      }
+      assertFalse(output.contains("acknowledged="), output);
+    }
+  }
+
+  @Test
+  void leavesNoProcessAndNoDataAfterASignal() throws Exception {
+    try (var bench = new CommandProcess(ToolsMain.class, directory, "bench", EVERY_FAULT)) {
+      Polling.waitUntil("the clients log on", () -> bench.readOutput().contains("Logging on"));
+      List<ProcessHandle> children = bench.getHandle().descendants().toList();
+
+      bench.getHandle().destroy();
+
+      bench.assertExitStatus(SIGTERM_EXIT_STATUS);
+      assertTrue(children.size() >= 7, children::toString);
+      Polling.waitUntil(
+          "every child has ended", () -> children.stream().noneMatch(ProcessHandle::isAlive));
+    }
+    assertNoTemporaryFile();
+  }
+
+  @Test
+  void namesAnUnknownKeyAndExitsWith2() throws IOException {
+    Path scenario = directory.resolve("scenario.toml");
+    Files.writeString(scenario, Files.readString(EVERY_FAULT) + "severity = 3\n");
+
+    CommandResult result =
+        CommandResult.runWithSubcommands(ToolsMain.SUBCOMMANDS, "bench", scenario);
+
+    assertEquals(2, result.exitStatus());
+    assertTrue(result.output().contains("faults.severity: unknown key"), result.output());
+  }
+
+  @Test
+  void mergesTheResultsOfSeveralLoadProcesses() throws Exception {
+    Path report = directory.resolve("report.json");
+    try (var ports = new PortAllocator()) {
+      ClusterConfig cluster =
+          LocalTopology.createDefault().initializeCluster(directory.resolve("cluster"), ports);
+      String config = "--config=" + cluster.getFile();
+      String address = "127.0.0.1:" + ports.allocatePorts(1);
+      try (var coordinator =
+              new CommandProcess(
+                  ToolsMain.class,
+                  directory,
+                  "bench-coordinator",
+                  DISTRIBUTED,
+                  config,
+                  "--listen=" + address,
+                  "--processes=2",
+                  "--report=" + report);
+          var first = startLoad(config, address, 0, "replica-1", "replica-2", "ingress-1");
+          var second = startLoad(config, address, 1, "replica-3", "ingress-2")) {
+        for (CommandProcess process : List.of(coordinator, first, second)) {
+          process.assertExitStatus(0, () -> ProcessOutputs.readAll(directory));
+        }
+        assertCleanRun(report, coordinator.readOutput());
+        assertTrue((first.readOutput() + second.readOutput()).contains("fault: kill leader"));
+      }
+    }
+    assertNoTemporaryFile();
+  }
+
+  @Test
+  void loadProcessNamesHostedNodeThatCannotStart() throws Exception {
+    try (var ports = new PortAllocator()) {
+      ClusterConfig cluster =
+          LocalTopology.createDefault().initializeCluster(directory.resolve("cluster"), ports);
+      int busyPort = cluster.getNode("relay-1").ports().getAdminPort();
+      try (var _ = new ServerSocket(busyPort, 1, InetAddress.getLoopbackAddress());
+          var load =
+              startLoad(
+                  "--config=" + cluster.getFile(), "127.0.0.1:" + ports.allocatePorts(1), 0)) {
+        load.assertExitStatus(2);
+        assertTrue(load.readOutput().contains("relay-1 exited with status 2"), load.readOutput());
+      }
+    }
+  }
+
+  private CommandProcess startLoad(String config, String address, int index, String... nodeNames)
+      throws IOException {
+    String relayName = "relay-" + (index + 1);
+    Stream<String> arguments =
+        Stream.of(
+            "bench-load",
+            DISTRIBUTED.toString(),
+            config,
+            "--coordinator=" + address,
+            "--gateways=" + index + "/2",
+            "--participants-of=" + relayName,
+            "--threads=1",
+            "--create-cluster",
+            "--node=" + relayName);
+    return new CommandProcess(
+        ToolsMain.class,
+        directory,
+        Stream.concat(arguments, Stream.of(nodeNames).map(name -> "--node=" + name)).toArray());
+  }
+
+  private static void assertCleanRun(Path reportFile, String output) throws IOException {
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    report.get("violations").forEach(count -> assertEquals(0, count.asLong(), output));
+    assertEquals(0, report.at("/orders/unresolved").asLong(), output);
+    assertTrue(report.at("/orders/acknowledged").asLong() > 0, output);
+    assertFalse(output.contains("Problems:"), output);
+  }
+
+  private void assertNoTemporaryFile() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("tmp"))) {
+      assertEquals(List.of(), files.toList());
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.bilbrook.tools.simulate;
+
+import static org.bilbrook.tools.simulate.ScenarioSimulation.RAW_RULE;
+import static org.bilbrook.tools.simulate.ScenarioSimulation.SERVICE_RULE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.bilbrook.tools.scenario.ScenarioParser;
+import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
+import org.bilbrook.tools.simulate.SimulationReport.RuleResult;
+import org.junit.jupiter.api.Test;
+
+class ScenarioSimulationTest {
+  private static final String SCENARIO =
+      """
+      name = "test"
+      seed = 1
+      warmup_s = 4
+      duration_s = 4
+      [load]
+      orders_per_second = 200000
+      gateway_count = 40
+      zipf_exponent = 1.0
+      payload_bytes = [24, 40]
+      [load.races]
+      per_second = 4000
+      gateway_count = 5
+      true_spread_us = 20
+      among_busiest = 10
+      [participants]
+      count = 1
+      """;
+
+  private static final String CLOCK_GROUP =
+      """
+      [[clocks]]
+      name = "%1$s"
+      share = 0.5
+      offset_us = [-30, 30]
+      drift_ppm = [-1, 1]
+      resync_interval_s = 4
+      wander_us = [1, 3]
+      wander_time_s = 3
+      jitter_shape = "%1$s"
+      jitter_us = %2$s
+      bound_margin = 1.2
+      uplink_delay_us = [40, 40]
+      downlink_delay_us = [40, 40]
+      delay_jitter_us = 8
+      """;
+
+  @Test
+  void serviceBeatsTheReferenceOnSkewedClocksAndLeavesNoGroup() {
+    SimulationReport report = runScenario("[5, 40]", "");
+
+    RuleResult service = report.getRule(SERVICE_RULE);
+    assertTrue(report.computeGain(service) > 1.1, report.toString());
+    assertTrue(report.model().calibrationError() < 0.05, report.model().toString());
+    assertTrue(report.model().maxThreshold() < 0.6);
+    assertEquals(0, report.model().outOfBoundCount());
+    assertEquals(0, report.model().falseFlagCount());
+    assertEquals(1, service.largestGroup());
+    assertTrue(report.getRule("cycles as ties").largestGroup() > 2);
+    assertTrue(report.getRule("0.75 cut (Tommy)").accuracy() < report.getRule(RAW_RULE).accuracy());
+    assertTrue(report.getRule("sampled times").accuracy() < service.accuracy());
+  }
+
+  @Test
+  void degradedClocksGetAFairShareAndARefusedClockHarmsNobody() {
+    String events =
+        """
+        [[clock_events]]
+        at_s = 0
+        over_s = 0.2
+        gateway_ranks = [5]
+        kind = "jitter_ramp"
+        to_us = 150
+        declared = false
+        [[clock_events]]
+        at_s = 0
+        over_s = 0
+        gateway_ranks = [30]
+        kind = "offset_step"
+        to_us = -37000000
+        declared = false
+        """;
+
+    SimulationReport report = runScenario("[2, 4]", events);
+
+    EventGateway noisy = report.model().eventGateways().getFirst();
+    assertTrue(noisy.winRatio() > 0.5 && noisy.winRatio() < 1.3, noisy.toString());
+    assertTrue(noisy.detectionMs() <= 250, noisy.toString());
+    assertTrue(report.getRule(RAW_RULE).degradedWinRatios().max() > 1.5);
+    assertEquals("OFFSET_BEYOND_WINDOW", report.model().eventGateways().getLast().status());
+    assertTrue(report.computeGain(report.getRule(SERVICE_RULE)) > 0.85, report.toString());
+  }
+
+  private static SimulationReport runScenario(String jitterUs, String events) {
+    String clocks =
+        CLOCK_GROUP.formatted("skew_early", jitterUs)
+            + CLOCK_GROUP.formatted("skew_late", jitterUs);
+    return ScenarioSimulation.runScenario(
+        ScenarioParser.parseScenario(SCENARIO + clocks + events, "test.toml"));
+  }
+}
