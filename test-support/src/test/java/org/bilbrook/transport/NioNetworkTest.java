@@ -278,7 +278,7 @@ class NioNetworkTest {
     network.wakeup();
     assertEquals(0, network.awaitAndPoll(TimeUnit.HOURS.toNanos(1)));
 
-    var unused = CompletableFuture.runAsync(network::wakeup);
+    var _ = CompletableFuture.runAsync(network::wakeup);
     assertEquals(0, network.awaitAndPoll(TimeUnit.HOURS.toNanos(1)));
   }
 
