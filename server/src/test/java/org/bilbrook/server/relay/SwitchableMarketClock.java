@@ -40,6 +40,16 @@ final class SwitchableMarketClock implements MarketClock {
   }
 
   @Override
+  public boolean isDoubtful() {
+    return !isSynchronized;
+  }
+
+  @Override
+  public long getUtcOffsetNs() {
+    return 0;
+  }
+
+  @Override
   public long toMarketTimeNs(long monotonicNs) {
     return exactClock.toMarketTimeNs(monotonicNs) + errorNs;
   }

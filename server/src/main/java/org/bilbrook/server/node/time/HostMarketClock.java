@@ -30,6 +30,16 @@ public final class HostMarketClock implements MarketClock {
   }
 
   @Override
+  public boolean isDoubtful() {
+    return false;
+  }
+
+  @Override
+  public long getUtcOffsetNs() {
+    return 0;
+  }
+
+  @Override
   public long toMarketTimeNs(long monotonicNs) {
     return monotonicNs + offsetNs.get();
   }

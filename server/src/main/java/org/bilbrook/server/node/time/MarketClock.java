@@ -11,6 +11,20 @@ public interface MarketClock {
   /** Returns whether this node follows the common market time. Until then it must not use it. */
   boolean isSynchronized();
 
+  /**
+   * Returns whether this node's market time may be wrong by enough to be unfair, which includes not
+   * being synchronized. Such a node errs toward late, is left out of the fits of gateways' clocks
+   * and hands its clients over.
+   */
+  boolean isDoubtful();
+
+  /**
+   * Returns UTC minus market time, where UTC is the median of the replica hosts' real-time clocks.
+   * It follows a step of a majority of those clocks at once, and keeps its value while no majority
+   * contradicts it.
+   */
+  long getUtcOffsetNs();
+
   /** Converts a recent reading of this node's monotonic clock, such as a receive time. */
   long toMarketTimeNs(long monotonicNs);
 

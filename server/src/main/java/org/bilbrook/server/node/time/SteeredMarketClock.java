@@ -22,6 +22,7 @@ final class SteeredMarketClock implements MarketClock {
   private boolean isInitialized;
   private volatile boolean isSynchronized;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
+  private volatile long utcOffsetNs;
 
   SteeredMarketClock(NanoClock monotonicClock, long hostOffsetNs) {
     this.monotonicClock = monotonicClock;
@@ -52,6 +53,16 @@ final class SteeredMarketClock implements MarketClock {
   @Override
   public boolean isSynchronized() {
     return isSynchronized;
+  }
+
+  @Override
+  public boolean isDoubtful() {
+    return !isSynchronized;
+  }
+
+  @Override
+  public long getUtcOffsetNs() {
+    return utcOffsetNs;
   }
 
   @Override
@@ -97,6 +108,10 @@ final class SteeredMarketClock implements MarketClock {
   void setQuality(boolean newIsSynchronized, long newBoundNs) {
     boundNs = newBoundNs;
     isSynchronized = newIsSynchronized;
+  }
+
+  void setUtcOffsetNs(long newUtcOffsetNs) {
+    utcOffsetNs = newUtcOffsetNs;
   }
 
   private long readTimeNs() {

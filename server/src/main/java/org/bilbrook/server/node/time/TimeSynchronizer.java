@@ -199,6 +199,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
               .count();
       followReference(reference, agreeingCount > replicaCount / 2, nowNs);
     }
+    long timeNs = clock.toMarketTimeNs(nowNs);
+    clock.setUtcOffsetNs(clampToHostMedianNs(replicas, timeNs + clock.getUtcOffsetNs()) - timeNs);
   }
 
   /** Returns the replicas in view, including this one, by index. */

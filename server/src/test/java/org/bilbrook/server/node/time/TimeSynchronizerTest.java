@@ -115,6 +115,20 @@ class TimeSynchronizerTest {
   }
 
   @Test
+  void utcOffsetFollowsOnlyMajorityOfReplicaHosts() {
+    startNodes();
+    nodes.get(0).hostErrorNs = -5 * SECOND_NS;
+    runSmoothly(100 * MILLISECOND_NS);
+    nodes.forEach(node -> assertEquals(0, (double) node.clock.getUtcOffsetNs(), MILLISECOND_NS));
+
+    nodes.get(1).hostErrorNs = -5 * SECOND_NS;
+    runSmoothly(100 * MILLISECOND_NS);
+    for (Node node : nodes) {
+      assertEquals(-5.0 * SECOND_NS, (double) node.clock.getUtcOffsetNs(), MILLISECOND_NS);
+    }
+  }
+
+  @Test
   void slewsAtBoundedRateWhenMostHostsStepBack() {
     nodes.forEach(node -> node.rateError = 0);
     startNodes();
