@@ -9,6 +9,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>checker</module>
     <module>transport</module>
     <module>test-support</module>
     <module>core</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
       <artifactId>bilbrook-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

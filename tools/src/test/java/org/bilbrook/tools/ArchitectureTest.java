@@ -22,6 +22,7 @@ class ArchitectureTest {
               "client",
               "core",
               "transport",
+              "checker",
               "protocol")
           .map(module -> "org.bilbrook." + module + "..")
           .toArray(String[]::new);
@@ -98,17 +99,6 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.bilbrook.log.consensus..")
-        .check(CLASSES);
-  }
-
-  @Test
-  void checkerSharesNoOrderingCodeWithTheService() {
-    noClasses()
-        .that()
-        .resideInAPackage("org.bilbrook.tools.check..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage("org.bilbrook.core..", "org.bilbrook.server..")
         .check(CLASSES);
   }
 }

@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import org.bilbrook.tools.report.HtmlReport;
+import org.bilbrook.checker.report.HtmlReport;
 import org.bilbrook.tools.run.InterruptOnShutdown;
 import org.bilbrook.tools.run.RunResult;
 import org.jspecify.annotations.Nullable;

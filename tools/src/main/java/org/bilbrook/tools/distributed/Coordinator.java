@@ -13,6 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.bilbrook.checker.PromiseChecker;
+import org.bilbrook.checker.RunDescription;
+import org.bilbrook.checker.recording.RecordingSet;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.FirmManager;
@@ -20,13 +23,11 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.tools.check.PromiseChecker;
-import org.bilbrook.tools.check.RunFacts;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinatorServer.Upload;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.load.TrueClock;
-import org.bilbrook.tools.run.RunFactsBuilder;
+import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.tools.run.RunResult;
 import org.bilbrook.tools.run.ScenarioFirms;
@@ -168,8 +169,8 @@ public final class Coordinator {
     long secondNs = uncertaintiesNs.size() > 1 ? uncertaintiesNs.get(1) : 0;
     long uncertaintyNs = uncertaintiesNs.getFirst() + Math.max(secondNs, marketUncertaintyNs);
     long spreadTargetNs = cluster.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-    RunFacts facts =
-        new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, uncertaintyNs);
+    RunDescription facts =
+        new RunDescriptionBuilder(workload, plan).describeRun(spreadTargetNs, 0, uncertaintyNs);
     try (var checker = new PromiseChecker(facts, sampleFile)) {
       RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.bilbrook.checker.recording.RecordingSet;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.local.LocalCluster;

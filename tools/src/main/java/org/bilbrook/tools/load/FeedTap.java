@@ -1,7 +1,7 @@
 package org.bilbrook.tools.load;
 
+import org.bilbrook.checker.FeedRecorder;
 import org.bilbrook.protocol.BatchView;
-import org.bilbrook.tools.check.FeedRecorder;
 
 /** Passes each batch to the feed recorder once, from the participant that receives it first. */
 final class FeedTap {

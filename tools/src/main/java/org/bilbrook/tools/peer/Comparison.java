@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.math3.stat.descriptive.rank.Median;
-import org.bilbrook.tools.report.Report;
+import org.bilbrook.checker.report.Report;
 import org.bilbrook.tools.run.LocalRun;
 import org.bilbrook.tools.run.RunOptions;
 import org.bilbrook.tools.run.RunResult;

@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.checker.FaultTimeline;
+import org.bilbrook.checker.PromiseChecker;
+import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.tools.check.FaultTimeline;
-import org.bilbrook.tools.check.PromiseChecker;
-import org.bilbrook.tools.check.RunFacts;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
 import org.bilbrook.tools.load.ClientStatus;
@@ -142,7 +142,8 @@ public final class LocalRun {
               status.participants().stream().map(ClientStatus::nodeName).toList());
       long spreadTargetNs =
           cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-      RunFacts facts = new RunFactsBuilder(workload, plan).buildFacts(spreadTargetNs, 0, 0);
+      RunDescription facts =
+          new RunDescriptionBuilder(workload, plan).describeRun(spreadTargetNs, 0, 0);
       var faults = new FaultTimeline(facts.faults());
       try (var checker = new PromiseChecker(facts.withFaults(faults), options.sampleFile())) {
         try (load) {

@@ -1,7 +1,7 @@
 package org.bilbrook.tools.run;
 
 import java.util.List;
-import org.bilbrook.tools.report.Report;
+import org.bilbrook.checker.report.Report;
 import org.bilbrook.tools.scenario.Scenario;
 
 /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.OrderPayloads;
 import org.junit.jupiter.api.Test;
 
 class WorkloadTest {

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.bilbrook</groupId>
+    <artifactId>bilbrook</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>bilbrook-checker</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,77 @@
+package org.bilbrook.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The intervals in which the service flagged one gateway, compared with its clock events. */
+final class FlagHistory {
+  /** {@code endNs} is {@link RunDescription#NEVER} while the flag is set. */
+  record Interval(long startNs, long endNs) {}
+
+  private final RunDescription.Gateway gateway;
+  private final long firstExemptTimeNs;
+  private final List<Interval> intervals = new ArrayList<>();
+
+  FlagHistory(RunDescription.Gateway gateway) {
+    this.gateway = gateway;
+    this.firstExemptTimeNs =
+        Math.min(gateway.undeclaredEventStartNs(), gateway.backdatingStartNs());
+  }
+
+  void setFlagged(boolean isFlagged, long nowNs) {
+    boolean wasFlagged =
+        !intervals.isEmpty() && intervals.getLast().endNs() == RunDescription.NEVER;
+    if (isFlagged && !wasFlagged) {
+      intervals.add(new Interval(nowNs, RunDescription.NEVER));
+    } else if (!isFlagged && wasFlagged) {
+      intervals.add(new Interval(intervals.removeLast().startNs(), nowNs));
+    }
+  }
+
+  boolean isFlaggedAt(long timeNs) {
+    for (int i = intervals.size() - 1; i >= 0; i--) {
+      if (intervals.get(i).startNs() <= timeNs) {
+        return timeNs < intervals.get(i).endNs();
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether an order is backdated, or comes from an undeclared event before its gateway was
+   * flagged. After a recovery the exemption applies again only if the clock is bad again.
+   */
+  boolean isExemptFromTrueTime(long trueTimeNs, boolean isWithinReportedBound) {
+    if (trueTimeNs < firstExemptTimeNs) {
+      return false;
+    } else if (trueTimeNs >= gateway.backdatingStartNs()) {
+      return true;
+    } else if (isFlaggedAt(trueTimeNs)) {
+      return false;
+    }
+    if (!isWithinReportedBound || getFirstFlagTimeNs(firstExemptTimeNs) > trueTimeNs) {
+      return true;
+    }
+    for (RunDescription.Degradation degradation : gateway.degradations()) {
+      if (!degradation.declared() && degradation.endNs() > trueTimeNs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the first time from {@code fromNs} on at which the flag is set, or NEVER. */
+  long getFirstFlagTimeNs(long fromNs) {
+    for (int i = 0; i < intervals.size(); i++) {
+      if (intervals.get(i).endNs() > fromNs) {
+        return Math.max(fromNs, intervals.get(i).startNs());
+      }
+    }
+    return RunDescription.NEVER;
+  }
+
+  /** Returns the number of flags that are set at some time in {@code [fromNs, toNs)}. */
+  long countFlags(long fromNs, long toNs) {
+    return intervals.stream().filter(each -> each.endNs > fromNs && each.startNs < toNs).count();
+  }
+}

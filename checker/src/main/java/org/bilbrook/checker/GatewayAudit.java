@@ -1,0 +1,322 @@
+package org.bilbrook.checker;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.MutableLong;
+import org.bilbrook.checker.report.Report;
+import org.jspecify.annotations.Nullable;
+
+/** Consumes the events of gateways: outcomes, refusal shares, flags and outages. */
+final class GatewayAudit implements GatewayRecorder {
+  private static final class Counts {
+    long submitted;
+    long acknowledged;
+    long refused;
+    long fenced;
+    long unresolved;
+    final Map<String, MutableLong> refusedByReason = new TreeMap<>();
+
+    void addCounts(Counts other) {
+      submitted += other.submitted;
+      acknowledged += other.acknowledged;
+      refused += other.refused;
+      fenced += other.fenced;
+      unresolved += other.unresolved;
+      other.refusedByReason.forEach((reason, count) -> addRefusals(reason, count.get()));
+    }
+
+    void addRefusals(String reason, long count) {
+      refusedByReason.computeIfAbsent(reason, _ -> new MutableLong()).addAndGet(count);
+    }
+  }
+
+  private final class Gateway {
+    final boolean isHealthy;
+    final OrderLedger ledger;
+    final FlagHistory flags;
+
+    // Measured outcomes outside fault windows; for a gateway with a clock event, while flagged.
+    long outcomeCount;
+    long refusalCount;
+
+    Gateway(int gatewayId) {
+      RunDescription.Gateway description = run.gateways().get(gatewayId);
+      isHealthy = description.healthy();
+      ledger = new OrderLedger(gatewayId, violations, recordPool);
+      flags = new FlagHistory(description);
+    }
+  }
+
+  private final RunDescription run;
+  private final RunPeriods periods;
+  private final ViolationLog violations;
+  private final DurationSeries latency;
+  private final DurationSeries acknowledgementLatency;
+  private final OutageTracker outages;
+  private final RecordPool recordPool = new RecordPool();
+  private final Gateway[] gateways;
+  private final Counts measured = new Counts();
+  private final Counts warmUp = new Counts();
+  private final long[] acknowledgedBySecond;
+  private final long[] refusedBySecond;
+  private final long[] refusedByFault;
+  private long notSubmittedCount;
+  private long lastEventTimeNs;
+
+  /** Healthy gateways' refused and unresolved orders enter {@code latency} as infinite. */
+  GatewayAudit(RunDescription run, ViolationLog violations, DurationSeries latency) {
+    this.run = run;
+    this.periods = new RunPeriods(run);
+    this.violations = violations;
+    this.latency = latency;
+    acknowledgementLatency = new DurationSeries(periods);
+    outages = new OutageTracker(run);
+    acknowledgedBySecond = new long[periods.getSecondCount()];
+    refusedBySecond = new long[periods.getSecondCount()];
+    refusedByFault = new long[run.faults().size()];
+    gateways = new Gateway[run.gateways().size()];
+    for (int i = 0; i < gateways.length; i++) {
+      gateways[i] = new Gateway(i);
+    }
+  }
+
+  @Override
+  public void onSubmitted(
+      int gatewayId,
+      long gatewaySequence,
+      long orderIndex,
+      int payloadLength,
+      long trueTimeNs,
+      long stampNs,
+      long meanErrorNs,
+      long reportedBoundNs,
+      int raceId) {
+    Gateway gateway = gateways[gatewayId];
+    if (!gateway.ledger.hasOutstandingOrders()) {
+      outages.startWait(gatewayId, trueTimeNs);
+    }
+    boolean isWithinBound = Math.abs(stampNs - trueTimeNs) <= reportedBoundNs;
+    gateway.ledger.addSubmission(
+        gatewaySequence,
+        orderIndex,
+        payloadLength,
+        trueTimeNs,
+        stampNs,
+        meanErrorNs,
+        reportedBoundNs,
+        raceId,
+        !gateway.isHealthy && gateway.flags.isExemptFromTrueTime(trueTimeNs, isWithinBound));
+    getCounts(trueTimeNs).submitted++;
+    lastEventTimeNs = Math.max(lastEventTimeNs, trueTimeNs);
+  }
+
+  @Override
+  public void onNotSubmitted(int gatewayId, long trueTimeNs) {
+    if (periods.isMeasured(trueTimeNs)) {
+      notSubmittedCount++;
+    }
+  }
+
+  @Override
+  public void onAcknowledged(
+      int gatewayId, long gatewaySequence, long sequence, long declaredBoundNs, long nowNs) {
+    Gateway gateway = gateways[gatewayId];
+    if (gateway.ledger.addAcknowledgement(
+        gatewaySequence, sequence, (int) declaredBoundNs, nowNs)) {
+      long trueTimeNs = gateway.ledger.getTrueTimeNs(gatewaySequence);
+      getCounts(trueTimeNs).acknowledged++;
+      recordOutcome(gatewayId, trueTimeNs, nowNs, acknowledgedBySecond);
+      if (gateway.isHealthy) {
+        acknowledgementLatency.recordDuration(trueTimeNs, nowNs);
+      }
+    }
+  }
+
+  @Override
+  public void onRefused(int gatewayId, long gatewaySequence, String reason, long nowNs) {
+    Gateway gateway = gateways[gatewayId];
+    if (gateway.ledger.addRefusal(gatewaySequence)) {
+      long trueTimeNs = gateway.ledger.getTrueTimeNs(gatewaySequence);
+      Counts counts = getCounts(trueTimeNs);
+      counts.refused++;
+      counts.addRefusals(reason, 1);
+      for (int i = 0; i < refusedByFault.length; i++) {
+        refusedByFault[i] += run.faults().get(i).overlapsWindow(trueTimeNs, nowNs) ? 1 : 0;
+      }
+      if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
+        gateway.refusalCount++;
+      }
+      if (gateway.isHealthy) {
+        latency.recordInfinite(trueTimeNs, nowNs);
+      }
+    }
+  }
+
+  @Override
+  public void onFlagChanged(int gatewayId, boolean flagged, long nowNs) {
+    gateways[gatewayId].flags.setFlagged(flagged, nowNs);
+  }
+
+  @Override
+  public void onAvailabilityChanged(int gatewayId, boolean available, long nowNs) {
+    outages.setAvailable(gatewayId, available, nowNs);
+  }
+
+  @Override
+  public void onRestarted(int gatewayId, long nextGatewaySequence, long nowNs) {
+    OrderLedger ledger = gateways[gatewayId].ledger;
+    for (long i = Math.max(nextGatewaySequence, ledger.getStart()); i < ledger.getEnd(); i++) {
+      getCounts(ledger.getTrueTimeNs(i)).fenced++;
+    }
+    ledger.fenceOrders(nextGatewaySequence);
+    outages.recordOutcome(gatewayId, nowNs, ledger.hasOutstandingOrders());
+  }
+
+  @Override
+  public void flush() {}
+
+  /** Takes over {@code gatewayIds}, whose events only {@code other} has consumed. */
+  void mergeAudit(GatewayAudit other, int[] gatewayIds) {
+    for (int gatewayId : gatewayIds) {
+      gateways[gatewayId] = other.gateways[gatewayId];
+    }
+    acknowledgementLatency.addSeries(other.acknowledgementLatency);
+    outages.mergeTracker(other.outages, gatewayIds);
+    measured.addCounts(other.measured);
+    warmUp.addCounts(other.warmUp);
+    for (int i = 0; i < acknowledgedBySecond.length; i++) {
+      acknowledgedBySecond[i] += other.acknowledgedBySecond[i];
+      refusedBySecond[i] += other.refusedBySecond[i];
+    }
+    Arrays.setAll(refusedByFault, i -> refusedByFault[i] + other.refusedByFault[i]);
+    notSubmittedCount += other.notSubmittedCount;
+    lastEventTimeNs = Math.max(lastEventTimeNs, other.lastEventTimeNs);
+  }
+
+  /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
+  void finishAudit() {
+    for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
+      Gateway gateway = gateways[gatewayId];
+      OrderLedger ledger = gateway.ledger;
+      ledger.checkRemainingOrders();
+      outages.recordFinalWait(gatewayId, lastEventTimeNs);
+      for (long i = ledger.getStart(); i < ledger.getEnd(); i++) {
+        long trueTimeNs = ledger.getTrueTimeNs(i);
+        if (!ledger.isResolved(i)) {
+          getCounts(trueTimeNs).unresolved++;
+          if (gateway.isHealthy && !ledger.isSequenced(i)) {
+            latency.recordInfinite(trueTimeNs, trueTimeNs);
+          }
+        }
+      }
+    }
+  }
+
+  OrderLedger getLedger(int gatewayId) {
+    return gateways[gatewayId].ledger;
+  }
+
+  FlagHistory getFlags(int gatewayId) {
+    return gateways[gatewayId].flags;
+  }
+
+  OutageTracker getOutages() {
+    return outages;
+  }
+
+  DurationSeries getAcknowledgementLatency() {
+    return acknowledgementLatency;
+  }
+
+  long getAcknowledgedCount(int secondIndex) {
+    return acknowledgedBySecond[secondIndex];
+  }
+
+  long getRefusedCount(int secondIndex) {
+    return refusedBySecond[secondIndex];
+  }
+
+  long getRefusedCountInWindow(int faultIndex) {
+    return refusedByFault[faultIndex];
+  }
+
+  @Nullable Double getOfferedShare() {
+    return Ratios.divide(measured.submitted, measured.submitted + notSubmittedCount);
+  }
+
+  /** An order of the warm-up that never gets an outcome is unresolved in both results. */
+  Report.Orders summarizeMeasuredOrders() {
+    return summarizeCounts(measured, measured.unresolved + warmUp.unresolved);
+  }
+
+  Report.Orders summarizeWarmUpOrders() {
+    return summarizeCounts(warmUp, warmUp.unresolved);
+  }
+
+  @Nullable Double getHealthyRefusalShare() {
+    long refusalCount = 0;
+    long outcomeCount = 0;
+    for (Gateway gateway : gateways) {
+      refusalCount += gateway.isHealthy ? gateway.refusalCount : 0;
+      outcomeCount += gateway.isHealthy ? gateway.outcomeCount : 0;
+    }
+    return Ratios.divide(refusalCount, outcomeCount);
+  }
+
+  @Nullable Double getMaxHealthyRefusalShare() {
+    return getMaxRefusalShare(true);
+  }
+
+  /** Covers honest gateways with a clock event, while they are flagged. */
+  @Nullable Double getMaxFlaggedRefusalShare() {
+    return getMaxRefusalShare(false);
+  }
+
+  private @Nullable Double getMaxRefusalShare(boolean isHealthy) {
+    List<Double> shares = new ArrayList<>();
+    for (int i = 0; i < gateways.length; i++) {
+      Gateway gateway = gateways[i];
+      boolean isHonest = run.gateways().get(i).backdatingStartNs() == RunDescription.NEVER;
+      if (gateway.isHealthy == isHealthy && isHonest && gateway.outcomeCount > 0) {
+        shares.add((double) gateway.refusalCount / gateway.outcomeCount);
+      }
+    }
+    return Ratios.findMax(shares);
+  }
+
+  /** Returns whether the outcome counts towards the gateway's refusal share. */
+  private boolean recordOutcome(int gatewayId, long trueTimeNs, long nowNs, long[] countBySecond) {
+    Gateway gateway = gateways[gatewayId];
+    outages.recordOutcome(gatewayId, nowNs, gateway.ledger.hasOutstandingOrders());
+    lastEventTimeNs = Math.max(lastEventTimeNs, nowNs);
+    if (!periods.isMeasured(trueTimeNs)) {
+      return false;
+    }
+    countBySecond[periods.getSecondIndex(trueTimeNs)]++;
+    if (periods.overlapsFaultWindow(trueTimeNs, nowNs)
+        || !(gateway.isHealthy || gateway.flags.isFlaggedAt(trueTimeNs))) {
+      return false;
+    }
+    gateway.outcomeCount++;
+    return true;
+  }
+
+  private Counts getCounts(long trueTimeNs) {
+    return trueTimeNs < run.measurementStartNs() ? warmUp : measured;
+  }
+
+  private static Report.Orders summarizeCounts(Counts counts, long unresolvedCount) {
+    Map<String, Long> refusedByReason = new TreeMap<>();
+    counts.refusedByReason.forEach((reason, count) -> refusedByReason.put(reason, count.get()));
+    return new Report.Orders(
+        counts.submitted,
+        counts.acknowledged,
+        counts.refused,
+        unresolvedCount,
+        counts.fenced,
+        refusedByReason);
+  }
+}

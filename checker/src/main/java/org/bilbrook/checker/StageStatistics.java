@@ -1,0 +1,58 @@
+package org.bilbrook.checker;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.bilbrook.checker.report.Report;
+
+/** The stages of latency that clients can observe, per measured batch outside fault windows. */
+final class StageStatistics {
+  private final RunPeriods periods;
+  private final Histogram batchSpan = DurationSeries.createHistogram(3);
+  private final Histogram newestOrderToRelease = DurationSeries.createHistogram(3);
+  private final Histogram releaseToFirstDelivery = DurationSeries.createHistogram(3);
+  private final Histogram releaseToLastDelivery = DurationSeries.createHistogram(3);
+  private long batchCount;
+
+  StageStatistics(RunPeriods periods) {
+    this.periods = periods;
+  }
+
+  /** The last three times are {@link RunDescription#NEVER} if unknown. */
+  void recordBatch(
+      long oldestOrderNs,
+      long newestOrderNs,
+      long releaseTimeNs,
+      long firstDeliveryNs,
+      long lastDeliveryNs) {
+    if (!periods.isMeasured(oldestOrderNs)) {
+      return;
+    }
+    batchCount++;
+    if (releaseTimeNs == RunDescription.NEVER
+        || lastDeliveryNs == RunDescription.NEVER
+        || periods.overlapsFaultWindow(oldestOrderNs, lastDeliveryNs)) {
+      return;
+    }
+    batchSpan.recordValue(DurationSeries.clampDuration(newestOrderNs - oldestOrderNs));
+    newestOrderToRelease.recordValue(DurationSeries.clampDuration(releaseTimeNs - newestOrderNs));
+    releaseToFirstDelivery.recordValue(
+        DurationSeries.clampDuration(firstDeliveryNs - releaseTimeNs));
+    releaseToLastDelivery.recordValue(DurationSeries.clampDuration(lastDeliveryNs - releaseTimeNs));
+  }
+
+  long getBatchCount() {
+    return batchCount;
+  }
+
+  Map<String, Report.Percentiles> summarizeStages() {
+    Map<String, Report.Percentiles> stages = new LinkedHashMap<>();
+    stages.put("oldest_to_newest_order", DurationSeries.summarizeDurations(batchSpan));
+    stages.put("newest_order_to_release", DurationSeries.summarizeDurations(newestOrderToRelease));
+    stages.put(
+        "release_to_first_delivery", DurationSeries.summarizeDurations(releaseToFirstDelivery));
+    stages.put(
+        "release_to_last_delivery", DurationSeries.summarizeDurations(releaseToLastDelivery));
+    return stages;
+  }
+}

@@ -1,0 +1,45 @@
+package org.bilbrook.checker;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Counts violations and keeps the first descriptions of each kind. Thread-safe. */
+final class ViolationLog {
+  private static final int MAX_EXAMPLES_PER_KIND = 5;
+
+  private final Map<Violation, Long> counts = new EnumMap<>(Violation.class);
+  private final Map<String, List<String>> examples = new LinkedHashMap<>();
+
+  void addViolation(Violation violation, String format, Object... arguments) {
+    addAll(violation, 1, format, arguments);
+  }
+
+  synchronized void addAll(Violation violation, long count, String format, Object... arguments) {
+    counts.merge(violation, count, Long::sum);
+    List<String> descriptions =
+        examples.computeIfAbsent(violation.getKey(), _ -> new ArrayList<>());
+    if (descriptions.size() < MAX_EXAMPLES_PER_KIND) {
+      descriptions.add(formatDescription(format, arguments));
+    }
+  }
+
+  synchronized Map<String, Long> getCounts() {
+    Map<String, Long> countByKey = new LinkedHashMap<>();
+    for (Violation violation : Violation.values()) {
+      countByKey.put(violation.getKey(), counts.getOrDefault(violation, 0L));
+    }
+    return countByKey;
+  }
+
+  synchronized Map<String, List<String>> getExamples() {
+    return examples;
+  }
+
+  private static String formatDescription(String format, Object[] arguments) {
+    return String.format(Locale.ROOT, format, arguments);
+  }
+}

@@ -1,0 +1,166 @@
+package org.bilbrook.checker.recording;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.DeliveryRecorder;
+import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.RunRecorder;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the file of one {@link RecordingWriter} into a recorder, a time mark at a time. */
+final class RecordingReader implements AutoCloseable {
+  private static final int MAX_EVENT_LENGTH = 128;
+
+  private final Path file;
+  private final FileChannel channel;
+  private final RunRecorder recorder;
+  private final ByteBuffer input = ByteBuffer.allocate(2 * Limits.MAX_BATCH_LENGTH).flip();
+  private final UnsafeBuffer inputView = new UnsafeBuffer(input.array());
+  private final FieldHistory history = new FieldHistory();
+  private final long[] fields = new long[EventType.MAX_FIELD_COUNT];
+  private final @Nullable GatewayRecorder gateways;
+  private final @Nullable DeliveryRecorder deliveries;
+  private long timeMarkNs;
+
+  RecordingReader(Path file, RunRecorder recorder) throws IOException {
+    this.file = file;
+    this.recorder = recorder;
+    String name = file.getFileName().toString();
+    gateways = name.endsWith(RecordingSet.GATEWAY_SUFFIX) ? recorder.createGatewayRecorder() : null;
+    deliveries =
+        name.endsWith(RecordingSet.DELIVERY_SUFFIX) ? recorder.createDeliveryRecorder() : null;
+    channel = FileChannel.open(file);
+    long version = fillInput(1) ? readVarLong() : 0;
+    if (version != FieldHistory.FORMAT_VERSION) {
+      channel.close();
+      throw new IOException(
+          "%s has format version %d, but this release reads version %d"
+              .formatted(file, version, FieldHistory.FORMAT_VERSION));
+    }
+  }
+
+  /** Returns the last time mark that was read. */
+  long getTimeMarkNs() {
+    return timeMarkNs;
+  }
+
+  /** Replays the events up to the next time mark; returns false at the end of the file. */
+  boolean replayUntilTimeMark() throws IOException {
+    boolean hasMark = false;
+    while (!hasMark && (fillInput(MAX_EVENT_LENGTH) || input.hasRemaining())) {
+      EventType type = EventType.fromCode((int) readVarLong());
+      int clientIndex = (int) readVarLong();
+      readFields(type, clientIndex);
+      replayEvent(type, clientIndex);
+      hasMark = type == EventType.TIME_MARK;
+    }
+    if (gateways != null) {
+      gateways.flush();
+    }
+    if (deliveries != null) {
+      deliveries.flush();
+    }
+    return hasMark;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private void replayEvent(EventType type, int index) throws IOException {
+    switch (type) {
+      case TIME_MARK -> timeMarkNs = fields[0];
+      case SUBMITTED ->
+          getGateways()
+              .onSubmitted(
+                  index,
+                  fields[0],
+                  fields[1],
+                  (int) fields[2],
+                  fields[3],
+                  fields[3] + fields[4],
+                  fields[5],
+                  fields[6],
+                  (int) fields[7]);
+      case NOT_SUBMITTED -> getGateways().onNotSubmitted(index, fields[0]);
+      case ACKNOWLEDGED ->
+          getGateways().onAcknowledged(index, fields[0], fields[1], fields[2], fields[3]);
+      case REFUSED ->
+          getGateways()
+              .onRefused(
+                  index, fields[0], RefusalReason.fromCode((int) fields[1]).name(), fields[2]);
+      case FLAG_CHANGED -> getGateways().onFlagChanged(index, fields[0] != 0, fields[1]);
+      case AVAILABILITY_CHANGED ->
+          getGateways().onAvailabilityChanged(index, fields[0] != 0, fields[1]);
+      case RESTARTED -> getGateways().onRestarted(index, fields[0], fields[1]);
+      case DELIVERED ->
+          Objects.requireNonNull(deliveries)
+              .onDelivered(
+                  index,
+                  fields[0],
+                  fields[1],
+                  (int) fields[2],
+                  fields[3],
+                  fields[4] != 0,
+                  fields[5],
+                  fields[6],
+                  fields[7]);
+      case BATCH -> replayBatch(fields[0], (int) fields[1]);
+    }
+  }
+
+  private void replayBatch(long digest, int length) throws IOException {
+    if (!fillInput(length)) {
+      throw new EOFException(file + " ends inside a batch");
+    }
+    recorder.getFeedRecorder().onBatch(inputView, input.position(), length, digest);
+    input.position(input.position() + length);
+  }
+
+  private GatewayRecorder getGateways() {
+    return Objects.requireNonNull(gateways);
+  }
+
+  private void readFields(EventType type, int clientIndex) throws IOException {
+    long[] previousFields = history.getFields(clientIndex);
+    int firstIndex = FieldHistory.getFirstFieldIndex(type);
+    for (int index = 0; index < type.getFieldCount(); index++) {
+      long encoded = readVarLong();
+      previousFields[firstIndex + index] += (encoded >>> 1) ^ -(encoded & 1);
+      fields[index] = previousFields[firstIndex + index];
+    }
+  }
+
+  private long readVarLong() throws IOException {
+    long value = 0;
+    for (int shift = 0; input.hasRemaining(); shift += 7) {
+      byte next = input.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new EOFException(file + " ends inside an event");
+  }
+
+  /** Returns false if the file has fewer than {@code length} further bytes. */
+  private boolean fillInput(int length) throws IOException {
+    if (input.remaining() < length) {
+      input.compact();
+      int readLength = 1;
+      while (readLength > 0) {
+        readLength = channel.read(input);
+      }
+      input.flip();
+    }
+    return input.remaining() >= length;
+  }
+}

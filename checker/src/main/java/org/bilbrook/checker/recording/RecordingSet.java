@@ -1,0 +1,97 @@
+package org.bilbrook.checker.recording;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.checker.DeliveryRecorder;
+import org.bilbrook.checker.FeedRecorder;
+import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.RunRecorder;
+
+/** Records the threads of one load process in one file each, and replays such files. */
+public final class RecordingSet implements RunRecorder, AutoCloseable {
+  static final String GATEWAY_SUFFIX = ".gateways";
+  static final String DELIVERY_SUFFIX = ".deliveries";
+  private static final String FEED_SUFFIX = ".feed";
+
+  private final Path directory;
+  private final NanoClock clock;
+  private final ExecutorService fileExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("recording").daemon().factory());
+  private final List<RecordingWriter> writers = new ArrayList<>();
+  private final List<Path> files = new ArrayList<>();
+  private final FeedRecorder feedRecorder;
+
+  /** Exactly one process of a run sets {@code recordsFeed}; the others record only digests. */
+  public RecordingSet(Path directory, NanoClock clock, boolean recordsFeed) {
+    this.directory = directory;
+    this.clock = clock;
+    feedRecorder = recordsFeed ? createWriter(FEED_SUFFIX) : (_, _, _, _) -> {};
+  }
+
+  /** Replays {@code files} into {@code recorder} in the order in which the events occurred. */
+  public static void replayRecordings(List<Path> files, RunRecorder recorder)
+      throws IOException, InterruptedException {
+    List<RecordingReader> readers = new ArrayList<>();
+    try {
+      for (Path file : files) {
+        readers.add(new RecordingReader(file, recorder));
+      }
+      var pending = new PriorityQueue<>(Comparator.comparingLong(RecordingReader::getTimeMarkNs));
+      pending.addAll(readers);
+      while (!pending.isEmpty()) {
+        RecordingReader earliest = pending.remove();
+        if (earliest.replayUntilTimeMark()) {
+          pending.add(earliest);
+        }
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+      }
+    } finally {
+      CloseHelper.closeAll(readers);
+    }
+  }
+
+  @Override
+  public GatewayRecorder createGatewayRecorder() {
+    return createWriter(GATEWAY_SUFFIX);
+  }
+
+  @Override
+  public DeliveryRecorder createDeliveryRecorder() {
+    return createWriter(DELIVERY_SUFFIX);
+  }
+
+  @Override
+  public FeedRecorder getFeedRecorder() {
+    return feedRecorder;
+  }
+
+  /** Completes the files and returns them, after the load threads have stopped. */
+  public List<Path> finish() throws IOException, InterruptedException {
+    for (RecordingWriter writer : writers) {
+      writer.finishRecording();
+    }
+    return List.copyOf(files);
+  }
+
+  @Override
+  public void close() {
+    fileExecutor.shutdownNow();
+  }
+
+  private RecordingWriter createWriter(String suffix) {
+    Path file = directory.resolve(files.size() + suffix);
+    files.add(file);
+    writers.add(new RecordingWriter(file, fileExecutor, clock));
+    return writers.getLast();
+  }
+}

@@ -1,0 +1,192 @@
+package org.bilbrook.checker.report;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one run. Components are the keys of report.json in snake case, and null means that
+ * a figure has no data. Violations cover the whole run, and figures the measurement period.
+ *
+ * @param ordersPerSecond acknowledged orders a second
+ * @param exemptTrueTimeInversions pairs against true time with a backdated order, or with an order
+ *     from an undeclared clock event before its gateway was flagged
+ * @param maxFlaggedRefusalShare the highest refusal share of an honest gateway while it is flagged
+ * @param timeUncertaintyUs the amount by which time comparisons across machines were widened
+ */
+public record Report(
+    String scenario,
+    @Nullable Double offeredShare,
+    long ordersPerSecond,
+    Orders orders,
+    Map<String, Long> violations,
+    long reportedBoundInversions,
+    @Nullable Double healthyRefusalShare,
+    @Nullable Double maxGatewayRefusalShare,
+    Latency latencyUs,
+    Percentiles ackLatencyUs,
+    Percentiles spreadUs,
+    @Nullable Double maxLeadUs,
+    @Nullable Double healthyLateShare,
+    Fairness fairness,
+    @Nullable Double maxDetectionMs,
+    long falseFlagCount,
+    @Nullable Double maxOutageMs,
+    @Nullable Double fullRestartMs,
+    @Nullable Double maxCatchUpMs,
+    long exemptTrueTimeInversions,
+    @Nullable Double maxFlaggedRefusalShare,
+    double timeUncertaintyUs,
+    Details details) {
+
+  /** Stands for the latency of an order that was refused or never delivered. */
+  public static final double INFINITE_US = 1e12;
+
+  private static final double MIN_OFFERED_SHARE = 0.99;
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** {@code fenced} orders were outstanding when their gateway restarted without memory. */
+  public record Orders(
+      long submitted,
+      long acknowledged,
+      long refused,
+      long unresolved,
+      long fenced,
+      Map<String, Long> refusedByReason) {}
+
+  /** A distribution in microseconds. */
+  public record Percentiles(
+      @Nullable Double p50, @Nullable Double p99, @Nullable Double p999, @Nullable Double max) {}
+
+  /** {@link Percentiles} with the highest p99 of any one second. */
+  public record Latency(
+      @Nullable Double p50,
+      @Nullable Double p99,
+      @Nullable Double p999,
+      @Nullable Double max,
+      @Nullable Double worstSecondP99) {
+    public Latency(Percentiles all, @Nullable Double worstSecondP99) {
+      this(all.p50, all.p99, all.p999, all.max, worstSecondP99);
+    }
+  }
+
+  /** {@code minWinRatio} and {@code maxWinRatio} cover healthy gateways. */
+  public record Fairness(
+      @Nullable Double accuracy,
+      @Nullable Double rawAccuracy,
+      @Nullable Double referenceAccuracy,
+      @Nullable Double gain,
+      @Nullable Double minWinRatio,
+      @Nullable Double maxWinRatio,
+      @Nullable Double minDegradedWinRatio,
+      @Nullable Double maxDegradedWinRatio,
+      @Nullable Double calibrationError,
+      @Nullable Double maxThreshold,
+      @Nullable Double boundRatioP50,
+      @Nullable Double boundRatioP99,
+      long racePairCount) {}
+
+  /**
+   * Data for diagnosis and plots. Times in seconds count from the end of warm-up.
+   *
+   * @param ordersWithoutModel orders whose model was published before the recording began, so that
+   *     their probabilities were not checked
+   * @param participantsBehind participants that had not reached the end of the feed
+   * @param leadsUs the median lead of each healthy participant
+   */
+  public record Details(
+      double durationSeconds,
+      int gatewayCount,
+      int participantCount,
+      long batchCount,
+      long modelCount,
+      long ordersWithoutModel,
+      long participantsBehind,
+      Orders warmupOrders,
+      long warmupFalseFlagCount,
+      Map<String, List<String>> violationExamples,
+      Map<String, Percentiles> stagesUs,
+      List<Fault> faults,
+      List<Detection> detections,
+      List<Second> seconds,
+      List<WinRatio> winRatios,
+      List<CalibrationBin> calibration,
+      List<Double> leadsUs,
+      List<ClockError> clockErrors,
+      List<ClockTrace> clockTraces) {}
+
+  /**
+   * One injected fault, with the longest outage that overlaps it and the orders refused in its
+   * window.
+   */
+  public record Fault(
+      String description,
+      double startSeconds,
+      double endSeconds,
+      @Nullable Double outageMs,
+      long refused) {}
+
+  /** One undeclared clock error above 150 microseconds. */
+  public record Detection(
+      int gatewayId, double startSeconds, double detectionMs, boolean flagged) {}
+
+  /** One second of the measurement period, fault windows included. */
+  public record Second(
+      int second,
+      long acknowledged,
+      long refused,
+      long healthyLateDeliveries,
+      Percentiles latencyUs,
+      Percentiles spreadUs) {}
+
+  /** {@code rawRatio} is the ratio that sorting by stamp would give. */
+  public record WinRatio(
+      int gatewayId, boolean degraded, double expectedWins, double ratio, double rawRatio) {}
+
+  /** The mean published probability of a tenth of the range, and the observed frequency. */
+  public record CalibrationBin(double published, double observed, long pairCount) {}
+
+  /** A gateway's mean stamp error, and the mean correction that the service applied. */
+  public record ClockError(int gatewayId, double trueUs, double learnedUs) {}
+
+  /** One gateway's clock over time. */
+  public record ClockTrace(int gatewayId, List<ClockPoint> points) {}
+
+  /** The means over a short interval of one gateway's orders. */
+  public record ClockPoint(
+      double seconds, double trueUs, double learnedUs, double declaredBoundUs, boolean flagged) {}
+
+  public boolean hasViolation() {
+    return violations.values().stream().anyMatch(count -> count > 0);
+  }
+
+  /** Returns whether too few of the scheduled orders were submitted for the run to count. */
+  @JsonIgnore
+  public boolean isVoid() {
+    return offeredShare == null || offeredShare < MIN_OFFERED_SHARE;
+  }
+
+  public String formatSummary() {
+    return SummaryFormatter.formatSummary(this);
+  }
+
+  public void writeJson(Path file) throws IOException {
+    writeJson(file, Map.of());
+  }
+
+  /** Also writes each entry of {@code extraValues} as a top-level key. */
+  public void writeJson(Path file, Map<String, ?> extraValues) throws IOException {
+    ObjectNode root = MAPPER.valueToTree(this);
+    extraValues.forEach((key, value) -> root.set(key, MAPPER.valueToTree(value)));
+    Files.writeString(
+        file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
+  }
+}

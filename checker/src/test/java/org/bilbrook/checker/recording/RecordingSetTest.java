@@ -1,0 +1,114 @@
+package org.bilbrook.checker.recording;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.DeliveryRecorder;
+import org.bilbrook.checker.FeedRecorder;
+import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.RunRecorder;
+import org.bilbrook.protocol.RefusalReason;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecordingSetTest {
+  @TempDir private Path directory;
+  private long nowNs;
+
+  @Test
+  void replaysEveryEventInTimeOrder() throws Exception {
+    var expected = new CallLog();
+    recordEvents(expected);
+    var actual = new CallLog();
+
+    RecordingSet.replayRecordings(recordFiles(), actual);
+
+    assertEquals(expected.calls, actual.calls);
+  }
+
+  @Test
+  void rejectsATruncatedRecording() throws Exception {
+    Path feedFile = recordFiles().getFirst();
+    Files.write(feedFile, Arrays.copyOf(Files.readAllBytes(feedFile), 1_000));
+
+    assertThrows(
+        EOFException.class, () -> RecordingSet.replayRecordings(List.of(feedFile), new CallLog()));
+  }
+
+  private List<Path> recordFiles() throws IOException, InterruptedException {
+    try (var recordings = new RecordingSet(directory, () -> nowNs += 1_000_000, true)) {
+      recordEvents(recordings);
+      return recordings.finish();
+    }
+  }
+
+  /** The batches add up to several blocks. Each flush marks the time of the events after it. */
+  private static void recordEvents(RunRecorder recorder) {
+    var random = new SplittableRandom(1);
+    GatewayRecorder gateways = recorder.createGatewayRecorder();
+    DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
+    for (int count = 0; count < 100; count++) {
+      int id = random.nextInt(600);
+      long time = random.nextLong();
+      gateways.flush();
+      gateways.onSubmitted(id, count, count + 1, 24, time, time - 7, -5, Long.MAX_VALUE, -1);
+      gateways.onNotSubmitted(id, time);
+      gateways.onAcknowledged(id, count, random.nextLong(), 9, time);
+      gateways.onRefused(id, count, RefusalReason.WINDOW_CLOSED.name(), time);
+      gateways.onFlagChanged(id, count % 2 == 0, time);
+      gateways.onAvailabilityChanged(id, count % 3 == 0, time);
+      gateways.onRestarted(id, count, time);
+      byte[] batch = new byte[random.nextInt(10_000, 300_000)];
+      random.nextBytes(batch);
+      recorder.getFeedRecorder().onBatch(new UnsafeBuffer(batch), 3, batch.length - 3, time);
+      deliveries.flush();
+      deliveries.onDelivered(id, count, 5, 6, random.nextLong(), count % 2 == 0, time, 8, time + 1);
+    }
+  }
+
+  private static final class CallLog implements RunRecorder {
+    final List<String> calls = new ArrayList<>();
+
+    @Override
+    public GatewayRecorder createGatewayRecorder() {
+      return createProxy(GatewayRecorder.class);
+    }
+
+    @Override
+    public DeliveryRecorder createDeliveryRecorder() {
+      return createProxy(DeliveryRecorder.class);
+    }
+
+    @Override
+    public FeedRecorder getFeedRecorder() {
+      return (buffer, offset, length, digest) -> {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        calls.add("onBatch " + Arrays.hashCode(bytes) + " " + digest);
+      };
+    }
+
+    private <T> T createProxy(Class<T> type) {
+      return type.cast(
+          Proxy.newProxyInstance(
+              type.getClassLoader(),
+              new Class<?>[] {type},
+              (_, method, arguments) -> {
+                if (arguments != null) {
+                  calls.add(method.getName() + Arrays.toString(arguments));
+                }
+                return null;
+              }));
+    }
+  }
+}
