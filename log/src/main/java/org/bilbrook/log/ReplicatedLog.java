@@ -25,6 +25,14 @@ public interface ReplicatedLog {
   int poll(LogListener listener);
 
   /**
+   * Returns the identifier of the history that this replica holds. It is the same on all replicas,
+   * and not zero once an entry or a snapshot has been delivered or leadership has been gained. A
+   * restore or a forced recovery starts a new epoch; the first epoch is the log identifier. Compare
+   * epochs for equality only.
+   */
+  long getEpoch();
+
+  /**
    * Returns whether free disk space is below the reserve on so many replicas that no majority has
    * room, or on this one. The sequencer then logs a halt, for which the reserve leaves room.
    */

@@ -77,7 +77,7 @@ public final class LogReplica implements ReplicatedLog {
     int segmentLength = environment.segmentLength();
     maxEntryLength = Math.min(Limits.MAX_ENTRY_LENGTH, segmentLength / 4);
     Network network = environment.consensusNetwork();
-    tail = new LogTail(segmentLength, environment.random()::nextLong);
+    tail = new LogTail(segmentLength, () -> environment.random().nextLong(1, Long.MAX_VALUE));
     writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), network::wakeup);
     snapshotWriter = new SnapshotWriter(disk, tail);
     allocator = new SegmentAllocator(disk, tail, network.getClock());
@@ -140,6 +140,11 @@ public final class LogReplica implements ReplicatedLog {
   @Override
   public int poll(LogListener listener) {
     return delivery.poll(listener);
+  }
+
+  @Override
+  public long getEpoch() {
+    return tail.getLogId();
   }
 
   @Override

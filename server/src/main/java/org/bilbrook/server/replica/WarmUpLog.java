@@ -11,6 +11,7 @@ import org.bilbrook.log.ReplicatedLog;
 /** The log of a warm-up: leads one term, commits at the next poll and stores nothing. */
 public final class WarmUpLog implements ReplicatedLog {
   static final long TERM = 1;
+  static final long EPOCH = 1;
 
   private final ArrayDeque<byte[]> entries = new ArrayDeque<>();
   private long commitIndex;
@@ -35,6 +36,11 @@ public final class WarmUpLog implements ReplicatedLog {
     }
     listener.onCommit(++commitIndex, TERM, new UnsafeBuffer(entry), 0, entry.length);
     return 1;
+  }
+
+  @Override
+  public long getEpoch() {
+    return EPOCH;
   }
 
   @Override

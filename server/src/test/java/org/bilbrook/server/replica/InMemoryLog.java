@@ -17,6 +17,7 @@ final class InMemoryLog implements ReplicatedLog {
   final List<byte[]> uncommitted = new ArrayList<>();
   boolean isCommitting = true;
   boolean isSpaceExhausted;
+  long epoch = 1;
   int firstRetainedEntry;
   private int deliveredCount;
   private long term;
@@ -57,6 +58,11 @@ final class InMemoryLog implements ReplicatedLog {
       listener.onLeadershipGained(term);
     }
     return eventCount;
+  }
+
+  @Override
+  public long getEpoch() {
+    return epoch;
   }
 
   @Override

@@ -54,6 +54,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public long getEpoch() {
+    return log.getEpoch();
+  }
+
+  @Override
   public boolean isSpaceExhausted() {
     return log.isSpaceExhausted();
   }
