@@ -28,6 +28,8 @@ public enum Impairment {
       case SLOW_READ -> SLOW_READ;
       case PAUSE -> READ_PAUSED;
       case PARTITION -> PARTITIONED;
+      case SLOW_CPU, SLOW_DISK, THROTTLE, DELAY, PACKET_LOSS ->
+          throw new IllegalArgumentException("cannot inject " + kind);
       case DISCONNECT -> DISCONNECTED;
       case KILL, TERMINATE, WIPE_DISK, RESTORE_OLD_DISK -> NONE;
     };

@@ -2,6 +2,7 @@ package org.bilbrook.tools.scenario;
 
 import java.util.List;
 import org.bilbrook.protocol.BatchView;
+import org.jspecify.annotations.Nullable;
 
 /** A validated scenario file. All durations and times are in nanoseconds of scenario time. */
 public record Scenario(
@@ -12,11 +13,12 @@ public record Scenario(
     Load load,
     List<ClockGroup> clockGroups,
     List<ClockEvent> clockEvents,
+    Service service,
     Participants participants,
     List<Fault> faults,
     Misbehaviour misbehaviour) {
 
-  /** Creates a scenario in which no client misbehaves. */
+  /** Creates a scenario with the default service, in which no client misbehaves. */
   public Scenario(
       String name,
       long seed,
@@ -35,6 +37,7 @@ public record Scenario(
         load,
         clockGroups,
         clockEvents,
+        Service.DEFAULT,
         participants,
         faults,
         Misbehaviour.NONE);
@@ -50,19 +53,21 @@ public record Scenario(
         load,
         clockGroups,
         clockEvents,
+        service,
         participants,
         faults,
         misbehaviour);
   }
 
-  /** Returns whether a fault destroys a majority of the three disks, which halts the market. */
+  /** Returns whether a fault destroys a majority of the disks, which halts the market. */
   public boolean destroysMajority() {
     return faults.stream()
         .filter(f -> f.kind() == Fault.Kind.WIPE_DISK || f.kind() == Fault.Kind.RESTORE_OLD_DISK)
         .anyMatch(
             fault ->
                 fault.target() == Fault.Target.ALL_REPLICAS
-                    || (fault.target() == Fault.Target.FOLLOWER && fault.count() > 1));
+                    || (fault.target() == Fault.Target.FOLLOWER
+                        && fault.count() > service.replicaCount() / 2));
   }
 
   /** An interval from which a value is drawn uniformly, once per client. */
@@ -125,6 +130,7 @@ public record Scenario(
       Range uplinkDelayNs,
       Range downlinkDelayNs,
       Range delayJitterNs,
+      Range flowDelayNs,
       boolean slewsMonotonicClock) {}
 
   /**
@@ -150,11 +156,38 @@ public record Scenario(
     }
   }
 
+  /**
+   * The {@code [service]} table.
+   *
+   * @param linkDelayNs drawn for each direction of each pair of nodes
+   */
+  public record Service(int replicaCount, boolean hasSeparateClocks, Range linkDelayNs) {
+    public static final Service DEFAULT = new Service(3, false, new Range(0, 0));
+  }
+
   /** The {@code [participants]} table. */
   public record Participants(int count, boolean useClockGroups) {}
 
-  /** One {@code [[faults]]} table. */
-  public record Fault(Fault.Kind kind, Target target, long startNs, long durationNs, int count) {
+  /**
+   * One {@code [[faults]]} table.
+   *
+   * @param magnitude the share for {@code SLOW_CPU} and {@code PACKET_LOSS}, nanoseconds for {@code
+   *     SLOW_DISK} and {@code DELAY}, bytes per second for {@code THROTTLE}, and otherwise 0
+   * @param toward the peers to which a network fault is limited; null for all peers
+   */
+  public record Fault(
+      Fault.Kind kind,
+      Target target,
+      long startNs,
+      long durationNs,
+      int count,
+      double magnitude,
+      @Nullable Target toward) {
+    /** Creates a fault of a kind that has no magnitude, on all of the target's links. */
+    public Fault(Fault.Kind kind, Target target, long startNs, long durationNs, int count) {
+      this(kind, target, startNs, durationNs, count, 0, null);
+    }
+
     public long getEndNs() {
       return startNs + durationNs;
     }
@@ -168,7 +201,19 @@ public record Scenario(
       WIPE_DISK,
       RESTORE_OLD_DISK,
       SLOW_READ,
-      DISCONNECT;
+      DISCONNECT,
+      SLOW_CPU,
+      SLOW_DISK,
+      THROTTLE,
+      DELAY,
+      PACKET_LOSS;
+
+      public boolean isNetworkFault() {
+        return switch (this) {
+          case PARTITION, SLOW_READ, DISCONNECT, THROTTLE, DELAY, PACKET_LOSS -> true;
+          default -> false;
+        };
+      }
 
       public boolean killsProcess() {
         return this == KILL || this == TERMINATE || this == WIPE_DISK || this == RESTORE_OLD_DISK;

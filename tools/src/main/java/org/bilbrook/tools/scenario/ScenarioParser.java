@@ -16,6 +16,7 @@ import org.bilbrook.tools.scenario.Scenario.Load;
 import org.bilbrook.tools.scenario.Scenario.Participants;
 import org.bilbrook.tools.scenario.Scenario.Races;
 import org.bilbrook.tools.scenario.Scenario.Range;
+import org.bilbrook.tools.scenario.Scenario.Service;
 import org.bilbrook.tools.scenario.Scenario.Surge;
 
 /**
@@ -39,6 +40,7 @@ public final class ScenarioParser {
   private final double durationSeconds;
   private final int gatewayCount;
   private final int participantCount;
+  private final Service service;
 
   private ScenarioParser(TomlTable root) {
     this.root = root;
@@ -46,6 +48,7 @@ public final class ScenarioParser {
     durationSeconds = readNumber(root, "duration_s", 0.001, MAX_SECONDS);
     gatewayCount = root.getTable("load").getInt("gateway_count", 1, Limits.MAX_GATEWAY_COUNT);
     participantCount = root.getTable("participants").getInt("count", 1, MAX_PARTICIPANT_COUNT);
+    service = root.hasKey("service") ? readService(root.getTable("service")) : Service.DEFAULT;
   }
 
   /** Reads {@code file}. */
@@ -69,6 +72,7 @@ public final class ScenarioParser {
             readLoad(root.getTable("load")),
             clockTables.stream().map(ScenarioParser::readClockGroup).toList(),
             root.getTables("clock_events").stream().map(this::readClockEvent).toList(),
+            service,
             new Participants(
                 participantCount,
                 root.getTable("participants").getBoolean("use_clock_groups", false)),
@@ -138,7 +142,22 @@ public final class ScenarioParser {
         readRange(table, "uplink_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
         readRange(table, "downlink_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
         readRange(table, "delay_jitter_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
-        table.getBoolean("slew_monotonic_clock", false));
+        readRange(table, "flow_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
+        table.getBoolean("slew_monotonic_clock", true));
+  }
+
+  private static Service readService(TomlTable table) {
+    long replicaCount =
+        table.hasKey("replica_count")
+            ? table.getLong("replica_count")
+            : Service.DEFAULT.replicaCount();
+    if (replicaCount != 3 && replicaCount != 5) {
+      throw table.createError("replica_count", "expected 3 or 5, but got " + replicaCount);
+    }
+    return new Service(
+        (int) replicaCount,
+        table.getBoolean("separate_clocks", false),
+        readRange(table, "link_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS));
   }
 
   private ClockEvent readClockEvent(TomlTable table) {
@@ -170,18 +189,36 @@ public final class ScenarioParser {
     int maxCount =
         switch (target) {
           case LEADER -> 1;
-          case FOLLOWER -> 2;
-          case ALL_REPLICAS -> 3;
+          case FOLLOWER -> service.replicaCount() - 1;
+          case ALL_REPLICAS -> service.replicaCount();
           case ORDER_ENTRY_NODE, FANOUT_NODE -> MAX_FAULT_NODE_COUNT;
           case GATEWAY -> gatewayCount;
           case PARTICIPANT -> participantCount;
         };
+    Fault.Kind kind = table.getEnum("kind", Fault.Kind.class);
+    Fault.Target toward =
+        table.hasKey("toward") ? table.getEnum("toward", Fault.Target.class) : null;
+    if (toward != null && !kind.isNetworkFault()) {
+      throw table.createError(
+          "toward", "expected a network fault, but kind is " + table.getString("kind"));
+    }
     return new Fault(
-        table.getEnum("kind", Fault.Kind.class),
+        kind,
         target,
         readStartNs(table),
         readDurationNs(table, "duration_s"),
-        table.hasKey("count") ? table.getInt("count", 1, maxCount) : 1);
+        table.hasKey("count") ? table.getInt("count", 1, maxCount) : 1,
+        readMagnitude(table, kind),
+        toward);
+  }
+
+  private static double readMagnitude(TomlTable table, Fault.Kind kind) {
+    return switch (kind) {
+      case SLOW_CPU, PACKET_LOSS -> readNumber(table, "share", 0, 1);
+      case SLOW_DISK, DELAY -> readNumber(table, "delay_us", 0, MAX_DELAY_US) * MICROSECOND_NS;
+      case THROTTLE -> readNumber(table, "megabytes_per_second", 1e-6, 1e6) * 1e6;
+      default -> 0;
+    };
   }
 
   private Misbehaviour readMisbehaviour(TomlTable table) {

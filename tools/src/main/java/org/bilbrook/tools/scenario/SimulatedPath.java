@@ -1,17 +1,29 @@
 package org.bilbrook.tools.scenario;
 
 import org.bilbrook.tools.scenario.Scenario.ClockGroup;
+import org.bilbrook.tools.scenario.Scenario.Range;
 
 /** The added one-way delays between one client and the service. Not thread-safe. */
 public final class SimulatedPath {
   private final long uplinkDelayNs;
   private final long downlinkDelayNs;
   private final double meanExtraDelayNs;
+  private final Range flowDelayNs;
   private final SeededRandom random;
 
   /** Creates a path with fixed delays and an exponential extra delay for each message. */
   public SimulatedPath(
       long uplinkDelayNs, long downlinkDelayNs, double meanExtraDelayNs, SeededRandom random) {
+    this(uplinkDelayNs, downlinkDelayNs, meanExtraDelayNs, new Range(0, 0), random);
+  }
+
+  private SimulatedPath(
+      long uplinkDelayNs,
+      long downlinkDelayNs,
+      double meanExtraDelayNs,
+      Range flowDelayNs,
+      SeededRandom random) {
+    this.flowDelayNs = flowDelayNs;
     this.uplinkDelayNs = uplinkDelayNs;
     this.downlinkDelayNs = downlinkDelayNs;
     this.meanExtraDelayNs = meanExtraDelayNs;
@@ -28,6 +40,19 @@ public final class SimulatedPath {
         Math.round(group.uplinkDelayNs().draw(random)),
         Math.round(group.downlinkDelayNs().draw(random)),
         group.delayJitterNs().draw(random),
+        group.flowDelayNs(),
+        random);
+  }
+
+  /** Draws the path of one connection or source port: this one plus a delay in each direction. */
+  public SimulatedPath drawFlow() {
+    if (flowDelayNs.high() == 0) {
+      return this;
+    }
+    return new SimulatedPath(
+        uplinkDelayNs + Math.round(flowDelayNs.draw(random)),
+        downlinkDelayNs + Math.round(flowDelayNs.draw(random)),
+        meanExtraDelayNs,
         random);
   }
 

@@ -15,6 +15,8 @@ import org.bilbrook.tools.scenario.Scenario.ClockGroup;
  * clients among themselves agree. A gateway's identifier is its rank. Thread-safe.
  */
 public final class Workload {
+  private static final long MAX_NODE_OFFSET_NS = 20_000;
+
   private final Scenario scenario;
   private final double[] ordersPerSecond;
   private final List<ClockGroup> gatewayGroups;
@@ -110,6 +112,25 @@ public final class Workload {
   public MonotonicOscillator createParticipantOscillator(int participantIndex) {
     return MonotonicOscillator.drawOscillator(
         createRandom("participant oscillator", participantIndex));
+  }
+
+  /** Returns the constant error of a node's wall clock; 0 without {@code separate_clocks}. */
+  public long drawNodeOffsetNs(String nodeName) {
+    return scenario.service().hasSeparateClocks()
+        ? createRandom("node offset " + nodeName, 0)
+            .nextLong(-MAX_NODE_OFFSET_NS, MAX_NODE_OFFSET_NS + 1)
+        : 0;
+  }
+
+  /** Creates a node's monotonic clock for a scenario with {@code separate_clocks}. */
+  public MonotonicOscillator createNodeOscillator(String nodeName) {
+    return MonotonicOscillator.drawOscillator(createRandom("node oscillator " + nodeName, 0));
+  }
+
+  /** Returns the added one-way delay from node {@code senderName} to node {@code receiverName}. */
+  public long drawLinkDelayNs(String senderName, String receiverName) {
+    SeededRandom random = createRandom("link from " + senderName, receiverName.hashCode());
+    return Math.round(scenario.service().linkDelayNs().draw(random));
   }
 
   /** Creates the stream for {@code purpose} of the client, event or fault at {@code index}. */

@@ -78,6 +78,19 @@ class ScenarioParserTest {
   }
 
   @Test
+  void readsServiceTableAndFaultMagnitudes() {
+    Scenario scenario =
+        ScenarioParser.readScenario(Path.of("..", "scenarios", "grey-failures.toml"));
+
+    assertEquals(new Scenario.Service(3, true, new Range(40_000, 120_000)), scenario.service());
+    assertEquals(
+        List.of(0.0, 0.0, 0.1, 2e6, 0.3, 8e7, 0.02, 1e7),
+        scenario.faults().stream().map(Fault::magnitude).toList());
+    assertEquals(Fault.Target.ORDER_ENTRY_NODE, scenario.faults().getFirst().toward());
+    assertTrue(scenario.clockGroups().getFirst().slewsMonotonicClock());
+  }
+
+  @Test
   void parsesMutatedScenario() {
     fuzzParser(
         TEXT.getBytes(UTF_8),
@@ -110,6 +123,10 @@ class ScenarioParserTest {
           over_limit_ranks = [1]   | over_limit_ranks = [10]           | misbehaviour.over_limit_ranks: expected a value in [0, 9]
           idle_tls_per_second      | idle_per_second                   | misbehaviour.idle_per_second: unknown key
           "wipe_disk"              | "melt"                            | faults.kind: expected one of
+          "wipe_disk"              | "slow_disk"                       | delay_us
+          "wipe_disk"              | "slow_cpu"\\nshare = 2            | faults.share: expected a value in [0, 1]
+          "wipe_disk"              | "kill"\\nshare = 1                | faults.share: unknown key
+          "wipe_disk"              | "kill"\\ntoward = "leader"        | faults.toward: expected a network fault
           """)
   void namesTheInvalidKey(String original, String replacement, String expectedMessage) {
     String text = TEXT.replace(original, replacement.replace("\\n", "\n"));
