@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.wire import ServiceError, unpack_checked
 
-_FORMAT_VERSION = 1
+_HEADER_LENGTHS = {1: 56, 2: 72}
 _HEADER = struct.Struct("<iiiiqqqqq")
 _RECORD = struct.Struct("<HHii")
 _NONCE = bytes(12)
@@ -54,10 +54,10 @@ def decode_batch(encoded: bytes) -> Batch:
     version, order_count, result_count, model_length, *fields = unpack_checked(
         _HEADER.format, encoded
     )
-    if version != _FORMAT_VERSION:
-        raise ServiceError(f"a batch has format version {version}, expected {_FORMAT_VERSION}")
+    if version not in _HEADER_LENGTHS:
+        raise ServiceError(f"a batch has format version {version}, expected 1 or 2")
     batch_number, first_sequence, model_version, base_time_ns, _tie_seed = fields
-    records_offset = _HEADER.size + model_length
+    records_offset = _HEADER_LENGTHS[version] + model_length
     offset = records_offset + (order_count + result_count) * _RECORD.size
     if min(order_count, result_count, model_length) < 0 or offset > len(encoded):
         raise ServiceError(
@@ -81,5 +81,5 @@ def decode_batch(encoded: bytes) -> Batch:
         offset += length
     if offset > len(encoded):
         raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
-    model = encoded[_HEADER.size : records_offset]
+    model = encoded[_HEADER_LENGTHS[version] : records_offset]
     return Batch(batch_number, model_version, model, tuple(records))

@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of sequencer.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.control" id="1" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.control" id="1" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
@@ -23,5 +23,9 @@
   <sbe:message name="ConfigurationRecord" id="42">
     <field name="version" id="1" type="int64"/>
     <data name="document" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="ModelRecord" id="43" description="Repeats the model in force at the start of this segment">
+    <field name="modelVersion" id="1" type="int64"/>
+    <data name="model" id="2" type="bytes"/>
   </sbe:message>
 </sbe:messageSchema>

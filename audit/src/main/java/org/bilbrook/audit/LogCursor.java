@@ -1,5 +1,12 @@
 package org.bilbrook.audit;
 
+import java.util.List;
+import java.util.ArrayList;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -60,11 +67,11 @@ final class LogCursor implements BatchCursor {
       return Optional.of(getBatch().decodeModel());
     }
     long index = reader.getEntryIndex();
-    Optional<Model> model =
-        Optional.ofNullable(archive.readBatch(getBatch().getModelVersion()))
+    long modelVersion = getBatch().getModelVersion();
+Optional<Model> model = Optional.ofNullable(archive.readBatch(modelVersion))
             .map(EntryView::getBatch)
             .filter(BatchView::hasModel)
-            .map(BatchView::decodeModel);
+            .map(BatchView::decodeModel).or(() -> findRepeatedModel(modelVersion));
     scanFrom(index);
     return model;
   }
@@ -74,7 +81,29 @@ final class LogCursor implements BatchCursor {
     archive.close();
   }
 
-  private boolean scanFrom(long firstIndex) {
+  /** Finds a model whose batch retention has deleted, which the first segment then repeats. */
+  private Optional<Model> findRepeatedModel(long modelVersion) {
+    List<Model> models = new ArrayList<>();
+    long index = reader.getFirstIndex();
+    // The repetition follows the entries that were uncommitted when the segment started.
+    long limit = index + 3L * LogFiles.SEGMENT_LENGTH;
+    for (; models.isEmpty() && index < limit && reader.readEntry(index); index = reader.getEntryIndex() + 1) {
+      scannedEntry.wrap(reader.getEntry(), 0, reader.getEntry().capacity());
+      scannedEntry.visitControlRecords((buffer, offset, length) -> {
+        if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length) == ModelRecordDecoder.TEMPLATE_ID) {
+          var record = new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+          if (record.modelVersion() == modelVersion) {
+            var content = new UnsafeBuffer();
+            record.wrapModel(content);
+            models.add(Model.decode(content, 0, content.capacity()));
+          }
+        }
+      });
+    }
+    return models.stream().findFirst();
+  }
+
+private boolean scanFrom(long firstIndex) {
     for (long index = firstIndex; reader.readEntry(index); index = reader.getEntryIndex() + 1) {
       if (scannedEntry.wrap(reader.getEntry(), 0, reader.getEntry().capacity()).hasBatch()) {
         return setEntry(scannedEntry);

@@ -117,6 +117,7 @@ final class TestHistory {
       writer.addRecord(gatewayId, timeNs, DECLARED_BOUND_NS, payload, 0, payload.capacity());
     }
     writer.addRecord(99, baseTimeNs, 0, payload, 0, payload.capacity());
-    return Arrays.copyOf(buffer.byteArray(), writer.getLength());
+    BatchWriter.writeHistoryFields(buffer, 0, 1, index == 0 ? 0 : getBatch(index).computeHash());
+return Arrays.copyOf(buffer.byteArray(), writer.getLength());
   }
 }

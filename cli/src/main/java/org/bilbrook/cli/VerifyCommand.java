@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = "Recompute the whole order from published data and name the first difference.",
     exitCodeListHeading = "Exit status:%n",
-    exitCodeList = {"0:the order matches", "1:there is a difference", "2:unreadable input"})
+    exitCodeList = {"0:the order matches", "1:there is a difference", "2:unreadable or incomplete input"})
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SOURCE",
@@ -36,20 +36,15 @@ final class VerifyCommand implements Callable<Integer> {
     System.out.printf(
         "Verified %,d orders in %,d batches, which carry %,d models.%n",
         result.orderCount(), result.batchCount(), result.modelCount());
-    if (result.skippedBatchCount() > 0) {
-      System.out.printf(
-          "Skipped the oldest %,d batches, because their model is no longer retained.%n",
-          result.skippedBatchCount());
-    }
-    System.out.println(
-        result
-            .difference()
-            .map(
-                difference ->
-                    "First difference at sequence number %d in batch %d: %s."
-                        .formatted(
-                            difference.sequence(), difference.batchNumber(), difference.reason()))
-            .orElse("No difference."));
-    return result.difference().isPresent() ? 1 : 0;
+    if (result.difference().isPresent()) {
+ OrderVerifier.Difference difference = result.difference().get();
+ System.out.printf("First difference at sequence number %d in batch %d: %s.%n", difference.sequence(), difference.batchNumber(), difference.reason());
+ return 1;
+}
+if (result.skippedBatchCount() > 0) {
+ throw new IOException("the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds".formatted(result.skippedBatchCount(), source));
+}
+System.out.println("No difference.");
+return 0;
   }
 }

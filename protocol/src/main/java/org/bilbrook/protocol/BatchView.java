@@ -1,5 +1,6 @@
 package org.bilbrook.protocol;
 
+import java.util.zip.CRC32;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
@@ -21,15 +22,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 32 i64 modelVersion: the number of the batch that carries the model in force
  * 40 i64 baseTimeNs: market time; no order's corrected time plus penalty is below it
  * 48 i64 tieSeed
- * 56 model, records, payloads
+ * 56 i64 epoch of the history in which the batch was sequenced
+ * 64 i64 previousHash: {@link #computeHash} of the previous batch; 0 in the first
+ * 72 model, records, payloads
  * record: u16 gatewayId, u16 payloadLength, i32 corrected time minus baseTimeNs, i32 declaredBoundNs
  * </pre>
+ *
+ * <p>Stored batches of format version 1 end their header before the epoch.
  */
 public final class BatchView {
-  public static final int HEADER_LENGTH = 56;
+  public static final int HEADER_LENGTH = 72;
   public static final int RECORD_LENGTH = 12;
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int ORDER_COUNT_OFFSET = 4;
   static final int RESULT_COUNT_OFFSET = 8;
   static final int MODEL_LENGTH_OFFSET = 12;
@@ -38,13 +43,20 @@ public final class BatchView {
   static final int MODEL_VERSION_OFFSET = 32;
   static final int BASE_TIME_OFFSET = 40;
   static final int TIE_SEED_OFFSET = 48;
+  static final int EPOCH_OFFSET = 56;
+  static final int PREVIOUS_HASH_OFFSET = 64;
   static final int RECORD_PAYLOAD_LENGTH_OFFSET = 2;
   static final int RECORD_TIME_OFFSET = 4;
   static final int RECORD_BOUND_OFFSET = 8;
 
+  /** Odd, so that two different previous hashes never give the same hash. */
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private final CRC32 checksum = new CRC32();
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int length;
+ private int headerLength;
   private int orderCount;
   private int recordCount;
   private int recordsOffset;
@@ -52,25 +64,27 @@ public final class BatchView {
 
   /** Points this view at a batch, after checking its version and its header's lengths. */
   public BatchView wrap(DirectBuffer buffer, int offset, int length) {
-    if (length < HEADER_LENGTH) {
+    if (length < EPOCH_OFFSET) {
       throw new FormatException("batch length " + length + " is shorter than its header");
     }
-    FormatException.checkVersion("batch", buffer.getInt(offset, LITTLE_ENDIAN), FORMAT_VERSION);
+    int version = buffer.getInt(offset, LITTLE_ENDIAN);
+FormatException.checkVersion("batch", version, 1, FORMAT_VERSION);
+int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
     int orders = buffer.getInt(offset + ORDER_COUNT_OFFSET, LITTLE_ENDIAN);
     int results = buffer.getInt(offset + RESULT_COUNT_OFFSET, LITTLE_ENDIAN);
     int modelLength = buffer.getInt(offset + MODEL_LENGTH_OFFSET, LITTLE_ENDIAN);
     if ((orders | results | modelLength) < 0
-        || ((long) orders + results) * RECORD_LENGTH + modelLength > length - HEADER_LENGTH) {
+        || ((long) orders + results) * RECORD_LENGTH + modelLength > length - bodyOffset) {
       throw new FormatException(
           "batch length %d cannot hold orderCount %d, resultCount %d and modelLength %d"
               .formatted(length, orders, results, modelLength));
     }
     this.buffer = buffer;
     this.offset = offset;
-    this.length = length;
+    this.length = length; headerLength = bodyOffset;
     orderCount = orders;
     recordCount = orders + results;
-    recordsOffset = offset + HEADER_LENGTH + modelLength;
+    recordsOffset = offset + headerLength + modelLength;
     baseTimeNs = buffer.getLong(offset + BASE_TIME_OFFSET, LITTLE_ENDIAN);
     return this;
   }
@@ -121,6 +135,34 @@ public final class BatchView {
     return buffer.getLong(offset + TIE_SEED_OFFSET, LITTLE_ENDIAN);
   }
 
+  /** Returns the epoch, which a restore or a forced recovery changes; 0 in format version 1. */
+  public long getEpoch() {
+    return hasHistoryFields() ? buffer.getLong(offset + EPOCH_OFFSET, LITTLE_ENDIAN) : 0;
+  }
+
+  /** Returns the running hash of the history before this batch. */
+  public long getPreviousHash() {
+    return hasHistoryFields() ? buffer.getLong(offset + PREVIOUS_HASH_OFFSET, LITTLE_ENDIAN) : 0;
+  }
+
+  /**
+   * Returns the running hash of the history through this batch, which the next batch repeats; 0 in
+   * format version 1. It detects a history that diverged by a fault, and does not authenticate.
+   */
+  public long computeHash() {
+    if (!hasHistoryFields()) {
+      return 0;
+    }
+    checksum.reset();
+    int start = buffer.wrapAdjustment() + offset;
+    if (buffer.byteArray() != null) {
+      checksum.update(buffer.byteArray(), start, length);
+    } else {
+      checksum.update(buffer.byteBuffer().duplicate().limit(start + length).position(start));
+    }
+    return getPreviousHash() * HASH_MULTIPLIER + checksum.getValue();
+  }
+
   /** Returns whether this batch carries a model, which is in force from this batch on. */
   public boolean hasModel() {
     return getModelLength() > 0;
@@ -128,13 +170,13 @@ public final class BatchView {
 
   /** Decodes the model that this batch carries; valid only if {@link #hasModel}. */
   public Model decodeModel() {
-    return Model.decode(buffer, offset + HEADER_LENGTH, getModelLength());
+    return Model.decode(buffer, offset + headerLength, getModelLength());
   }
 
   /** Returns a copy of the encoded model that this batch carries. */
   public byte[] copyModelBytes() {
     byte[] bytes = new byte[getModelLength()];
-    buffer.getBytes(offset + HEADER_LENGTH, bytes);
+    buffer.getBytes(offset + headerLength, bytes);
     return bytes;
   }
 
@@ -162,8 +204,11 @@ public final class BatchView {
     return getRecordOffset(recordCount);
   }
 
-  private int getModelLength() {
-    return recordsOffset - offset - HEADER_LENGTH;
+  private boolean hasHistoryFields() {
+ return headerLength == HEADER_LENGTH; }
+
+private int getModelLength() {
+    return recordsOffset - offset - headerLength;
   }
 
   private int getRecordOffset(int index) {

@@ -42,10 +42,17 @@ public final class BatchWriter {
     buffer.putLong(offset + BatchView.MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
-    buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
+    writeHistoryFields(buffer, offset, 0, 0);
+buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
     recordOffset = offset + BatchView.HEADER_LENGTH + encodedModel.length;
     payloadOffset = recordOffset + (orderCount + resultCount) * BatchView.RECORD_LENGTH;
     return this;
+  }
+
+  /** Sets the epoch and the previous hash of the batch that starts at {@code offset}. */
+  public static void writeHistoryFields(MutableDirectBuffer buffer, int offset, long epoch, long previousHash) {
+    buffer.putLong(offset + BatchView.EPOCH_OFFSET, epoch, LITTLE_ENDIAN);
+    buffer.putLong(offset + BatchView.PREVIOUS_HASH_OFFSET, previousHash, LITTLE_ENDIAN);
   }
 
   /** Adds the next record. A result has the batch's base time and a bound of 0. */

@@ -18,26 +18,38 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 24 i64 horizonNs: no later order has a corrected time plus penalty below it
  * 32 i32 outcomesLength
  * 36 i32 controlLength
- * 40 the batch;
+ * 40 i64 proposalTimeNs: market time
+ * 48 i64 utcOffsetNs: UTC minus market time
+ * 56 the batch;
  *    for each of its orders, i32 stamp minus corrected time;
  *    {@link OutcomeBlock}s;
  *    control records, each an i32 length and a message of control-record.xml
  * </pre>
+ *
+ * <p>Stored entries of format version 1 end their header before proposalTimeNs.
  */
 public final class EntryView {
-  public static final int HEADER_LENGTH = 40;
+  public static final int HEADER_LENGTH = 56;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BATCH_LENGTH_OFFSET = 4;
   private static final int BATCH_NUMBER_OFFSET = 8;
   private static final int FIRST_SEQUENCE_OFFSET = 16;
   private static final int HORIZON_OFFSET = 24;
   private static final int OUTCOMES_LENGTH_OFFSET = 32;
   private static final int CONTROL_LENGTH_OFFSET = 36;
+  private static final int PROPOSAL_TIME_OFFSET = 40;
+  private static final int UTC_OFFSET_OFFSET = 48;
+
+  /** Receives one message of control-record.xml. */
+  @FunctionalInterface
+  public interface ControlRecordHandler {
+    void onControlRecord(DirectBuffer buffer, int offset, int length);
+  }
 
   private final BatchView batch = new BatchView();
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
-  private int offset;
+  private int offset; private int headerLength;
   private int batchLength;
 
   /** Writes the header of an entry that starts at offset 0 of {@code buffer}. */
@@ -58,23 +70,31 @@ public final class EntryView {
     buffer.putInt(CONTROL_LENGTH_OFFSET, controlLength, LITTLE_ENDIAN);
   }
 
+  /** Completes the header that {@link #writeHeader} started. */
+  public static void writeTimes(MutableDirectBuffer buffer, long proposalTimeNs, long utcOffsetNs) {
+    buffer.putLong(PROPOSAL_TIME_OFFSET, proposalTimeNs, LITTLE_ENDIAN);
+    buffer.putLong(UTC_OFFSET_OFFSET, utcOffsetNs, LITTLE_ENDIAN);
+  }
+
   /** Points this view at an entry, after checking its version and its sections' lengths. */
   public EntryView wrap(DirectBuffer buffer, int offset, int length) {
-    if (length < HEADER_LENGTH) {
+    if (length < PROPOSAL_TIME_OFFSET) {
       throw new FormatException("log entry length " + length + " is shorter than its header");
     }
-    FormatException.checkVersion("log entry", buffer.getInt(offset, LITTLE_ENDIAN), FORMAT_VERSION);
+    int version = buffer.getInt(offset, LITTLE_ENDIAN);
+FormatException.checkVersion("log entry", version, 1, FORMAT_VERSION);
+headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
     this.buffer = buffer;
     this.offset = offset;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
     if ((batchLength | getOutcomesLength() | getControlLength()) < 0
-        || (long) batchLength + getOutcomesLength() + getControlLength() > length - HEADER_LENGTH) {
+        || (long) batchLength + getOutcomesLength() + getControlLength() > length - headerLength) {
       throw new FormatException(
           "log entry length %d cannot hold batchLength %d, outcomesLength %d and controlLength %d"
               .formatted(length, batchLength, getOutcomesLength(), getControlLength()));
     }
     if (hasBatch()) {
-      batch.wrap(buffer, offset + HEADER_LENGTH, batchLength);
+      batch.wrap(buffer, offset + headerLength, batchLength);
     }
     int expectedLength = getControlOffset() + getControlLength() - offset;
     if (length != expectedLength) {
@@ -119,6 +139,30 @@ public final class EntryView {
     return buffer.getLong(offset + HORIZON_OFFSET, LITTLE_ENDIAN);
   }
 
+  /** Returns the market time at which the leader wrote this entry; the horizon in format version 1. */
+  public long getProposalTimeNs() {
+    return hasTimes() ? buffer.getLong(offset + PROPOSAL_TIME_OFFSET, LITTLE_ENDIAN) : getHorizonNs();
+  }
+
+  /** Returns UTC minus market time; 0 in format version 1. */
+  public long getUtcOffsetNs() {
+    return hasTimes() ? buffer.getLong(offset + UTC_OFFSET_OFFSET, LITTLE_ENDIAN) : 0;
+  }
+
+  /** Passes each control record to {@code handler}, in order. */
+  public void visitControlRecords(ControlRecordHandler handler) {
+    int limit = getControlOffset() + getControlLength();
+    for (int recordOffset = getControlOffset(); recordOffset < limit; ) {
+      int length = buffer.getInt(recordOffset, LITTLE_ENDIAN);
+      recordOffset += Integer.BYTES;
+      if (length < 0 || length > limit - recordOffset) {
+        throw new FormatException("control record length " + length + " exceeds its section");
+      }
+      handler.onControlRecord(buffer, recordOffset, length);
+      recordOffset += length;
+    }
+  }
+
   /** Returns the stamp that the gateway gave the order at {@code index} of the batch. */
   public long getStampNs(int index) {
     return batch.getCorrectedTimeNs(index)
@@ -141,7 +185,9 @@ public final class EntryView {
     return buffer.getInt(offset + CONTROL_LENGTH_OFFSET, LITTLE_ENDIAN);
   }
 
-  private int getStampsOffset() {
-    return offset + HEADER_LENGTH + batchLength;
+  private boolean hasTimes() { return headerLength == HEADER_LENGTH; }
+
+private int getStampsOffset() {
+    return offset + headerLength + batchLength;
   }
 }

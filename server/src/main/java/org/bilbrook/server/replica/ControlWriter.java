@@ -1,5 +1,7 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.MutableDirectBuffer;
@@ -11,6 +13,8 @@ import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 
 /** Appends control records to a log entry or a snapshot. */
 final class ControlWriter {
+private static final int CONTEXT_HEADERS_LENGTH = 2 * (Integer.BYTES + MessageHeaderEncoder.ENCODED_LENGTH) + ModelRecordEncoder.BLOCK_LENGTH + ModelRecordEncoder.modelHeaderLength() + ConfigurationRecordEncoder.BLOCK_LENGTH + ConfigurationRecordEncoder.documentHeaderLength();
+
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final SessionRecordEncoder sessionRecord = new SessionRecordEncoder();
   private final MutableDirectBuffer buffer;
@@ -48,7 +52,20 @@ final class ControlWriter {
     finishRecord(encoder.limit());
   }
 
-  private int getMessageOffset() {
+  /** Writes nothing, and returns false, if the entry has no room for {@code context}. */
+  boolean tryWriteContext(SegmentContext context) {
+    int length = context.model().length + context.document().content().length;
+    if (limit + CONTEXT_HEADERS_LENGTH + length > Limits.MAX_ENTRY_LENGTH) {
+      return false;
+    }
+    var encoder = new ModelRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    encoder.modelVersion(context.modelVersion()).putModel(context.model(), 0, context.model().length);
+    finishRecord(encoder.limit());
+    writeConfiguration(context.document());
+    return true;
+  }
+
+private int getMessageOffset() {
     return limit + Integer.BYTES;
   }
 

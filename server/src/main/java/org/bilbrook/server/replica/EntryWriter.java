@@ -1,5 +1,7 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.BatchWriter;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
@@ -15,6 +17,11 @@ final class EntryWriter {
   private final ControlWriter control;
   private final OrderMerger merger;
   private final LeaderSessions sessions;
+private final ReplicatedState state;
+private final long epoch;
+private final BatchView batch = new BatchView();
+private @Nullable SegmentContext writtenContext;
+private long historyHash;
   private long nextBatchNumber;
   private long nextSequence;
   private boolean isHalted;
@@ -25,16 +32,15 @@ final class EntryWriter {
 
   EntryWriter(
       MutableDirectBuffer entry,
-      ReplicatedState state,
-      OrderMerger merger,
+      ReplicatedState state, long epoch, OrderMerger merger,
       LeaderSessions sessions) {
     this.entry = entry;
-    this.merger = merger;
+    this.state = state; this.epoch = epoch; this.merger = merger;
     this.sessions = sessions;
     control = new ControlWriter(entry);
     nextBatchNumber = state.getNextBatchNumber();
     nextSequence = state.getNextSequence();
-    isHalted = state.isHalted();
+    historyHash = state.getHistoryHash(); isHalted = state.isHalted();
   }
 
   boolean isHalted() {
@@ -61,7 +67,11 @@ final class EntryWriter {
   void writeOrders(long closedThroughNs) {
     batchLength =
         merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
-    controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
+    if (batchLength > 0) {
+BatchWriter.writeHistoryFields(entry, EntryView.HEADER_LENGTH, epoch, historyHash);
+historyHash = batch.wrap(entry, EntryView.HEADER_LENGTH, batchLength).computeHash();
+}
+controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
     outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
   }
 
@@ -77,12 +87,14 @@ final class EntryWriter {
     if (document != null) {
       control.writeConfiguration(document);
     }
-    limit = control.getLimit();
+    SegmentContext context = state.getUnloggedContext();
+if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) { writtenContext = context; }
+limit = control.getLimit();
     return limit > EntryView.HEADER_LENGTH;
   }
 
   /** Writes the header, and returns the entry's length. */
-  int finishEntry() {
+  int finishEntry(long marketTimeNs, long utcOffsetNs) {
     EntryView.writeHeader(
         entry,
         nextBatchNumber,
@@ -90,7 +102,7 @@ final class EntryWriter {
         merger.getHorizonNs(),
         batchLength,
         controlOffset - outcomesOffset,
-        limit - controlOffset);
+        limit - controlOffset); EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs);
     if (batchLength > 0) {
       nextBatchNumber++;
       nextSequence += merger.getRecordCount();

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.server.node.time.MarketClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -23,7 +24,7 @@ final class Leadership {
   /** Coalesces the refusals of a halt, so that they consume the reserved space slowly. */
   private static final long HALTED_ENTRY_INTERVAL_NS = 100_000_000;
 
-  /** A model is published again this often, so that retention never deletes the one in force. */
+  /** A model is published again this often, so that a new participant can replay it. */
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
 
   /** A horizon that is further behind market time than this is working through a backlog. */
@@ -83,7 +84,7 @@ final class Leadership {
     sources =
         new SourceManager(
             sessions, merger, dispatcher, models, proposals::addReleaseAction, counters);
-    writer = new EntryWriter(entryBuffer, state, merger, sessions);
+    writer = new EntryWriter(entryBuffer, state, log.getEpoch(), merger, sessions);
     lastTickNs = nowNs;
     lastModelNs = nowNs;
   }
@@ -240,7 +241,8 @@ final class Leadership {
     }
     if (writer.writeControlRecords(log.isSpaceExhausted(), document)
         || proposals.hasReleaseActions()) {
-      entryLength = writer.finishEntry();
+      MarketClock clock = services.marketClock();
+entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
       proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
     } else if (!proposals.hasUncommittedEntries()) {

@@ -1,5 +1,8 @@
 package org.bilbrook.server.replica;
 
+import org.jspecify.annotations.Nullable;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
@@ -21,12 +24,14 @@ import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 /**
  * The state that every replica derives from the committed log.
  *
- * <p>A snapshot is {@code i32 format version, i32 modelLength}, the model, and a log entry without
- * a batch whose outcome blocks and control records rebuild the rest.
+ * <p>A snapshot is {@code i32 format version, i32 modelLength, i64 modelVersion, i64 historyHash}, the model, and a log entry without
+ * a batch whose outcome blocks and control records rebuild the rest. Format version 1 lacks modelVersion and historyHash.
  */
 final class ReplicatedState {
-  private static final int SNAPSHOT_VERSION = 1;
-  private static final int SNAPSHOT_HEADER_LENGTH = 8;
+  private static final int SNAPSHOT_VERSION = 2;
+private static final int MODEL_VERSION_OFFSET = 8;
+private static final int HISTORY_HASH_OFFSET = 16;
+  private static final int SNAPSHOT_HEADER_LENGTH = 24;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
@@ -34,7 +39,10 @@ final class ReplicatedState {
   private long nextBatchNumber = 1;
   private long nextSequence = 1;
   private long horizonNs;
-  private byte[] encodedModel = new byte[0];
+  private long historyHash;
+ private long modelVersion; private long segmentCount;
+private byte[] encodedModel = new byte[0];
+private @Nullable SegmentContext unloggedContext;
   private boolean isHalted;
   private Document document = Document.EMPTY;
 
@@ -52,12 +60,18 @@ final class ReplicatedState {
 
   private static ReplicatedState readSnapshot(byte[] snapshot) {
     var buffer = new UnsafeBuffer(snapshot);
-    FormatException.checkVersion("snapshot", buffer.getInt(0, LITTLE_ENDIAN), SNAPSHOT_VERSION);
-    int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
-    Objects.checkFromIndexSize(SNAPSHOT_HEADER_LENGTH, modelLength, snapshot.length);
-    int entryOffset = SNAPSHOT_HEADER_LENGTH + modelLength;
-    var state = new ReplicatedState();
-    state.encodedModel = Arrays.copyOfRange(snapshot, SNAPSHOT_HEADER_LENGTH, entryOffset);
+    int version = buffer.getInt(0, LITTLE_ENDIAN);
+FormatException.checkVersion("snapshot", version, 1, SNAPSHOT_VERSION);
+int modelOffset = version == 1 ? MODEL_VERSION_OFFSET : SNAPSHOT_HEADER_LENGTH;
+int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+Objects.checkFromIndexSize(modelOffset, modelLength, snapshot.length);
+int entryOffset = modelOffset + modelLength;
+var state = new ReplicatedState();
+if (version > 1) {
+state.modelVersion = buffer.getLong(MODEL_VERSION_OFFSET, LITTLE_ENDIAN);
+state.historyHash = buffer.getLong(HISTORY_HASH_OFFSET, LITTLE_ENDIAN);
+}
+state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
     state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
     return state;
   }
@@ -96,7 +110,9 @@ final class ReplicatedState {
         new UnsafeBuffer(new byte[SNAPSHOT_HEADER_LENGTH + encodedModel.length + entryLength]);
     snapshot.putInt(0, SNAPSHOT_VERSION, LITTLE_ENDIAN);
     snapshot.putInt(Integer.BYTES, encodedModel.length, LITTLE_ENDIAN);
-    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
+    snapshot.putLong(MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
+snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
+snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
     return snapshot.byteArray();
   }
@@ -109,11 +125,27 @@ final class ReplicatedState {
               .formatted(
                   entry.getBatchNumber(), entry.getFirstSequence(), nextBatchNumber, nextSequence));
     }
-    if (entry.hasBatch() && entry.getBatch().hasModel()) {
-      encodedModel = entry.getBatch().copyModelBytes();
-    }
-    applySections(entry);
+    if (entry.hasBatch()) { applyBatch(entry.getBatch()); }
+applySections(entry); }
+
+private void applyBatch(BatchView batch) {
+  if (batch.getPreviousHash() != historyHash) {
+    throw new IllegalStateException("batch %d has previous hash %016x, expected %016x".formatted(batch.getBatchNumber(), batch.getPreviousHash(), historyHash));
   }
+  historyHash = batch.computeHash();
+  modelVersion = batch.getModelVersion();
+  if (batch.hasModel()) { encodedModel = batch.copyModelBytes(); }
+}
+
+/** Notes that the next entry is the first of a segment. */
+void startSegment() {
+  unloggedContext = new SegmentContext(++segmentCount, modelVersion, encodedModel, document);
+}
+
+/** Returns the context of the current segment, until an entry has repeated it. */
+@Nullable SegmentContext getUnloggedContext() { return unloggedContext; }
+
+long getHistoryHash() { return historyHash; }
 
   long getNextBatchNumber() {
     return nextBatchNumber;
@@ -155,13 +187,7 @@ final class ReplicatedState {
     DirectBuffer buffer = entry.getBuffer();
     outcomes.addOutcomes(
         nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
-    int controlOffset = entry.getControlOffset();
-    int offset = controlOffset;
-    while (offset < controlOffset + entry.getControlLength()) {
-      int length = buffer.getInt(offset, LITTLE_ENDIAN);
-      applyControlRecord(buffer, offset + Integer.BYTES, length);
-      offset += Integer.BYTES + length;
-    }
+    entry.visitControlRecords(this::applyControlRecord);
   }
 
   private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
@@ -176,11 +202,16 @@ final class ReplicatedState {
               new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
-        byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+        // A repeated document can follow a newer one.
+if (decoder.version() > document.version()) { byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
         decoder.getDocument(content, 0, content.length);
-        document = new Document(decoder.version(), content);
+        document = new Document(decoder.version(), content); }
       }
-      default -> throw new FormatException("unknown control record " + templateId);
+      case ModelRecordDecoder.TEMPLATE_ID -> {
+ long version = new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, header).modelVersion();
+ if (unloggedContext != null && unloggedContext.modelVersion() == version) { unloggedContext = null; }
+}
+default -> throw new FormatException("unknown control record " + templateId);
     }
   }
 }

@@ -91,7 +91,10 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     nextHeartbeatNs = getNowNs();
   }
 
-  /** Returns the handler of a connection from an authenticated ingress. */
+  /** Returns the firm registry's document in the state of a snapshot. */
+public static Document decodeDocument(byte[] snapshot) { return ReplicatedState.decodeSnapshot(snapshot).getDocument(); }
+
+/** Returns the handler of a connection from an authenticated ingress. */
   public ConnectionHandler acceptSource(Connection connection) {
     return new SourceHandler(new SourceLink(connection));
   }
@@ -163,12 +166,13 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
 
   @Override
   public byte[] createSnapshot() {
-    return state.encodeSnapshot();
+    state.startSegment();
+return state.encodeSnapshot();
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    state = ReplicatedState.decodeSnapshot(snapshot);
+    state = ReplicatedState.decodeSnapshot(snapshot); state.startSegment();
     publishState();
   }
 
