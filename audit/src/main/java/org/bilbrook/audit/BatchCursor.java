@@ -28,10 +28,18 @@ interface BatchCursor extends Closeable {
     if (!Files.isDirectory(source)) {
       return () -> new RecordingCursor(source);
     }
-    Path nested = source.resolve("log");
-    Supplier<LogReader> readers =
-        LogDirectory.createReaderFactory(Files.isDirectory(nested) ? nested : source);
+
+    Supplier<LogReader> readers = LogDirectory.createReaderFactory(findLogDirectory(source));
     return () -> new LogCursor(readers.get());
+  }
+
+  /** Returns the directory with the segments: {@code source}, or the log of a data directory. */
+  static Path findLogDirectory(Path source) {
+    if (!Files.isDirectory(source)) {
+      throw new IllegalArgumentException(source + " is not a directory");
+    }
+    Path nested = source.resolve("log");
+    return Files.isDirectory(nested) ? nested : source;
   }
 
   boolean moveToFirst() throws IOException;

@@ -1,24 +1,27 @@
 package org.bilbrook.audit;
 
-import java.util.List;
 import java.util.ArrayList;
-import org.bilbrook.log.storage.LogFiles;
-import org.bilbrook.protocol.MessageSchema;
-import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
-import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.archive.BatchArchive;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed batches of a replica's log without modifying it. */
 final class LogCursor implements BatchCursor {
+  /** A segment's model and registry are repeated after the entries that were then uncommitted. */
+  static final long MAX_CONTEXT_DISTANCE = 3L * LogFiles.SEGMENT_LENGTH;
+
   private final LogReader reader;
   private final BatchArchive archive;
   private final EntryView scannedEntry = new EntryView();
@@ -28,6 +31,15 @@ final class LogCursor implements BatchCursor {
   LogCursor(LogReader reader) {
     this.reader = reader;
     archive = new BatchArchive(reader);
+  }
+
+  /** Points {@code view} at the first entry from {@code index} on, if there is one. */
+  static boolean readEntry(LogReader reader, long index, EntryView view) {
+    if (!reader.readEntry(index)) {
+      return false;
+    }
+    view.wrap(reader.getEntry(), 0, reader.getEntry().capacity());
+    return true;
   }
 
   @Override
@@ -68,10 +80,12 @@ final class LogCursor implements BatchCursor {
     }
     long index = reader.getEntryIndex();
     long modelVersion = getBatch().getModelVersion();
-Optional<Model> model = Optional.ofNullable(archive.readBatch(modelVersion))
+    Optional<Model> model =
+        Optional.ofNullable(archive.readBatch(modelVersion))
             .map(EntryView::getBatch)
             .filter(BatchView::hasModel)
-            .map(BatchView::decodeModel).or(() -> findRepeatedModel(modelVersion));
+            .map(BatchView::decodeModel)
+            .or(() -> findRepeatedModel(modelVersion));
     scanFrom(index);
     return model;
   }
@@ -85,27 +99,33 @@ Optional<Model> model = Optional.ofNullable(archive.readBatch(modelVersion))
   private Optional<Model> findRepeatedModel(long modelVersion) {
     List<Model> models = new ArrayList<>();
     long index = reader.getFirstIndex();
-    // The repetition follows the entries that were uncommitted when the segment started.
-    long limit = index + 3L * LogFiles.SEGMENT_LENGTH;
-    for (; models.isEmpty() && index < limit && reader.readEntry(index); index = reader.getEntryIndex() + 1) {
-      scannedEntry.wrap(reader.getEntry(), 0, reader.getEntry().capacity());
-      scannedEntry.visitControlRecords((buffer, offset, length) -> {
-        if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length) == ModelRecordDecoder.TEMPLATE_ID) {
-          var record = new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-          if (record.modelVersion() == modelVersion) {
-            var content = new UnsafeBuffer();
-            record.wrapModel(content);
-            models.add(Model.decode(content, 0, content.capacity()));
-          }
-        }
-      });
+    long limit = index + MAX_CONTEXT_DISTANCE;
+    for (;
+        models.isEmpty() && index < limit && readEntry(reader, index, scannedEntry);
+        index = reader.getEntryIndex() + 1) {
+      scannedEntry.visitControlRecords(
+          (buffer, offset, length) -> {
+            if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
+                == ModelRecordDecoder.TEMPLATE_ID) {
+              var record =
+                  new ModelRecordDecoder()
+                      .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+              if (record.modelVersion() == modelVersion) {
+                var content = new UnsafeBuffer();
+                record.wrapModel(content);
+                models.add(Model.decode(content, 0, content.capacity()));
+              }
+            }
+          });
     }
     return models.stream().findFirst();
   }
 
-private boolean scanFrom(long firstIndex) {
-    for (long index = firstIndex; reader.readEntry(index); index = reader.getEntryIndex() + 1) {
-      if (scannedEntry.wrap(reader.getEntry(), 0, reader.getEntry().capacity()).hasBatch()) {
+  private boolean scanFrom(long firstIndex) {
+    for (long index = firstIndex;
+        readEntry(reader, index, scannedEntry);
+        index = reader.getEntryIndex() + 1) {
+      if (scannedEntry.hasBatch()) {
         return setEntry(scannedEntry);
       }
     }

@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
- * Recomputes a whole history from its published data: batch and sequence numbers, the running hash, each model's
- * threshold, and the order within and between batches. Ranges of sequence numbers are verified in
- * parallel, each in memory that does not depend on its length.
+ * Recomputes a whole history from its published data: batch and sequence numbers, the running hash,
+ * each model's threshold, and the order within and between batches. Ranges of sequence numbers are
+ * verified in parallel, each in memory that does not depend on its length.
  */
 public final class OrderVerifier {
   /** A range must be worth the preparation of its first model. */

@@ -22,7 +22,8 @@ final class RangeVerifier {
   private @Nullable PreparedModel model;
   private long modelVersion = -1;
   private long expectedBatchNumber = -1;
-  private long expectedSequence; private long expectedHash;
+  private long expectedSequence;
+  private long expectedHash;
   private long maxKeyNs = Long.MIN_VALUE;
   private long batchCount;
   private long orderCount;
@@ -59,7 +60,8 @@ final class RangeVerifier {
       difference = checkOrder(batch, model);
     }
     expectedBatchNumber = batch.getBatchNumber() + 1;
-    expectedSequence = batch.getNextSequence(); expectedHash = batch.computeHash();
+    expectedSequence = batch.getNextSequence();
+    expectedHash = batch.computeHash();
     if (isCounted && difference.isEmpty()) {
       if (model == null) {
         skippedBatchCount++;
@@ -84,8 +86,14 @@ final class RangeVerifier {
           "expected batch %d with first sequence number %d"
               .formatted(expectedBatchNumber, expectedSequence));
     }
-    if (batch.getPreviousHash() != expectedHash) { return createDifference(batch, 0, "previous hash is %016x, but the previous batch has hash %016x".formatted(batch.getPreviousHash(), expectedHash)); }
-long expectedVersion = batch.hasModel() ? batch.getBatchNumber() : modelVersion;
+    if (batch.getPreviousHash() != expectedHash) {
+      return createDifference(
+          batch,
+          0,
+          "previous hash is %016x, but the previous batch has hash %016x"
+              .formatted(batch.getPreviousHash(), expectedHash));
+    }
+    long expectedVersion = batch.hasModel() ? batch.getBatchNumber() : modelVersion;
     return batch.getModelVersion() == expectedVersion
         ? Optional.empty()
         : createDifference(

@@ -83,17 +83,17 @@ class OrderVerifierTest {
   }
 
   @Test
-void findsAReplacedPayloadByTheRunningHash() throws IOException {
-  history.editBatch(5, buffer -> buffer.putByte(buffer.capacity() - 1, (byte) 1));
-  history.writeRecording(file);
+  void findsAReplacedPayloadByTheRunningHash() throws IOException {
+    history.editBatch(5, buffer -> buffer.putByte(buffer.capacity() - 1, (byte) 1));
+    history.writeRecording(file);
 
-  Difference difference = verifyFile().difference().orElseThrow();
+    Difference difference = verifyFile().difference().orElseThrow();
 
-  assertEquals(6, difference.batchNumber());
-  assertTrue(difference.reason().contains("previous hash"), difference.reason());
-}
+    assertEquals(6, difference.batchNumber());
+    assertTrue(difference.reason().contains("previous hash"), difference.reason());
+  }
 
-@Test
+  @Test
   void findsAnUnderstatedThreshold() throws IOException {
     history.editBatch(11, buffer -> buffer.putInt(BatchView.HEADER_LENGTH + 4, 500_000));
     history.writeRecording(file);

@@ -118,6 +118,6 @@ final class TestHistory {
     }
     writer.addRecord(99, baseTimeNs, 0, payload, 0, payload.capacity());
     BatchWriter.writeHistoryFields(buffer, 0, 1, index == 0 ? 0 : getBatch(index).computeHash());
-return Arrays.copyOf(buffer.byteArray(), writer.getLength());
+    return Arrays.copyOf(buffer.byteArray(), writer.getLength());
   }
 }

@@ -40,6 +40,7 @@ public final class BilbrookCommand {
     FirmCommand.class,
     LogCommand.class,
     CertificateCommand.class,
+    OrdersCommand.class,
     ExplainCommand.class,
     VerifyCommand.class,
     DeliveriesCommand.class,

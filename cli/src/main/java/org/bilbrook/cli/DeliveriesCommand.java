@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.bilbrook.audit.DeliverySummary;
+import org.bilbrook.audit.HistorySearch;
+import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +29,60 @@ final class DeliveriesCommand implements Callable<Integer> {
   @Option(names = "--firm", paramLabel = "ID", description = "Only this id from 'firm list'.")
   private @Nullable Integer firmId;
 
+  @Option(
+      names = "--summary",
+      description =
+          "One row for each firm: its share of first deliveries, its lead and its late share. Name"
+              + " the directories of all edge relays.")
+  private boolean isSummary;
+
+  @Option(
+      names = "--names",
+      paramLabel = "SOURCE",
+      description = "A log, backup or export from which the summary takes the firms' names.")
+  private @Nullable Path nameSource;
+
   @Override
   public Integer call() throws IOException {
     var output = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
+    if (isSummary) {
+      printSummary(output);
+    } else {
+      printEvents(output);
+    }
+    if (output.checkError()) {
+      throw new IOException("cannot write to standard output, so the CSV is incomplete");
+    }
+    return 0;
+  }
+
+  private void printSummary(PrintWriter output) throws IOException {
+    List<Firm> firms = List.of();
+    if (nameSource != null) {
+      try (var history = new HistorySearch(nameSource)) {
+        firms = history.readFirms();
+      }
+    }
+    output.println("firm_id,firm,deliveries,first_share,fair_share,mean_lead_ns,late_share");
+    for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, this::isBatchSelected)) {
+      if (isFirmSelected(row.firmId())) {
+        String name =
+            row.firmId() < firms.size() ? CsvText.quoteText(firms.get(row.firmId()).name()) : "";
+        output.printf(
+            Locale.ROOT,
+            "%d,%s,%d,%.5f,%.5f,%.0f,%.5f%n",
+            row.firmId(),
+            name,
+            row.deliveryCount(),
+            row.firstShare(),
+            row.fairShare(),
+            row.meanLeadNs(),
+            row.lateShare());
+      }
+    }
+  }
+
+  private void printEvents(PrintWriter output) throws IOException {
     output.println(
         "relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns,compensation_ns");
     for (Path dataDirectory : dataDirectories) {
@@ -36,19 +90,20 @@ final class DeliveriesCommand implements Callable<Integer> {
       DeliveryRecordReader.readEvents(
           DeliveryRecordReader.getDirectory(dataDirectory),
           event -> {
-            if (isSelected(event)) {
+            if (isFirmSelected(event.firmId()) && isBatchSelected(event)) {
               output.println(relay + "," + formatEvent(event));
             }
           });
     }
-    output.flush();
-    return 0;
   }
 
-  private boolean isSelected(Event event) {
-    return (firmId == null || firmId == event.firmId())
-        && (batchNumber == null
-            || (event.firstBatchNumber() <= batchNumber && batchNumber <= event.lastBatchNumber()));
+  private boolean isFirmSelected(int candidateId) {
+    return firmId == null || firmId == candidateId;
+  }
+
+  private boolean isBatchSelected(Event event) {
+    return batchNumber == null
+        || (event.firstBatchNumber() <= batchNumber && batchNumber <= event.lastBatchNumber());
   }
 
   private static String formatEvent(Event event) {

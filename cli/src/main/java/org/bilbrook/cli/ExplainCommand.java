@@ -1,8 +1,9 @@
 package org.bilbrook.cli;
 
+import static org.bilbrook.cli.TimeRangeOptions.formatTime;
+
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -101,10 +102,6 @@ final class ExplainCommand implements Callable<Integer> {
       return record.gatewayId() + " (backdating)";
     }
     return record.gatewayId() + ((flags & GatewayModel.FLAG_DEGRADED) != 0 ? " (degraded)" : "");
-  }
-
-  private static String formatTime(long epochNs) {
-    return Instant.EPOCH.plusNanos(epochNs).toString();
   }
 
   private static String formatDuration(long durationNs) {

@@ -14,7 +14,11 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = "Recompute the whole order from published data and name the first difference.",
     exitCodeListHeading = "Exit status:%n",
-    exitCodeList = {"0:the order matches", "1:there is a difference", "2:unreadable or incomplete input"})
+    exitCodeList = {
+      "0:the order matches",
+      "1:there is a difference",
+      "2:unreadable or incomplete input"
+    })
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SOURCE",
@@ -37,14 +41,18 @@ final class VerifyCommand implements Callable<Integer> {
         "Verified %,d orders in %,d batches, which carry %,d models.%n",
         result.orderCount(), result.batchCount(), result.modelCount());
     if (result.difference().isPresent()) {
- OrderVerifier.Difference difference = result.difference().get();
- System.out.printf("First difference at sequence number %d in batch %d: %s.%n", difference.sequence(), difference.batchNumber(), difference.reason());
- return 1;
-}
-if (result.skippedBatchCount() > 0) {
- throw new IOException("the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds".formatted(result.skippedBatchCount(), source));
-}
-System.out.println("No difference.");
-return 0;
+      OrderVerifier.Difference difference = result.difference().get();
+      System.out.printf(
+          "First difference at sequence number %d in batch %d: %s.%n",
+          difference.sequence(), difference.batchNumber(), difference.reason());
+      return 1;
+    }
+    if (result.skippedBatchCount() > 0) {
+      throw new IOException(
+          "the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds"
+              .formatted(result.skippedBatchCount(), source));
+    }
+    System.out.println("No difference.");
+    return 0;
   }
 }

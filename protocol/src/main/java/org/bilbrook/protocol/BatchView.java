@@ -1,8 +1,8 @@
 package org.bilbrook.protocol;
 
-import java.util.zip.CRC32;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.zip.CRC32;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -56,7 +56,7 @@ public final class BatchView {
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int length;
- private int headerLength;
+  private int headerLength;
   private int orderCount;
   private int recordCount;
   private int recordsOffset;
@@ -68,8 +68,8 @@ public final class BatchView {
       throw new FormatException("batch length " + length + " is shorter than its header");
     }
     int version = buffer.getInt(offset, LITTLE_ENDIAN);
-FormatException.checkVersion("batch", version, 1, FORMAT_VERSION);
-int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
+    FormatException.checkVersion("batch", version, 1, FORMAT_VERSION);
+    int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
     int orders = buffer.getInt(offset + ORDER_COUNT_OFFSET, LITTLE_ENDIAN);
     int results = buffer.getInt(offset + RESULT_COUNT_OFFSET, LITTLE_ENDIAN);
     int modelLength = buffer.getInt(offset + MODEL_LENGTH_OFFSET, LITTLE_ENDIAN);
@@ -81,7 +81,8 @@ int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
     }
     this.buffer = buffer;
     this.offset = offset;
-    this.length = length; headerLength = bodyOffset;
+    this.length = length;
+    headerLength = bodyOffset;
     orderCount = orders;
     recordCount = orders + results;
     recordsOffset = offset + headerLength + modelLength;
@@ -205,9 +206,10 @@ int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
   }
 
   private boolean hasHistoryFields() {
- return headerLength == HEADER_LENGTH; }
+    return headerLength == HEADER_LENGTH;
+  }
 
-private int getModelLength() {
+  private int getModelLength() {
     return recordsOffset - offset - headerLength;
   }
 

@@ -43,14 +43,15 @@ public final class BatchWriter {
     buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
     writeHistoryFields(buffer, offset, 0, 0);
-buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
+    buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
     recordOffset = offset + BatchView.HEADER_LENGTH + encodedModel.length;
     payloadOffset = recordOffset + (orderCount + resultCount) * BatchView.RECORD_LENGTH;
     return this;
   }
 
   /** Sets the epoch and the previous hash of the batch that starts at {@code offset}. */
-  public static void writeHistoryFields(MutableDirectBuffer buffer, int offset, long epoch, long previousHash) {
+  public static void writeHistoryFields(
+      MutableDirectBuffer buffer, int offset, long epoch, long previousHash) {
     buffer.putLong(offset + BatchView.EPOCH_OFFSET, epoch, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.PREVIOUS_HASH_OFFSET, previousHash, LITTLE_ENDIAN);
   }

@@ -49,7 +49,8 @@ public final class EntryView {
 
   private final BatchView batch = new BatchView();
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
-  private int offset; private int headerLength;
+  private int offset;
+  private int headerLength;
   private int batchLength;
 
   /** Writes the header of an entry that starts at offset 0 of {@code buffer}. */
@@ -82,8 +83,8 @@ public final class EntryView {
       throw new FormatException("log entry length " + length + " is shorter than its header");
     }
     int version = buffer.getInt(offset, LITTLE_ENDIAN);
-FormatException.checkVersion("log entry", version, 1, FORMAT_VERSION);
-headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
+    FormatException.checkVersion("log entry", version, 1, FORMAT_VERSION);
+    headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
     this.buffer = buffer;
     this.offset = offset;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
@@ -139,9 +140,13 @@ headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
     return buffer.getLong(offset + HORIZON_OFFSET, LITTLE_ENDIAN);
   }
 
-  /** Returns the market time at which the leader wrote this entry; the horizon in format version 1. */
+  /**
+   * Returns the market time at which the leader wrote this entry; the horizon in format version 1.
+   */
   public long getProposalTimeNs() {
-    return hasTimes() ? buffer.getLong(offset + PROPOSAL_TIME_OFFSET, LITTLE_ENDIAN) : getHorizonNs();
+    return hasTimes()
+        ? buffer.getLong(offset + PROPOSAL_TIME_OFFSET, LITTLE_ENDIAN)
+        : getHorizonNs();
   }
 
   /** Returns UTC minus market time; 0 in format version 1. */
@@ -185,9 +190,11 @@ headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
     return buffer.getInt(offset + CONTROL_LENGTH_OFFSET, LITTLE_ENDIAN);
   }
 
-  private boolean hasTimes() { return headerLength == HEADER_LENGTH; }
+  private boolean hasTimes() {
+    return headerLength == HEADER_LENGTH;
+  }
 
-private int getStampsOffset() {
+  private int getStampsOffset() {
     return offset + headerLength + batchLength;
   }
 }

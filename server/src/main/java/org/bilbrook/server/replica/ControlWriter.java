@@ -1,19 +1,24 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 
 /** Appends control records to a log entry or a snapshot. */
 final class ControlWriter {
-private static final int CONTEXT_HEADERS_LENGTH = 2 * (Integer.BYTES + MessageHeaderEncoder.ENCODED_LENGTH) + ModelRecordEncoder.BLOCK_LENGTH + ModelRecordEncoder.modelHeaderLength() + ConfigurationRecordEncoder.BLOCK_LENGTH + ConfigurationRecordEncoder.documentHeaderLength();
+  private static final int CONTEXT_HEADERS_LENGTH =
+      2 * (Integer.BYTES + MessageHeaderEncoder.ENCODED_LENGTH)
+          + ModelRecordEncoder.BLOCK_LENGTH
+          + ModelRecordEncoder.modelHeaderLength()
+          + ConfigurationRecordEncoder.BLOCK_LENGTH
+          + ConfigurationRecordEncoder.documentHeaderLength();
 
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final SessionRecordEncoder sessionRecord = new SessionRecordEncoder();
@@ -59,13 +64,15 @@ private static final int CONTEXT_HEADERS_LENGTH = 2 * (Integer.BYTES + MessageHe
       return false;
     }
     var encoder = new ModelRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    encoder.modelVersion(context.modelVersion()).putModel(context.model(), 0, context.model().length);
+    encoder
+        .modelVersion(context.modelVersion())
+        .putModel(context.model(), 0, context.model().length);
     finishRecord(encoder.limit());
     writeConfiguration(context.document());
     return true;
   }
 
-private int getMessageOffset() {
+  private int getMessageOffset() {
     return limit + Integer.BYTES;
   }
 

@@ -1,8 +1,8 @@
 package org.bilbrook.server.replica;
 
+import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
-import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +17,11 @@ final class EntryWriter {
   private final ControlWriter control;
   private final OrderMerger merger;
   private final LeaderSessions sessions;
-private final ReplicatedState state;
-private final long epoch;
-private final BatchView batch = new BatchView();
-private @Nullable SegmentContext writtenContext;
-private long historyHash;
+  private final ReplicatedState state;
+  private final long epoch;
+  private final BatchView batch = new BatchView();
+  private @Nullable SegmentContext writtenContext;
+  private long historyHash;
   private long nextBatchNumber;
   private long nextSequence;
   private boolean isHalted;
@@ -32,15 +32,20 @@ private long historyHash;
 
   EntryWriter(
       MutableDirectBuffer entry,
-      ReplicatedState state, long epoch, OrderMerger merger,
+      ReplicatedState state,
+      long epoch,
+      OrderMerger merger,
       LeaderSessions sessions) {
     this.entry = entry;
-    this.state = state; this.epoch = epoch; this.merger = merger;
+    this.state = state;
+    this.epoch = epoch;
+    this.merger = merger;
     this.sessions = sessions;
     control = new ControlWriter(entry);
     nextBatchNumber = state.getNextBatchNumber();
     nextSequence = state.getNextSequence();
-    historyHash = state.getHistoryHash(); isHalted = state.isHalted();
+    historyHash = state.getHistoryHash();
+    isHalted = state.isHalted();
   }
 
   boolean isHalted() {
@@ -68,10 +73,10 @@ private long historyHash;
     batchLength =
         merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
     if (batchLength > 0) {
-BatchWriter.writeHistoryFields(entry, EntryView.HEADER_LENGTH, epoch, historyHash);
-historyHash = batch.wrap(entry, EntryView.HEADER_LENGTH, batchLength).computeHash();
-}
-controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
+      BatchWriter.writeHistoryFields(entry, EntryView.HEADER_LENGTH, epoch, historyHash);
+      historyHash = batch.wrap(entry, EntryView.HEADER_LENGTH, batchLength).computeHash();
+    }
+    controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
     outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
   }
 
@@ -88,8 +93,10 @@ controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength,
       control.writeConfiguration(document);
     }
     SegmentContext context = state.getUnloggedContext();
-if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) { writtenContext = context; }
-limit = control.getLimit();
+    if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) {
+      writtenContext = context;
+    }
+    limit = control.getLimit();
     return limit > EntryView.HEADER_LENGTH;
   }
 
@@ -102,7 +109,8 @@ limit = control.getLimit();
         merger.getHorizonNs(),
         batchLength,
         controlOffset - outcomesOffset,
-        limit - controlOffset); EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs);
+        limit - controlOffset);
+    EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs);
     if (batchLength > 0) {
       nextBatchNumber++;
       nextSequence += merger.getRecordCount();

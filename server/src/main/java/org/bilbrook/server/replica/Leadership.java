@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.server.node.time.MarketClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -10,6 +9,7 @@ import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.time.MarketClock;
 
 /**
  * One term of leadership: decides when to propose an entry, and connects the parts that merge,
@@ -242,7 +242,7 @@ final class Leadership {
     if (writer.writeControlRecords(log.isSpaceExhausted(), document)
         || proposals.hasReleaseActions()) {
       MarketClock clock = services.marketClock();
-entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
+      entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
       proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
     } else if (!proposals.hasUncommittedEntries()) {

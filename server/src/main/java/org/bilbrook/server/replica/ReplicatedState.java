@@ -1,8 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.jspecify.annotations.Nullable;
-import org.bilbrook.protocol.BatchView;
-import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
@@ -11,6 +8,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.MutableInteger;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
@@ -18,19 +16,22 @@ import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that every replica derives from the committed log.
  *
- * <p>A snapshot is {@code i32 format version, i32 modelLength, i64 modelVersion, i64 historyHash}, the model, and a log entry without
- * a batch whose outcome blocks and control records rebuild the rest. Format version 1 lacks modelVersion and historyHash.
+ * <p>A snapshot is {@code i32 format version, i32 modelLength, i64 modelVersion, i64 historyHash},
+ * the model, and a log entry without a batch whose outcome blocks and control records rebuild the
+ * rest. Format version 1 lacks modelVersion and historyHash.
  */
 final class ReplicatedState {
   private static final int SNAPSHOT_VERSION = 2;
-private static final int MODEL_VERSION_OFFSET = 8;
-private static final int HISTORY_HASH_OFFSET = 16;
+  private static final int MODEL_VERSION_OFFSET = 8;
+  private static final int HISTORY_HASH_OFFSET = 16;
   private static final int SNAPSHOT_HEADER_LENGTH = 24;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
@@ -40,9 +41,10 @@ private static final int HISTORY_HASH_OFFSET = 16;
   private long nextSequence = 1;
   private long horizonNs;
   private long historyHash;
- private long modelVersion; private long segmentCount;
-private byte[] encodedModel = new byte[0];
-private @Nullable SegmentContext unloggedContext;
+  private long modelVersion;
+  private long segmentCount;
+  private byte[] encodedModel = new byte[0];
+  private @Nullable SegmentContext unloggedContext;
   private boolean isHalted;
   private Document document = Document.EMPTY;
 
@@ -61,17 +63,17 @@ private @Nullable SegmentContext unloggedContext;
   private static ReplicatedState readSnapshot(byte[] snapshot) {
     var buffer = new UnsafeBuffer(snapshot);
     int version = buffer.getInt(0, LITTLE_ENDIAN);
-FormatException.checkVersion("snapshot", version, 1, SNAPSHOT_VERSION);
-int modelOffset = version == 1 ? MODEL_VERSION_OFFSET : SNAPSHOT_HEADER_LENGTH;
-int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
-Objects.checkFromIndexSize(modelOffset, modelLength, snapshot.length);
-int entryOffset = modelOffset + modelLength;
-var state = new ReplicatedState();
-if (version > 1) {
-state.modelVersion = buffer.getLong(MODEL_VERSION_OFFSET, LITTLE_ENDIAN);
-state.historyHash = buffer.getLong(HISTORY_HASH_OFFSET, LITTLE_ENDIAN);
-}
-state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
+    FormatException.checkVersion("snapshot", version, 1, SNAPSHOT_VERSION);
+    int modelOffset = version == 1 ? MODEL_VERSION_OFFSET : SNAPSHOT_HEADER_LENGTH;
+    int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+    Objects.checkFromIndexSize(modelOffset, modelLength, snapshot.length);
+    int entryOffset = modelOffset + modelLength;
+    var state = new ReplicatedState();
+    if (version > 1) {
+      state.modelVersion = buffer.getLong(MODEL_VERSION_OFFSET, LITTLE_ENDIAN);
+      state.historyHash = buffer.getLong(HISTORY_HASH_OFFSET, LITTLE_ENDIAN);
+    }
+    state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
     state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
     return state;
   }
@@ -111,8 +113,8 @@ state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
     snapshot.putInt(0, SNAPSHOT_VERSION, LITTLE_ENDIAN);
     snapshot.putInt(Integer.BYTES, encodedModel.length, LITTLE_ENDIAN);
     snapshot.putLong(MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
-snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
-snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
+    snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
+    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
     return snapshot.byteArray();
   }
@@ -125,27 +127,38 @@ snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
               .formatted(
                   entry.getBatchNumber(), entry.getFirstSequence(), nextBatchNumber, nextSequence));
     }
-    if (entry.hasBatch()) { applyBatch(entry.getBatch()); }
-applySections(entry); }
-
-private void applyBatch(BatchView batch) {
-  if (batch.getPreviousHash() != historyHash) {
-    throw new IllegalStateException("batch %d has previous hash %016x, expected %016x".formatted(batch.getBatchNumber(), batch.getPreviousHash(), historyHash));
+    if (entry.hasBatch()) {
+      applyBatch(entry.getBatch());
+    }
+    applySections(entry);
   }
-  historyHash = batch.computeHash();
-  modelVersion = batch.getModelVersion();
-  if (batch.hasModel()) { encodedModel = batch.copyModelBytes(); }
-}
 
-/** Notes that the next entry is the first of a segment. */
-void startSegment() {
-  unloggedContext = new SegmentContext(++segmentCount, modelVersion, encodedModel, document);
-}
+  private void applyBatch(BatchView batch) {
+    if (batch.getPreviousHash() != historyHash) {
+      throw new IllegalStateException(
+          "batch %d has previous hash %016x, expected %016x"
+              .formatted(batch.getBatchNumber(), batch.getPreviousHash(), historyHash));
+    }
+    historyHash = batch.computeHash();
+    modelVersion = batch.getModelVersion();
+    if (batch.hasModel()) {
+      encodedModel = batch.copyModelBytes();
+    }
+  }
 
-/** Returns the context of the current segment, until an entry has repeated it. */
-@Nullable SegmentContext getUnloggedContext() { return unloggedContext; }
+  /** Notes that the next entry is the first of a segment. */
+  void startSegment() {
+    unloggedContext = new SegmentContext(++segmentCount, modelVersion, encodedModel, document);
+  }
 
-long getHistoryHash() { return historyHash; }
+  /** Returns the context of the current segment, until an entry has repeated it. */
+  @Nullable SegmentContext getUnloggedContext() {
+    return unloggedContext;
+  }
+
+  long getHistoryHash() {
+    return historyHash;
+  }
 
   long getNextBatchNumber() {
     return nextBatchNumber;
@@ -203,15 +216,20 @@ long getHistoryHash() { return historyHash; }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         // A repeated document can follow a newer one.
-if (decoder.version() > document.version()) { byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
-        decoder.getDocument(content, 0, content.length);
-        document = new Document(decoder.version(), content); }
+        if (decoder.version() > document.version()) {
+          byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+          decoder.getDocument(content, 0, content.length);
+          document = new Document(decoder.version(), content);
+        }
       }
       case ModelRecordDecoder.TEMPLATE_ID -> {
- long version = new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, header).modelVersion();
- if (unloggedContext != null && unloggedContext.modelVersion() == version) { unloggedContext = null; }
-}
-default -> throw new FormatException("unknown control record " + templateId);
+        long version =
+            new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, header).modelVersion();
+        if (unloggedContext != null && unloggedContext.modelVersion() == version) {
+          unloggedContext = null;
+        }
+      }
+      default -> throw new FormatException("unknown control record " + templateId);
     }
   }
 }

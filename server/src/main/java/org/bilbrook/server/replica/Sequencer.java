@@ -92,9 +92,11 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   }
 
   /** Returns the firm registry's document in the state of a snapshot. */
-public static Document decodeDocument(byte[] snapshot) { return ReplicatedState.decodeSnapshot(snapshot).getDocument(); }
+  public static Document decodeDocument(byte[] snapshot) {
+    return ReplicatedState.decodeSnapshot(snapshot).getDocument();
+  }
 
-/** Returns the handler of a connection from an authenticated ingress. */
+  /** Returns the handler of a connection from an authenticated ingress. */
   public ConnectionHandler acceptSource(Connection connection) {
     return new SourceHandler(new SourceLink(connection));
   }
@@ -167,12 +169,13 @@ public static Document decodeDocument(byte[] snapshot) { return ReplicatedState.
   @Override
   public byte[] createSnapshot() {
     state.startSegment();
-return state.encodeSnapshot();
+    return state.encodeSnapshot();
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    state = ReplicatedState.decodeSnapshot(snapshot); state.startSegment();
+    state = ReplicatedState.decodeSnapshot(snapshot);
+    state.startSegment();
     publishState();
   }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Mutations of what a real sequencer logs. A view that accepts one must stay within its bytes. */
 class LogFormatFuzzTest {
+  private static final int VERSION_1_BATCH_HEADER_LENGTH = 56;
+
   private final SequencerFixture fixture = new SequencerFixture(1, 1);
   private byte[] entry;
 
@@ -42,7 +44,7 @@ class LogFormatFuzzTest {
           BatchView batch = new BatchView().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
           int recordsLength = batch.getRecordCount() * BatchView.RECORD_LENGTH;
           assertAscending(
-              BatchView.HEADER_LENGTH,
+              bytes[0] == 1 ? VERSION_1_BATCH_HEADER_LENGTH : BatchView.HEADER_LENGTH,
               batch.getFirstPayloadOffset() - recordsLength,
               batch.getFirstPayloadOffset(),
               bytes.length);

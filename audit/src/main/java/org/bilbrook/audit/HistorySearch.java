@@ -1,0 +1,197 @@
+package org.bilbrook.audit;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.node.admin.Firm;
+import org.jspecify.annotations.Nullable;
+
+/** Finds orders and refusals in a log, a backup or an export by UTC time and firm. */
+public final class HistorySearch implements AutoCloseable {
+  /** Exceeds any race penalty, by which a corrected time can be below the preceding horizon. */
+  private static final long TIME_MARGIN_NS = 1_000_000_000;
+
+  /**
+   * Selects the outcomes in {@code [fromUtcNs, toUtcNs)}.
+   *
+   * @param firmName null for all firms
+   */
+  public record Query(
+      long fromUtcNs, long toUtcNs, @Nullable String firmName, boolean isRefusedOnly) {
+    private boolean containsTime(long utcNs) {
+      return fromUtcNs <= utcNs && utcNs < toUtcNs;
+    }
+
+    private boolean containsFirm(@Nullable Firm firm) {
+      return firmName == null || (firm != null && firm.name().equals(firmName));
+    }
+  }
+
+  /** The times of the entry at {@code index}. Only market time is monotonic along the log. */
+  private record EntryTimes(long index, long horizonNs, long proposalTimeNs, long utcOffsetNs) {}
+
+  private final LogReader reader;
+  private final RegistryHistory registries;
+  private final EntryView entry = new EntryView();
+  private final OutcomeBlock block = new OutcomeBlock();
+  private final long[] gatewaySequences = new long[Limits.MAX_BATCH_RECORD_COUNT];
+  private final EntryTimes firstEntry;
+  private final EntryTimes lastEntry;
+
+  /** Opens a replica's data directory, a backup or an export directory, and modifies nothing. */
+  public HistorySearch(Path source) {
+    Path directory = BatchCursor.findLogDirectory(source);
+    Supplier<LogReader> readers = LogDirectory.createReaderFactory(directory);
+    reader = readers.get();
+    EntryTimes first = readTimes(reader.getFirstIndex());
+    if (first == null) {
+      reader.close();
+      throw new IllegalArgumentException(source + " holds no committed entry");
+    }
+    firstEntry = first;
+    lastEntry = findLastEntry();
+    registries = new RegistryHistory(directory, readers.get());
+  }
+
+  public long getFirstUtcNs() {
+    return firstEntry.proposalTimeNs + firstEntry.utcOffsetNs;
+  }
+
+  public long getLastUtcNs() {
+    return lastEntry.proposalTimeNs + lastEntry.utcOffsetNs;
+  }
+
+  /** Returns the firms at the end of the history, each at the index of its id. */
+  public List<Firm> readFirms() {
+    registries.moveTo(lastEntry.index);
+    return registries.getRegistry().getFirms();
+  }
+
+  /** Passes the selected outcomes to {@code consumer}, in log order. */
+  public void findOutcomes(Query query, Consumer<LoggedOutcome> consumer) {
+    if (query.firmName != null && readFirms().stream().noneMatch(query::containsFirm)) {
+      throw new IllegalArgumentException("the history has no firm '" + query.firmName + "'");
+    }
+    var start = new EntryTimes(firstEntry.index - 1, 0, 0, firstEntry.utcOffsetNs);
+    searchRange(start, lastEntry, query, consumer);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    registries.close();
+  }
+
+  /** Bisects the entries after {@code low} through {@code high}. */
+  private void searchRange(
+      EntryTimes low, EntryTimes high, Query query, Consumer<LoggedOutcome> consumer) {
+    long minUtcNs = low.horizonNs + Math.min(low.utcOffsetNs, high.utcOffsetNs);
+    long maxUtcNs = high.proposalTimeNs + Math.max(low.utcOffsetNs, high.utcOffsetNs);
+    if (minUtcNs - TIME_MARGIN_NS >= query.toUtcNs || maxUtcNs + TIME_MARGIN_NS < query.fromUtcNs) {
+      return;
+    }
+    EntryTimes middle =
+        high.index - low.index > Limits.MAX_ENTRY_LENGTH
+            ? readTimes((low.index + high.index) / 2)
+            : null;
+    if (middle != null && middle.index < high.index) {
+      searchRange(low, middle, query, consumer);
+      searchRange(middle, high, query, consumer);
+      return;
+    }
+    for (long index = low.index; index < high.index && readEntry(index + 1); ) {
+      registries.followEntry(index, reader.getEntryIndex(), entry);
+      index = reader.getEntryIndex();
+      visitOutcomeBlocks(query, consumer);
+      if (entry.hasBatch() && !query.isRefusedOnly) {
+        visitRecords(query, consumer);
+      }
+    }
+  }
+
+  /** Reports the refusals, and notes the gateway sequence number of each record of the batch. */
+  private void visitOutcomeBlocks(Query query, Consumer<LoggedOutcome> consumer) {
+    long utcNs = entry.getProposalTimeNs() + entry.getUtcOffsetNs();
+    for (int offset = entry.getOutcomesOffset();
+        offset < entry.getControlOffset();
+        offset += block.getLength()) {
+      block.wrap(entry.getBuffer(), offset).checkLength(entry.getControlOffset());
+      Firm firm = registries.findOwner(block.getGatewayId());
+      for (int index = 0; index < block.getCount() && query.containsFirm(firm); index++) {
+        long gatewaySequence = block.getFirstGatewaySequence() + index;
+        if (!block.isRefusal()) {
+          gatewaySequences[(int) (block.getSequence(index) - entry.getFirstSequence())] =
+              gatewaySequence;
+        } else if (query.containsTime(utcNs)) {
+          consumer.accept(
+              new LoggedOutcome.Refusal(
+                  utcNs, firm, block.getGatewayId(), gatewaySequence, block.getRefusalReason()));
+        }
+      }
+    }
+  }
+
+  private void visitRecords(Query query, Consumer<LoggedOutcome> consumer) {
+    BatchView batch = entry.getBatch();
+    int payloadOffset = batch.getFirstPayloadOffset();
+    for (int index = 0; index < batch.getRecordCount(); index++) {
+      boolean isResult = index >= batch.getOrderCount();
+      long utcNs =
+          entry.getUtcOffsetNs()
+              + (isResult ? entry.getProposalTimeNs() : batch.getCorrectedTimeNs(index));
+      Firm firm = registries.findOwner(batch.getGatewayId(index));
+      if (query.containsTime(utcNs) && query.containsFirm(firm)) {
+        byte[] payload = new byte[batch.getPayloadLength(index)];
+        batch.getBuffer().getBytes(payloadOffset, payload);
+        consumer.accept(
+            new LoggedOutcome.Sequenced(
+                utcNs,
+                firm,
+                batch.getGatewayId(index),
+                gatewaySequences[index],
+                batch.getFirstSequence() + index,
+                batch.getBatchNumber(),
+                isResult,
+                isResult ? 0 : entry.getStampNs(index),
+                batch.getDeclaredBoundNs(index),
+                payload));
+      }
+      payloadOffset += batch.getPayloadLength(index);
+    }
+  }
+
+  private EntryTimes findLastEntry() {
+    EntryTimes last = firstEntry;
+    for (long high = reader.getLastIndex(); last.index < high; ) {
+      long middle = (last.index + high + 1) >>> 1;
+      EntryTimes found = readTimes(middle);
+      if (found == null) {
+        high = middle - 1;
+      } else {
+        last = found;
+      }
+    }
+    return last;
+  }
+
+  private @Nullable EntryTimes readTimes(long index) {
+    return readEntry(index)
+        ? new EntryTimes(
+            reader.getEntryIndex(),
+            entry.getHorizonNs(),
+            entry.getProposalTimeNs(),
+            entry.getUtcOffsetNs())
+        : null;
+  }
+
+  private boolean readEntry(long index) {
+    return LogCursor.readEntry(reader, index, entry);
+  }
+}

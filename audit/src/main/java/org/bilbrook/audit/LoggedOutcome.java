@@ -1,0 +1,38 @@
+package org.bilbrook.audit;
+
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.admin.Firm;
+import org.jspecify.annotations.Nullable;
+
+/** What the log holds about one order or result. */
+public sealed interface LoggedOutcome {
+  /** Returns an order's corrected time, or the time at which a refusal or a result was logged. */
+  long utcNs();
+
+  /** Returns the gateway's owner at that time, or null if the history does not name it. */
+  @Nullable Firm firm();
+
+  int gatewayId();
+
+  long gatewaySequence();
+
+  /** A record of the feed. A result has neither a stamp nor a bound. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Sequenced(
+      long utcNs,
+      @Nullable Firm firm,
+      int gatewayId,
+      long gatewaySequence,
+      long sequence,
+      long batchNumber,
+      boolean isResult,
+      long stampNs,
+      int declaredBoundNs,
+      byte[] payload)
+      implements LoggedOutcome {}
+
+  /** A refused order, whose stamp and payload are not logged. */
+  record Refusal(
+      long utcNs, @Nullable Firm firm, int gatewayId, long gatewaySequence, RefusalReason reason)
+      implements LoggedOutcome {}
+}

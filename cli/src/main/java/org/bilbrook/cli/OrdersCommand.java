@@ -1,0 +1,114 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.TimeRangeOptions.formatTime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import org.bilbrook.audit.HistorySearch;
+import org.bilbrook.audit.LoggedOutcome;
+import org.bilbrook.server.node.admin.Firm;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints the orders, results and refusals of a stored history as CSV. */
+@Command(
+    name = "orders",
+    description = "Find orders and refusals by time and firm, and print them as CSV.")
+final class OrdersCommand implements Callable<Integer> {
+  private static final int FLUSH_LENGTH = 64 * 1024;
+
+  @Parameters(
+      paramLabel = "SOURCE",
+      description = "A replica's data directory, a backup or an export directory.")
+  private Path source = Path.of("");
+
+  @Mixin private TimeRangeOptions timeRange = new TimeRangeOptions();
+
+  @Option(names = "--firm", paramLabel = "NAME", description = "Only this firm.")
+  private @Nullable String firmName;
+
+  @Option(names = "--refused", description = "Only refusals.")
+  private boolean isRefusedOnly;
+
+  private final StringBuilder output =
+      new StringBuilder(
+          "utc_time,firm,gateway_id,gateway_sequence,outcome,sequence,batch,stamp,declared_bound_ns,payload,reason,explanation\n");
+  private long rowCount;
+
+  @Override
+  public Integer call() {
+    timeRange.checkRange();
+    try (var search = new HistorySearch(source)) {
+      search.findOutcomes(
+          new HistorySearch.Query(
+              timeRange.getFromNs(), timeRange.getToNs(), firmName, isRefusedOnly),
+          this::appendRow);
+      flushOutput();
+      if (rowCount == 0) {
+        System.err.printf(
+            "Nothing matches. %s holds %s to %s.%n",
+            source, formatTime(search.getFirstUtcNs()), formatTime(search.getLastUtcNs()));
+      }
+    }
+    return 0;
+  }
+
+  private void appendRow(LoggedOutcome outcome) {
+    Firm firm = outcome.firm();
+    output.append(formatTime(outcome.utcNs())).append(',');
+    output.append(firm == null ? "" : CsvText.quoteText(firm.name())).append(',');
+    output.append(outcome.gatewayId()).append(',').append(outcome.gatewaySequence());
+    switch (outcome) {
+      case LoggedOutcome.Sequenced record -> {
+        output.append(record.isResult() ? ",result," : ",acknowledged,");
+        output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
+        output.append(
+            record.isResult()
+                ? ","
+                : formatTime(record.stampNs()) + "," + record.declaredBoundNs());
+        // The prefix keeps a spreadsheet from reading the digits as a number.
+        HexFormat.of().formatHex(output.append(",0x"), record.payload()).append(",,\n");
+      }
+      case LoggedOutcome.Refusal refusal -> {
+        output.append(",refused,,,,,,").append(refusal.reason()).append(',');
+        output.append(CsvText.quoteText(explainRefusal(refusal))).append('\n');
+      }
+    }
+    rowCount++;
+    if (output.length() >= FLUSH_LENGTH) {
+      flushOutput();
+    }
+  }
+
+  private static String explainRefusal(LoggedOutcome.Refusal refusal) {
+    Firm firm = refusal.firm();
+    return switch (refusal.reason()) {
+      case WINDOW_CLOSED ->
+          "It reached the ingress after the window for its corrected time had closed.";
+      case CLOCK_OUT_OF_RANGE ->
+          "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
+      case RATE_LIMITED ->
+          firm == null || firm.maxOrdersPerSecond() == 0
+              ? "The firm exceeded its rate limit."
+              : "The firm exceeded its limit of " + firm.maxOrdersPerSecond() + " orders a second.";
+      case OVERLOADED -> "The service was shedding load, from its heaviest senders first.";
+      case HALTED -> "Trading was halted.";
+    };
+  }
+
+  private void flushOutput() {
+    System.out.writeBytes(output.toString().getBytes(StandardCharsets.UTF_8));
+    output.setLength(0);
+    if (System.out.checkError()) {
+      String message = "cannot write to standard output, so the CSV is incomplete";
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+  }
+}
