@@ -6,20 +6,25 @@
   sinceVersion, and raise the version. The id equals that of admin.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.registry" id="6" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.registry" id="6" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="RegistryDocument" id="6">
     <group name="firms" id="1" description="In order of firm id">
       <field name="maxOrdersPerSecond" id="1" type="int64"/>
       <field name="pinnedDelayNs" id="2" type="int64"/>
-      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher"/>
+      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher, 3 results"/>
       <field name="isRevoked" id="4" type="uint8"/>
+      <field name="isSuspended" id="8" type="uint8" sinceVersion="2"/>
+      <field name="maxUplinkDelayNs" id="9" type="int64" sinceVersion="2"/>
+      <field name="overlapEndMs" id="10" type="int64" sinceVersion="2" description="Unix time at which previousTokenHash expires"/>
       <group name="gateways" id="5">
         <field name="gatewayId" id="1" type="uint16"/>
       </group>
       <data name="name" id="6" type="text"/>
       <data name="tokenHash" id="7" type="text"/>
+      <data name="previousTokenHash" id="11" type="text" sinceVersion="2"/>
+      <data name="zone" id="12" type="text" sinceVersion="2"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,10 +1,12 @@
 package org.bilbrook.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -14,11 +16,12 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.admin.SecretFiles;
-import org.bilbrook.server.node.config.Units;
+import org.bilbrook.server.node.admin.TokenRotation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,7 +70,8 @@ final class FirmCommand {
               split = ",",
               paramLabel = "ROLE",
               defaultValue = "gateway,participant",
-              description = "Of gateway, participant and publisher (default: ${DEFAULT-VALUE}).")
+              description =
+                  "Of gateway, participant, results and publisher (default: ${DEFAULT-VALUE}).")
           Set<FirmRole> roles,
       @Option(
               names = "--gateways",
@@ -75,11 +79,12 @@ final class FirmCommand {
               description = "Number of gateway ids (default: 1 for a gateway or a publisher).")
           @Nullable Integer gatewayCount,
       @Option(
-              names = "--rate",
-              paramLabel = "N",
-              defaultValue = "0",
-              description = "Orders a second over all its gateways (default: 0, no limit).")
-          long rate,
+              names = "--zone",
+              paramLabel = "ZONE",
+              defaultValue = Firm.NO_ZONE,
+              description = "Location of its hosts, which limits its path compensation.")
+          String zone,
+      @Mixin FirmLimitOptions limitOptions,
       @Option(
               names = "--count",
               paramLabel = "N",
@@ -89,34 +94,62 @@ final class FirmCommand {
     if (firmCount != null && firmCount < 1) {
       throw new IllegalArgumentException("--count must be positive, but is " + firmCount);
     }
-    int defaultGatewayCount = roles.equals(Set.of(FirmRole.PARTICIPANT)) ? 0 : 1;
-    int idCount = gatewayCount == null ? defaultGatewayCount : gatewayCount;
+    FirmLimits limits = limitOptions.applyOptions(FirmLimits.NONE);
+    int idCount = gatewayCount == null ? FirmSpec.getDefaultGatewayCount(roles) : gatewayCount;
     List<FirmSpec> specs =
         IntStream.range(0, firmCount == null ? 1 : firmCount)
             .mapToObj(index -> firmCount == null ? name : name + "-" + index)
-            .map(firmName -> new FirmSpec(firmName, roles, idCount, rate))
+            .map(firmName -> new FirmSpec(firmName, roles, idCount, zone, limits))
             .toList();
     output.checkWritable();
     applyChange(cluster, manager -> output.writeCredentials(manager.addFirms(specs)));
   }
 
-  @Command(
-      name = "rotate",
-      description = "Replace a firm's credentials, end its sessions and undo a revocation.")
+  @Command(name = "rotate", description = "Replace the credentials of one or more firms.")
   void rotateCredentials(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
-      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "NAME", arity = "0..*") @Nullable List<String> names,
+      @Option(names = "--all", description = "Every firm that is not revoked.") boolean isAll,
+      @Option(
+              names = "--overlap",
+              paramLabel = "DURATION",
+              defaultValue = "0s",
+              converter = DurationConverter.class,
+              description = "How long the old token and its sessions stay valid (default: 0s).")
+          Duration overlap,
+      @Option(names = "--reinstate", description = "Undo a revocation.") boolean isReinstating,
       @Option(
               names = "--gateways",
               paramLabel = "N",
               description = "Raise its number of gateway ids to N.")
           @Nullable Integer gatewayCount)
       throws IOException {
+    if (isAll == (names != null) || (isAll && isReinstating)) {
+      throw new IllegalArgumentException("give either firm names, or --all without --reinstate");
+    }
+    var rotation = new TokenRotation(overlap, isReinstating, gatewayCount);
     output.checkWritable();
     applyChange(
         cluster,
-        manager -> output.writeCredentials(List.of(manager.rotateToken(name, gatewayCount))));
+        manager -> {
+          List<String> firmNames = names == null ? getUnrevokedNames(manager) : names;
+          output.writeCredentials(manager.rotateTokens(firmNames, rotation));
+        });
+  }
+
+  @Command(name = "suspend", description = "Refuse a firm's orders. It keeps its token and feed.")
+  void suspendFirm(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    applyChange(cluster, manager -> manager.suspendFirm(name));
+    System.out.println("Suspended " + name);
+  }
+
+  @Command(name = "reinstate", description = "Accept the orders of a suspended firm again.")
+  void reinstateFirm(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    applyChange(cluster, manager -> manager.reinstateFirm(name));
+    System.out.println("Reinstated " + name);
   }
 
   @Command(name = "revoke", description = "End a firm's sessions and refuse its logons.")
@@ -126,27 +159,36 @@ final class FirmCommand {
     System.out.println("Revoked " + name);
   }
 
-  @Command(name = "limit", description = "Set a firm's rate limit or pin its path delay.")
+  @Command(name = "limit", description = "Set a firm's rate limit or the limits on its delays.")
   void limitFirm(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "NAME") String name,
-      @Option(
-              names = "--rate",
-              paramLabel = "N",
-              description = "Orders a second over all its gateways; 0 removes the limit.")
-          @Nullable Long rate,
-      @Option(
-              names = "--pinned-delay",
-              paramLabel = "DURATION",
-              description = "One-way delay for path compensation, such as 150us, or 'measured'.")
-          @Nullable String pinnedDelay)
+      @Mixin FirmLimitOptions options)
       throws IOException {
-    if (rate == null && pinnedDelay == null) {
-      throw new IllegalArgumentException("give --rate or --pinned-delay");
+    if (options.isEmpty()) {
+      throw new IllegalArgumentException("give --rate, --pinned-delay or --max-uplink-delay");
     }
-    Long delayNs = pinnedDelay == null ? null : (Long) parsePinnedDelayNs(pinnedDelay);
-    applyChange(cluster, manager -> manager.setLimits(name, rate, delayNs));
-    System.out.println("Changed the limits of " + name);
+    applyChange(
+        cluster,
+        manager -> {
+          FirmLimits limits = manager.updateLimits(name, options::applyOptions);
+          System.out.printf(
+              "Limits of %s: rate %s, pinned delay %s, uplink delay %s%n",
+              name,
+              FirmLimitOptions.formatRate(limits),
+              FirmLimitOptions.formatPinnedDelay(limits),
+              FirmLimitOptions.formatMaxUplinkDelay(limits));
+        });
+  }
+
+  @Command(name = "zone", description = "Record the location of a firm's hosts.")
+  void setZone(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "ZONE", description = "An empty ZONE removes it.") String zone)
+      throws IOException {
+    applyChange(cluster, manager -> manager.setZone(name, zone));
+    System.out.println(zone.isEmpty() ? name + " has no zone" : name + " is in zone " + zone);
   }
 
   @Command(name = "list", description = "List the firms.")
@@ -159,31 +201,59 @@ final class FirmCommand {
       firms = new FirmManager(client, TIMEOUT).getRegistry().getFirms();
     }
     if (isJson) {
-      System.out.println(AdminJson.MAPPER.valueToTree(firms).toPrettyString());
+      System.out.println(
+          AdminJson.MAPPER
+              .valueToTree(firms.stream().map(FirmCommand::convertToJson).toList())
+              .toPrettyString());
       return;
     }
     TextTable table =
-        new TextTable("ID", "FIRM", "STATE", "ROLES", "GATEWAYS", "RATE LIMIT", "DELAY");
+        new TextTable(
+            "ID",
+            "FIRM",
+            "STATE",
+            "ROLES",
+            "GATEWAYS",
+            "ZONE",
+            "RATE LIMIT",
+            "DELAY",
+            "UPLINK LIMIT",
+            "OLD TOKEN UNTIL");
     for (Firm firm : firms) {
       table.addRow(
           firm.id(),
           firm.name(),
-          firm.isRevoked() ? "revoked" : "active",
+          firm.describeState(),
           firm.roles().stream()
               .sorted()
               .map(role -> role.name().toLowerCase(Locale.ROOT))
               .collect(Collectors.joining(",")),
           formatGatewayIds(firm.gatewayIds()),
-          firm.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT ? "none" : firm.maxOrdersPerSecond(),
-          firm.pinnedDelayNs() == Firm.MEASURED_DELAY
-              ? "measured"
-              : Units.formatDuration(firm.pinnedDelayNs()));
+          firm.zone().isEmpty() ? "-" : firm.zone(),
+          FirmLimitOptions.formatRate(firm.limits()),
+          FirmLimitOptions.formatPinnedDelay(firm.limits()),
+          FirmLimitOptions.formatMaxUplinkDelay(firm.limits()),
+          firm.access().hasOverlap(System.currentTimeMillis())
+              ? Instant.ofEpochMilli(firm.access().overlapEndMs()).toString()
+              : "-");
     }
     System.out.print(table);
   }
 
-  private static long parsePinnedDelayNs(String text) {
-    return text.equals("measured") ? Firm.MEASURED_DELAY : Units.parseDurationNs(text);
+  /** Returns one flat object, with the fields of the firm's limits and access at its top level. */
+  private static ObjectNode convertToJson(Firm firm) {
+    ObjectNode json = AdminJson.MAPPER.valueToTree(firm);
+    json.retain("id", "name", "roles", "gateway_ids", "zone");
+    json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.limits()));
+    json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.access()));
+    return json;
+  }
+
+  private static List<String> getUnrevokedNames(FirmManager manager) throws IOException {
+    return manager.getRegistry().getFirms().stream()
+        .filter(firm -> !firm.isRevoked())
+        .map(Firm::name)
+        .toList();
   }
 
   private static String formatGatewayIds(List<Integer> ids) {

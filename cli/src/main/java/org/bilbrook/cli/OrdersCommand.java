@@ -95,9 +95,11 @@ final class OrdersCommand implements Callable<Integer> {
       case CLOCK_OUT_OF_RANGE ->
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
       case RATE_LIMITED ->
-          firm == null || firm.maxOrdersPerSecond() == 0
+          firm == null || firm.limits().maxOrdersPerSecond() == 0
               ? "The firm exceeded its rate limit."
-              : "The firm exceeded its limit of " + firm.maxOrdersPerSecond() + " orders a second.";
+              : "The firm exceeded its limit of "
+                  + firm.limits().maxOrdersPerSecond()
+                  + " orders a second.";
       case OVERLOADED -> "The service was shedding load, from its heaviest senders first.";
       case HALTED -> "Trading was halted.";
     };

@@ -66,10 +66,11 @@ class OperationsTest {
       Polling.waitUntil("the feed is rejected", () -> feed.getError() != null);
     }
     String list = runSuccessfully("firm", "list", configOption);
-    assertTrue(list.matches("(?s).*\\n0 +acme +revoked +gateway,participant +0 +10 .*"), list);
+    assertTrue(list.matches("(?s).*\\n0 +acme +revoked +gateway,participant +0 +- +10 .*"), list);
 
-    runSuccessfully("firm", "limit", configOption, "acme", "--rate=0");
-    Credentials rotated = runFirmCommand("rotate", "acme");
+    runSuccessfully("firm", "limit", configOption, "acme", "--rate=none");
+    assertEquals(2, runCommand("firm", "limit", configOption, "acme", "--rate=0").exitStatus());
+    Credentials rotated = runFirmCommand("rotate", "acme", "--reinstate");
     assertThrows(GatewayException.class, () -> new OrderSender(original, 0));
     try (var sender = new OrderSender(rotated, 0)) {
       sender.awaitAcknowledgements(ORDER_COUNT);

@@ -151,10 +151,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
             FIRM_NAME,
             FirmRegistry.hashToken(token),
             Set.of(FirmRole.GATEWAY),
-            IntStream.range(0, GATEWAY_COUNT).boxed().toList(),
-            Firm.NO_RATE_LIMIT,
-            Firm.MEASURED_DELAY,
-            false);
+            IntStream.range(0, GATEWAY_COUNT).boxed().toList());
     var registry = new FirmRegistry(1, List.of(firm));
     var config =
         new IngressConfig(

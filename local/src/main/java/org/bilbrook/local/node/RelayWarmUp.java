@@ -116,14 +116,7 @@ final class RelayWarmUp {
   private void startRelay(Network network) {
     var firm =
         new Firm(
-            0,
-            FIRM_NAME,
-            FirmRegistry.hashToken(token),
-            Set.of(FirmRole.PARTICIPANT),
-            List.of(),
-            Firm.NO_RATE_LIMIT,
-            Firm.MEASURED_DELAY,
-            false);
+            0, FIRM_NAME, FirmRegistry.hashToken(token), Set.of(FirmRole.PARTICIPANT), List.of());
     var registry = new FirmRegistry(1, List.of(firm));
     TreeNode node = createNode(NodeRole.RELAY, network);
     agents.add(

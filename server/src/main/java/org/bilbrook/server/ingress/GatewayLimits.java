@@ -53,9 +53,10 @@ final class GatewayLimits {
    * keep the firm's total within the limit wherever its gateways connect.
    */
   void applyFirmLimit(Firm firm) {
-    hasOrderLimit = firm.maxOrdersPerSecond() != Firm.NO_RATE_LIMIT;
+    hasOrderLimit = firm.limits().maxOrdersPerSecond() != Firm.NO_RATE_LIMIT;
     if (hasOrderLimit) {
-      double ordersPerSecond = (double) firm.maxOrdersPerSecond() / firm.gatewayIds().size();
+      double ordersPerSecond =
+          (double) firm.limits().maxOrdersPerSecond() / firm.gatewayIds().size();
       orders.setRate(ordersPerSecond, Math.max(1, ordersPerSecond * ORDER_BURST_SECONDS));
     }
   }

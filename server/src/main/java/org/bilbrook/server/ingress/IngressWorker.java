@@ -185,7 +185,7 @@ public final class IngressWorker implements Agent {
   private void maintainSessions(long nowNs) {
     hasMarketTime |= marketClock.isSynchronized();
     FirmRegistry latestRegistry = config.firmRegistry().get();
-    if (latestRegistry.getVersion() != registry.getVersion()) {
+    if (latestRegistry != registry) {
       registry = latestRegistry;
       sessions.applyRegistry(registry, nowNs);
       standbys.applyRegistry(registry);

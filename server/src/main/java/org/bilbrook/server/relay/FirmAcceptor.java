@@ -45,7 +45,7 @@ final class FirmAcceptor {
   private final FeedCodec codec = new FeedCodec();
   private final LogonTimer logonTimer = new LogonTimer();
   private final Map<Connection, Firm> firmsByConnection = new LinkedHashMap<>();
-  private long registryVersion = FirmRegistry.NOT_LOADED.getVersion();
+  private FirmRegistry appliedRegistry = FirmRegistry.NOT_LOADED;
 
   FirmAcceptor(
       TreeNode node,
@@ -70,10 +70,10 @@ final class FirmAcceptor {
   void closeExpired(long nowNs) {
     logonTimer.closeExpired(nowNs);
     FirmRegistry registry = registrySupplier.get();
-    if (registry.getVersion() == registryVersion) {
+    if (registry == appliedRegistry) {
       return;
     }
-    registryVersion = registry.getVersion();
+    appliedRegistry = registry;
     firmsByConnection.forEach(
         (connection, firm) -> {
           if (registry.revalidateFirm(firm) == null && !connection.isClosed()) {

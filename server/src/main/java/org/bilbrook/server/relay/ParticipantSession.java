@@ -262,7 +262,7 @@ final class ParticipantSession implements ConnectionHandler {
   }
 
   private void updateCompensation() {
-    long delayNs = firm.pinnedDelayNs();
+    long delayNs = firm.limits().pinnedDelayNs();
     if (delayNs == Firm.MEASURED_DELAY) {
       delayNs = echoCount < MIN_ECHO_COUNT ? 0 : pathDelay.getDownlinkDelayNs();
     }

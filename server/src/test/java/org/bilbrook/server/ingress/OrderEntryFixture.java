@@ -14,6 +14,7 @@ import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.time.HostMarketClock;
@@ -179,13 +180,12 @@ final class OrderEntryFixture {
 
   private static Firm createFirm(int id, long maxOrdersPerSecond, boolean isRevoked) {
     return new Firm(
-        id,
-        "firm" + id,
-        FirmRegistry.hashToken(TOKEN),
-        Set.of(id == PUBLISHER_ID ? FirmRole.PUBLISHER : FirmRole.GATEWAY),
-        List.of(id),
-        maxOrdersPerSecond,
-        Firm.MEASURED_DELAY,
-        isRevoked);
+            id,
+            "firm" + id,
+            FirmRegistry.hashToken(TOKEN),
+            Set.of(id == PUBLISHER_ID ? FirmRole.PUBLISHER : FirmRole.GATEWAY),
+            List.of(id))
+        .withLimits(FirmLimits.NONE.withMaxOrdersPerSecond(maxOrdersPerSecond))
+        .withRevoked(isRevoked);
   }
 }

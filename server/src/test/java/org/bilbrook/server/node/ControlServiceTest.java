@@ -31,6 +31,7 @@ import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.admin.NodeHealth;
+import org.bilbrook.server.node.admin.TokenRotation;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.setup.LocalTopology;
@@ -101,13 +102,18 @@ class ControlServiceTest {
     Credentials original = addFirm("acme");
     Firm session = awaitIngressRegistry().authenticateFirm("acme", original.token());
 
-    firms.setLimits("acme", 500L, null);
-    assertEquals(500, awaitIngressRegistry().revalidateFirm(session).maxOrdersPerSecond());
+    firms.updateLimits("acme", limits -> limits.withMaxOrdersPerSecond(500));
+    assertEquals(500, awaitIngressRegistry().revalidateFirm(session).limits().maxOrdersPerSecond());
 
     firms.revokeFirm("acme");
     assertNull(awaitIngressRegistry().revalidateFirm(session));
 
-    Credentials rotated = firms.rotateToken("acme", null);
+    assertThrows(IllegalArgumentException.class, () -> firms.rotateTokens(List.of("acme")));
+    assertThrows(IllegalArgumentException.class, () -> firms.reinstateFirm("acme"));
+    assertTrue(firms.getRegistry().findFirm("acme").isRevoked());
+
+    var reinstatement = new TokenRotation(Duration.ZERO, true, null);
+    Credentials rotated = firms.rotateTokens(List.of("acme"), reinstatement).getFirst();
     FirmRegistry registry = awaitIngressRegistry();
     assertNull(registry.authenticateFirm("acme", original.token()));
     assertNotNull(registry.authenticateFirm("acme", rotated.token()));
@@ -140,10 +146,10 @@ class ControlServiceTest {
     addFirm("other");
     store.isNextResultUnknown = true;
 
-    assertEquals(List.of(0, 2, 3), firms.rotateToken("acme", 3).gatewayIds());
+    assertEquals(List.of(0, 2, 3), extendGateways("acme", 3).gatewayIds());
     assertTrue(awaitIngressRegistry().findFirm("acme").gatewayIds().contains(3));
-    assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 2));
-    assertThrows(IllegalArgumentException.class, () -> firms.rotateToken("acme", 4096));
+    assertThrows(IllegalArgumentException.class, () -> extendGateways("acme", 2));
+    assertThrows(IllegalArgumentException.class, () -> extendGateways("acme", 4096));
   }
 
   @Test
@@ -273,6 +279,11 @@ class ControlServiceTest {
 
   private Credentials addFirm(String name) throws IOException {
     return firms.addFirms(List.of(FirmSpec.createGateway(name))).getFirst();
+  }
+
+  private Credentials extendGateways(String name, int gatewayCount) throws IOException {
+    var rotation = new TokenRotation(Duration.ZERO, false, gatewayCount);
+    return firms.rotateTokens(List.of(name), rotation).getFirst();
   }
 
   private FirmRegistry awaitIngressRegistry() throws IOException {

@@ -24,6 +24,7 @@ import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -272,14 +273,13 @@ final class SimulatedTree {
 
   private static Firm createFirm(int id, long pinnedDelayNs, boolean isRevoked) {
     return new Firm(
-        id,
-        "firm-" + id,
-        FirmRegistry.hashToken("token-" + id),
-        Set.of(FirmRole.PARTICIPANT),
-        List.of(),
-        Firm.NO_RATE_LIMIT,
-        pinnedDelayNs,
-        isRevoked);
+            id,
+            "firm-" + id,
+            FirmRegistry.hashToken("token-" + id),
+            Set.of(FirmRole.PARTICIPANT),
+            List.of())
+        .withLimits(FirmLimits.NONE.withPinnedDelayNs(pinnedDelayNs))
+        .withRevoked(isRevoked);
   }
 
   private TreeNode createNode(NodeConfig config) {

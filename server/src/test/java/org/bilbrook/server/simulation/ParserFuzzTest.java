@@ -72,14 +72,7 @@ class ParserFuzzTest {
   void decodesMutatedRegistry() {
     var firm =
         new Firm(
-            0,
-            "acme",
-            FirmRegistry.hashToken("token"),
-            Set.of(FirmRole.GATEWAY),
-            List.of(1, 2),
-            Firm.NO_RATE_LIMIT,
-            Firm.MEASURED_DELAY,
-            false);
+            0, "acme", FirmRegistry.hashToken("token"), Set.of(FirmRole.GATEWAY), List.of(1, 2));
 
     fuzzParser(
         RegistryCodec.encodeFirms(List.of(firm)),

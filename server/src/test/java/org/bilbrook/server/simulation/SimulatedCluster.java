@@ -159,9 +159,6 @@ final class SimulatedCluster {
         "firm-" + id,
         FirmRegistry.hashToken("token-" + id),
         Set.of(id == PUBLISHER_ID ? FirmRole.PUBLISHER : FirmRole.GATEWAY, FirmRole.PARTICIPANT),
-        List.of(id),
-        Firm.NO_RATE_LIMIT,
-        Firm.MEASURED_DELAY,
-        false);
+        List.of(id));
   }
 }

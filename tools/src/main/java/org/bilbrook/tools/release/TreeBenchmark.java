@@ -262,14 +262,7 @@ public final class TreeBenchmark {
 
   private Firm createFirm(int id) {
     return new Firm(
-        id,
-        "firm-" + id,
-        FirmRegistry.hashToken(TOKEN),
-        Set.of(FirmRole.PARTICIPANT),
-        List.of(),
-        Firm.NO_RATE_LIMIT,
-        Firm.MEASURED_DELAY,
-        false);
+        id, "firm-" + id, FirmRegistry.hashToken(TOKEN), Set.of(FirmRole.PARTICIPANT), List.of());
   }
 
   private TreeNode createNode(NodeConfig config) {

@@ -8,27 +8,29 @@ import java.util.Set;
  *
  * @param id dense identifier from 0, never reused
  * @param name unique name, which the firm presents at logon
- * @param tokenHash SHA-256 of the firm's token, in hexadecimal
  * @param roles what the firm may do
  * @param gatewayIds gateways as which the firm may submit orders or results
- * @param maxOrdersPerSecond rate limit over all the firm's gateways, or {@link #NO_RATE_LIMIT}
- * @param pinnedDelayNs one-way delay for path compensation, or {@link #MEASURED_DELAY}
- * @param isRevoked whether logons are refused
+ * @param zone location of the firm's hosts as the operator recorded it, or {@link #NO_ZONE}
  */
 public record Firm(
     int id,
     String name,
-    String tokenHash,
     Set<FirmRole> roles,
     List<Integer> gatewayIds,
-    long maxOrdersPerSecond,
-    long pinnedDelayNs,
-    boolean isRevoked) {
+    String zone,
+    FirmLimits limits,
+    FirmAccess access) {
   /** Value of {@code maxOrdersPerSecond} for a firm without a rate limit. */
   public static final long NO_RATE_LIMIT = 0;
 
   /** Value of {@code pinnedDelayNs} for a firm whose delay the relay measures. */
   public static final long MEASURED_DELAY = -1;
+
+  /** Value of {@code maxUplinkDelayNs} for a firm without that limit. */
+  public static final long NO_UPLINK_LIMIT = -1;
+
+  /** Value of {@code zone} for a firm whose location is not recorded. */
+  public static final String NO_ZONE = "";
 
   /** Copies the collections. */
   public Firm {
@@ -36,22 +38,60 @@ public record Firm(
     gatewayIds = List.copyOf(gatewayIds);
   }
 
+  /** Creates an active firm without a zone or limits. */
+  public Firm(
+      int id, String name, String tokenHash, Set<FirmRole> roles, List<Integer> gatewayIds) {
+    this(
+        id,
+        name,
+        roles,
+        gatewayIds,
+        NO_ZONE,
+        FirmLimits.NONE,
+        new FirmAccess(tokenHash, "", 0, false, false));
+  }
+
   public boolean hasRole(FirmRole role) {
     return roles.contains(role);
   }
 
-  Firm withToken(String newTokenHash, boolean revoked) {
-    return new Firm(
-        id, name, newTokenHash, roles, gatewayIds, maxOrdersPerSecond, pinnedDelayNs, revoked);
+  public boolean isSuspended() {
+    return access.isSuspended();
+  }
+
+  public boolean isRevoked() {
+    return access.isRevoked();
+  }
+
+  /** Returns "active", "suspended" or "revoked". */
+  public String describeState() {
+    if (isRevoked()) {
+      return "revoked";
+    }
+    return isSuspended() ? "suspended" : "active";
+  }
+
+  public Firm withZone(String newZone) {
+    return new Firm(id, name, roles, gatewayIds, newZone, limits, access);
+  }
+
+  public Firm withLimits(FirmLimits newLimits) {
+    return new Firm(id, name, roles, gatewayIds, zone, newLimits, access);
+  }
+
+  public Firm withSuspended(boolean value) {
+    return withAccess(access.withSuspended(value));
+  }
+
+  public Firm withRevoked(boolean value) {
+    return withAccess(access.withRevoked(value));
+  }
+
+  Firm withAccess(FirmAccess newAccess) {
+    return new Firm(id, name, roles, gatewayIds, zone, limits, newAccess);
   }
 
   Firm withGatewayIds(List<Integer> newGatewayIds) {
-    return new Firm(
-        id, name, tokenHash, roles, newGatewayIds, maxOrdersPerSecond, pinnedDelayNs, isRevoked);
-  }
-
-  Firm withLimits(long newMaxOrdersPerSecond, long newPinnedDelayNs) {
-    return new Firm(
-        id, name, tokenHash, roles, gatewayIds, newMaxOrdersPerSecond, newPinnedDelayNs, isRevoked);
+    return new Firm(id, name, roles, newGatewayIds, zone, limits, access);
   }
 }

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the firm registry of a running cluster, retrying across leader failures. Tokens are
@@ -53,35 +52,20 @@ public final class FirmManager {
         .toList();
   }
 
-  /**
-   * Replaces the firm's token, which ends its sessions and reinstates a revoked firm.
-   *
-   * @param gatewayCount a larger total of gateway ids for the firm, or null to keep the total
-   */
-  public Credentials rotateToken(String name, @Nullable Integer gatewayCount) throws IOException {
-    String token = generateToken();
-    String hash = FirmRegistry.hashToken(token);
-    FirmRegistry registry =
-        changeRegistry(
-            current ->
-                RegistryEditor.updateFirm(
-                    current,
-                    name,
-                    firm -> {
-                      Firm rotated = firm.withToken(hash, false);
-                      return gatewayCount == null
-                          ? rotated
-                          : RegistryEditor.extendGateways(current, rotated, gatewayCount);
-                    }));
-    return createCredentials(registry, name, token);
+  /** Replaces the tokens of {@code names} in one change, which ends their sessions. */
+  public List<Credentials> rotateTokens(List<String> names) throws IOException {
+    return rotateTokens(names, TokenRotation.IMMEDIATE);
   }
 
-  /** Like {@link #rotateToken} for several firms, in one change. */
-  public List<Credentials> rotateTokens(List<String> names) throws IOException {
+  /** Replaces the tokens of {@code names} in one change, and returns the new credentials. */
+  public List<Credentials> rotateTokens(List<String> names, TokenRotation rotation)
+      throws IOException {
     List<String> tokens = names.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
+    long nowMs = System.currentTimeMillis();
     FirmRegistry registry =
-        changeRegistry(current -> RegistryEditor.replaceTokens(current, names, hashes));
+        changeRegistry(
+            current -> RegistryEditor.rotateTokens(current, names, hashes, rotation, nowMs));
     return IntStream.range(0, names.size())
         .mapToObj(index -> createCredentials(registry, names.get(index), tokens.get(index)))
         .toList();
@@ -89,22 +73,29 @@ public final class FirmManager {
 
   /** Ends the firm's sessions and refuses its logons. Its ids stay reserved. */
   public void revokeFirm(String name) throws IOException {
-    updateFirm(name, firm -> firm.withToken(firm.tokenHash(), true));
+    updateFirm(name, firm -> firm.withRevoked(true));
   }
 
-  /** Sets those limits of {@link Firm} that are not null. */
-  public void setLimits(
-      String name, @Nullable Long maxOrdersPerSecond, @Nullable Long pinnedDelayNs)
-      throws IOException {
-    if (maxOrdersPerSecond != null && maxOrdersPerSecond < 0) {
-      throw new IllegalArgumentException("the rate limit is negative: " + maxOrdersPerSecond);
-    }
-    updateFirm(
-        name,
-        firm ->
-            firm.withLimits(
-                maxOrdersPerSecond == null ? firm.maxOrdersPerSecond() : maxOrdersPerSecond,
-                pinnedDelayNs == null ? firm.pinnedDelayNs() : pinnedDelayNs));
+  /** Refuses the firm's orders. It keeps its token and its feed. */
+  public void suspendFirm(String name) throws IOException {
+    updateFirm(name, firm -> firm.withSuspended(true));
+  }
+
+  /** Undoes {@link #suspendFirm}. */
+  public void reinstateFirm(String name) throws IOException {
+    updateFirm(name, RegistryEditor::reinstateFirm);
+  }
+
+  /** Records the firm's location; {@link Firm#NO_ZONE} removes it. */
+  public void setZone(String name, String zone) throws IOException {
+    FirmSpec.checkZone(zone);
+    updateFirm(name, firm -> firm.withZone(zone));
+  }
+
+  /** Applies the idempotent {@code update} to the firm's limits, and returns the result. */
+  public FirmLimits updateLimits(String name, UnaryOperator<FirmLimits> update) throws IOException {
+    FirmRegistry registry = updateFirm(name, firm -> firm.withLimits(update.apply(firm.limits())));
+    return RegistryEditor.getFirm(registry, name).limits();
   }
 
   /**
@@ -196,7 +187,9 @@ public final class FirmManager {
         firm.gatewayIds().isEmpty()
             ? List.of()
             : cluster.getIngressEndpoints(firm.gatewayIds().getFirst()),
-        firm.hasRole(FirmRole.PARTICIPANT) ? cluster.getRelayEndpoints(firm.id()) : List.of());
+        firm.hasRole(FirmRole.PARTICIPANT) || firm.hasRole(FirmRole.RESULTS)
+            ? cluster.getRelayEndpoints(firm.id())
+            : List.of());
   }
 
   private String generateToken() {

@@ -38,7 +38,7 @@ public final class FirmRegistry {
     }
   }
 
-  /** Returns the value of {@link Firm#tokenHash} for {@code token}. */
+  /** Returns the value of {@link FirmAccess#tokenHash} for {@code token}. */
   public static String hashToken(String token) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
@@ -73,15 +73,23 @@ public final class FirmRegistry {
 
   /**
    * Returns the current entry, with current limits, for a firm that an earlier registry
-   * authenticated, or null if it has since been revoked or given a new token.
+   * authenticated, or null if it has since been revoked or the token that it presented has expired.
    */
   public @Nullable Firm revalidateFirm(Firm authenticatedFirm) {
-    return findAuthorizedFirm(authenticatedFirm.name(), authenticatedFirm.tokenHash());
+    return findAuthorizedFirm(authenticatedFirm.name(), authenticatedFirm.access().tokenHash());
   }
 
   // Comparison time reveals at most a prefix of a hash, which does not help to find a token.
   private @Nullable Firm findAuthorizedFirm(String name, String tokenHash) {
     Firm firm = firmsByName.get(name);
-    return firm != null && !firm.isRevoked() && firm.tokenHash().equals(tokenHash) ? firm : null;
+    if (firm == null || firm.isRevoked()) {
+      return null;
+    }
+    FirmAccess access = firm.access();
+    if (access.previousTokenHash().equals(tokenHash)) {
+      // The session records the token that it presented, so that it ends with the overlap.
+      return firm.withAccess(access.withSingleToken(tokenHash));
+    }
+    return access.tokenHash().equals(tokenHash) ? firm : null;
   }
 }

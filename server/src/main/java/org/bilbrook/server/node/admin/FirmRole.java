@@ -4,8 +4,10 @@ package org.bilbrook.server.node.admin;
 public enum FirmRole {
   /** Submits orders as its own gateways. */
   GATEWAY,
-  /** Receives the feed. */
+  /** Receives the full feed. */
   PARTICIPANT,
   /** Publishes results as its own gateways; excludes {@link #GATEWAY}. */
-  PUBLISHER
+  PUBLISHER,
+  /** Receives only the publishers' results; excludes {@link #PARTICIPANT}. */
+  RESULTS
 }

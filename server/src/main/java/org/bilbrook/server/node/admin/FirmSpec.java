@@ -10,10 +10,10 @@ import org.bilbrook.protocol.Limits;
  * @param name unique name
  * @param roles what the firm may do
  * @param gatewayCount number of gateway ids to assign
- * @param maxOrdersPerSecond rate limit, or {@link Firm#NO_RATE_LIMIT}
+ * @param zone location of the firm's hosts, or {@link Firm#NO_ZONE}
  */
 public record FirmSpec(
-    String name, Set<FirmRole> roles, int gatewayCount, long maxOrdersPerSecond) {
+    String name, Set<FirmRole> roles, int gatewayCount, String zone, FirmLimits limits) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   /** Validates the fields. */
@@ -23,21 +23,49 @@ public record FirmSpec(
       throw new IllegalArgumentException(
           "a firm name has up to 63 letters, digits, '.', '_' or '-', but got \"" + name + "\"");
     }
+    checkZone(zone);
+    if (roles.contains(FirmRole.PARTICIPANT) && roles.contains(FirmRole.RESULTS)) {
+      throw new IllegalArgumentException(
+          "the roles participant (the full feed) and results (results only) exclude each other");
+    }
     boolean isGateway = roles.contains(FirmRole.GATEWAY);
     boolean isPublisher = roles.contains(FirmRole.PUBLISHER);
     if (roles.isEmpty() || (isGateway && isPublisher)) {
       throw new IllegalArgumentException(
           "a firm needs a role, and cannot be both gateway and publisher, but got " + roles);
     }
-    int minCount = isGateway || isPublisher ? 1 : 0;
+    int minCount = getDefaultGatewayCount(roles);
     int maxCount = minCount * Limits.MAX_GATEWAY_COUNT;
     if (gatewayCount < minCount || gatewayCount > maxCount) {
       throw new IllegalArgumentException(
           "the gateway count for roles %s must be in [%d, %d], but is %d"
               .formatted(roles, minCount, maxCount, gatewayCount));
     }
-    if (maxOrdersPerSecond < 0) {
-      throw new IllegalArgumentException("the rate limit is negative: " + maxOrdersPerSecond);
+    if (limits.maxOrdersPerSecond() < 0) {
+      throw new IllegalArgumentException(
+          "the rate limit is negative: " + limits.maxOrdersPerSecond());
+    }
+  }
+
+  /** Creates a firm without a zone, whose only limit is {@code maxOrdersPerSecond}. */
+  public FirmSpec(String name, Set<FirmRole> roles, int gatewayCount, long maxOrdersPerSecond) {
+    this(
+        name,
+        roles,
+        gatewayCount,
+        Firm.NO_ZONE,
+        FirmLimits.NONE.withMaxOrdersPerSecond(maxOrdersPerSecond));
+  }
+
+  /** Returns the number of gateway ids that a firm with {@code roles} gets by default. */
+  public static int getDefaultGatewayCount(Set<FirmRole> roles) {
+    return roles.contains(FirmRole.GATEWAY) || roles.contains(FirmRole.PUBLISHER) ? 1 : 0;
+  }
+
+  static void checkZone(String zone) {
+    if (!zone.equals(Firm.NO_ZONE) && !NAME.matcher(zone).matches()) {
+      throw new IllegalArgumentException(
+          "a zone has up to 63 letters, digits, '.', '_' or '-', but got \"" + zone + "\"");
     }
   }
 

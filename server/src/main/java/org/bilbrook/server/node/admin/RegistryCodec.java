@@ -18,7 +18,7 @@ import org.bilbrook.protocol.sbe.registry.RegistryDocumentEncoder;
 public final class RegistryCodec {
   /** The role of each bit of the {@code roles} field. */
   private static final List<FirmRole> ROLE_BITS =
-      List.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT, FirmRole.PUBLISHER);
+      List.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT, FirmRole.PUBLISHER, FirmRole.RESULTS);
 
   private RegistryCodec() {}
 
@@ -30,13 +30,20 @@ public final class RegistryCodec {
     for (Firm firm : firms) {
       entries
           .next()
-          .maxOrdersPerSecond(firm.maxOrdersPerSecond())
-          .pinnedDelayNs(firm.pinnedDelayNs())
+          .maxOrdersPerSecond(firm.limits().maxOrdersPerSecond())
+          .pinnedDelayNs(firm.limits().pinnedDelayNs())
           .roles((short) firm.roles().stream().mapToInt(role -> 1 << ROLE_BITS.indexOf(role)).sum())
-          .isRevoked((short) (firm.isRevoked() ? 1 : 0));
+          .isRevoked((short) (firm.isRevoked() ? 1 : 0))
+          .isSuspended((short) (firm.isSuspended() ? 1 : 0))
+          .maxUplinkDelayNs(firm.limits().maxUplinkDelayNs())
+          .overlapEndMs(firm.access().overlapEndMs());
       var gateways = entries.gatewaysCount(firm.gatewayIds().size());
       firm.gatewayIds().forEach(gatewayId -> gateways.next().gatewayId(gatewayId));
-      entries.name(firm.name()).tokenHash(firm.tokenHash());
+      entries
+          .name(firm.name())
+          .tokenHash(firm.access().tokenHash())
+          .previousTokenHash(firm.access().previousTokenHash())
+          .zone(firm.zone());
     }
     return Arrays.copyOf(buffer.byteArray(), encoder.limit());
   }
@@ -55,7 +62,7 @@ public final class RegistryCodec {
         var decoder =
             new RegistryDocumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
         for (var entry : decoder.firms()) {
-          firms.add(decodeFirm(firms.size(), entry));
+          firms.add(decodeFirm(firms.size(), entry, decoder.actingVersion()));
         }
       }
       return new FirmRegistry(document.version(), firms);
@@ -64,7 +71,8 @@ public final class RegistryCodec {
     }
   }
 
-  private static Firm decodeFirm(int firmId, RegistryDocumentDecoder.FirmsDecoder entry) {
+  private static Firm decodeFirm(
+      int firmId, RegistryDocumentDecoder.FirmsDecoder entry, int version) {
     Set<FirmRole> roles = EnumSet.noneOf(FirmRole.class);
     for (int bit = 0; bit < ROLE_BITS.size(); bit++) {
       if ((entry.roles() >> bit & 1) != 0) {
@@ -75,14 +83,21 @@ public final class RegistryCodec {
     for (var gateway : entry.gateways()) {
       gatewayIds.add(gateway.gatewayId());
     }
-    return new Firm(
-        firmId,
-        entry.name(),
-        entry.tokenHash(),
-        roles,
-        gatewayIds,
-        entry.maxOrdersPerSecond(),
-        entry.pinnedDelayNs(),
-        entry.isRevoked() != 0);
+    boolean isVersion1 = version == 1;
+    var limits =
+        new FirmLimits(
+            entry.maxOrdersPerSecond(),
+            entry.pinnedDelayNs(),
+            isVersion1 ? Firm.NO_UPLINK_LIMIT : entry.maxUplinkDelayNs());
+    // Text fields are read in schema order. One that the document's version lacks is empty.
+    String name = entry.name();
+    var access =
+        new FirmAccess(
+            entry.tokenHash(),
+            entry.previousTokenHash(),
+            isVersion1 ? 0 : entry.overlapEndMs(),
+            !isVersion1 && entry.isSuspended() != 0,
+            entry.isRevoked() != 0);
+    return new Firm(firmId, name, roles, gatewayIds, entry.zone(), limits, access);
   }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,12 +21,12 @@ final class RegistryEditor {
   static List<Firm> addFirms(
       FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
     List<Firm> firms = new ArrayList<>(registry.getFirms());
-    int nextGatewayId = getNextGatewayId(registry);
+    int nextGatewayId = getNextGatewayId(firms);
     Set<String> names = new HashSet<>();
     for (int index = 0; index < specs.size(); index++) {
       FirmSpec spec = specs.get(index);
       Firm existing = registry.findFirm(spec.name());
-      if (existing != null && existing.tokenHash().equals(tokenHashes.get(index))) {
+      if (existing != null && existing.access().tokenHash().equals(tokenHashes.get(index))) {
         continue;
       }
       if (existing != null || !names.add(spec.name())) {
@@ -33,32 +34,73 @@ final class RegistryEditor {
       }
       firms.add(
           new Firm(
-              firms.size(),
-              spec.name(),
-              tokenHashes.get(index),
-              spec.roles(),
-              allocateGatewayIds(nextGatewayId, spec.gatewayCount()),
-              spec.maxOrdersPerSecond(),
-              Firm.MEASURED_DELAY,
-              false));
+                  firms.size(),
+                  spec.name(),
+                  tokenHashes.get(index),
+                  spec.roles(),
+                  allocateGatewayIds(nextGatewayId, spec.gatewayCount()))
+              .withZone(spec.zone())
+              .withLimits(spec.limits()));
       nextGatewayId += spec.gatewayCount();
     }
     return firms;
   }
 
-  /** Gives each of {@code names} the token hash at the same index, and ends its revocation. */
-  static List<Firm> replaceTokens(
-      FirmRegistry registry, List<String> names, List<String> tokenHashes) {
+  /** Gives each of {@code names} the token hash at the same index. */
+  static List<Firm> rotateTokens(
+      FirmRegistry registry,
+      List<String> names,
+      List<String> tokenHashes,
+      TokenRotation rotation,
+      long unixTimeMs) {
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException("a firm is named twice in " + names);
+    }
     List<Firm> firms = new ArrayList<>(registry.getFirms());
     for (int index = 0; index < names.size(); index++) {
       Firm firm = getFirm(registry, names.get(index));
-      firms.set(firm.id(), firm.withToken(tokenHashes.get(index), false));
+      if (!firm.access().tokenHash().equals(tokenHashes.get(index))) {
+        firm = firm.withAccess(rotateToken(firm, tokenHashes.get(index), rotation, unixTimeMs));
+      }
+      Integer gatewayCount = rotation.gatewayCount();
+      firms.set(firm.id(), gatewayCount == null ? firm : extendGateways(firms, firm, gatewayCount));
     }
     return firms;
   }
 
+  private static FirmAccess rotateToken(
+      Firm firm, String tokenHash, TokenRotation rotation, long unixTimeMs) {
+    FirmAccess access = firm.access();
+    if (firm.isRevoked() && !(rotation.isReinstating() && rotation.overlap().isZero())) {
+      throw createRevokedError(firm);
+    }
+    if (rotation.overlap().isZero()) {
+      return access.withSingleToken(tokenHash).withRevoked(false);
+    }
+    if (access.hasOverlap(unixTimeMs)) {
+      throw new IllegalArgumentException(
+          "%s has two valid tokens until %s; a rotation without an overlap ends both"
+              .formatted(firm.name(), Instant.ofEpochMilli(access.overlapEndMs())));
+    }
+    return access.withOverlappingToken(tokenHash, unixTimeMs + rotation.overlap().toMillis());
+  }
+
+  /** Ends a suspension. The token of a revoked firm may be compromised, so it stays invalid. */
+  static Firm reinstateFirm(Firm firm) {
+    if (firm.isRevoked()) {
+      throw createRevokedError(firm);
+    }
+    return firm.withSuspended(false);
+  }
+
+  private static IllegalArgumentException createRevokedError(Firm firm) {
+    return new IllegalArgumentException(
+        "%1$s is revoked; 'firm rotate %1$s --reinstate', without an overlap, admits it again"
+            .formatted(firm.name()));
+  }
+
   /** Returns {@code firm} with new gateway ids appended until it has {@code gatewayCount}. */
-  static Firm extendGateways(FirmRegistry registry, Firm firm, int gatewayCount) {
+  private static Firm extendGateways(List<Firm> firms, Firm firm, int gatewayCount) {
     List<Integer> ids = new ArrayList<>(firm.gatewayIds());
     if (ids.isEmpty()) {
       throw new IllegalArgumentException(firm.name() + " has no gateway or publisher role");
@@ -67,7 +109,7 @@ final class RegistryEditor {
       throw new IllegalArgumentException(
           firm.name() + " has " + ids.size() + " gateway ids, which cannot be taken back");
     }
-    ids.addAll(allocateGatewayIds(getNextGatewayId(registry), gatewayCount - ids.size()));
+    ids.addAll(allocateGatewayIds(getNextGatewayId(firms), gatewayCount - ids.size()));
     return firm.withGatewayIds(ids);
   }
 
@@ -86,11 +128,8 @@ final class RegistryEditor {
     return firm;
   }
 
-  private static int getNextGatewayId(FirmRegistry registry) {
-    return registry.getFirms().stream()
-            .flatMap(firm -> firm.gatewayIds().stream())
-            .reduce(-1, Math::max)
-        + 1;
+  private static int getNextGatewayId(List<Firm> firms) {
+    return firms.stream().flatMap(firm -> firm.gatewayIds().stream()).reduce(-1, Math::max) + 1;
   }
 
   private static List<Integer> allocateGatewayIds(int firstId, int count) {

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -10,8 +11,12 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryHolder.class);
   private static final int MAX_LOGGED_FIRM_COUNT = 10;
 
+  private FirmRegistry committedRegistry = FirmRegistry.NOT_LOADED;
+  private List<Firm> firmsWithPreviousToken = List.of();
+  private long overlapCount;
   private volatile FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
+  /** Returns the registry, without the tokens whose overlap has ended. */
   @Override
   public FirmRegistry get() {
     return registry;
@@ -19,21 +24,52 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
 
   /** Adopts {@code document} if it is newer, so that a deposed leader cannot undo a revocation. */
   void updateRegistry(ConfigurationStore.Document document) {
-    FirmRegistry previous = registry;
+    FirmRegistry previous = committedRegistry;
     if (document.version() <= previous.getVersion()) {
       return;
     }
-    FirmRegistry next = RegistryCodec.decodeRegistry(document);
-    registry = next;
+    committedRegistry = RegistryCodec.decodeRegistry(document);
+    List<Firm> firms = committedRegistry.getFirms();
+    firmsWithPreviousToken =
+        firms.stream().filter(firm -> !firm.access().previousTokenHash().isEmpty()).toList();
+    publishRegistry(System.currentTimeMillis());
     List<String> changes =
-        next.getFirms().stream()
+        firms.stream()
             .filter(firm -> !firm.equals(previous.findFirm(firm.name())))
-            .map(firm -> firm.isRevoked() ? firm.name() + " (revoked)" : firm.name())
+            .map(firm -> firm.name() + " (" + firm.describeState() + ")")
             .toList();
     LOG.info(
         "firm registry version {} has {} firms; added or changed: {}",
-        next.getVersion(),
-        next.getFirms().size(),
+        document.version(),
+        firms.size(),
         changes.size() > MAX_LOGGED_FIRM_COUNT ? changes.size() + " firms" : changes);
+  }
+
+  /**
+   * Applies the end of each token overlap. As with a certificate, the result is not stored, so a
+   * wrong wall clock has no effect once it is corrected.
+   */
+  void expireTokens(long unixTimeMs) {
+    if (!firmsWithPreviousToken.isEmpty() && countOverlaps(unixTimeMs) != overlapCount) {
+      publishRegistry(unixTimeMs);
+    }
+  }
+
+  private long countOverlaps(long unixTimeMs) {
+    return firmsWithPreviousToken.stream()
+        .filter(firm -> firm.access().hasOverlap(unixTimeMs))
+        .count();
+  }
+
+  private void publishRegistry(long unixTimeMs) {
+    overlapCount = countOverlaps(unixTimeMs);
+    List<Firm> firms = new ArrayList<>(committedRegistry.getFirms());
+    for (Firm firm : firmsWithPreviousToken) {
+      FirmAccess access = firm.access();
+      if (!access.hasOverlap(unixTimeMs)) {
+        firms.set(firm.id(), firm.withAccess(access.withSingleToken(access.tokenHash())));
+      }
+    }
+    registry = new FirmRegistry(committedRegistry.getVersion(), firms);
   }
 }

@@ -50,6 +50,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   @Override
   public int doWork() {
+    holder.expireTokens(System.currentTimeMillis());
     int workCount = 0;
     for (int index = 0; index < links.size(); index++) {
       ReconnectingLink link = links.get(index);

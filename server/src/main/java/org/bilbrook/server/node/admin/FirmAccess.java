@@ -1,0 +1,40 @@
+package org.bilbrook.server.node.admin;
+
+/**
+ * The tokens that authenticate a firm, and the operator's restrictions on it.
+ *
+ * @param tokenHash SHA-256 of the firm's token, in hexadecimal
+ * @param previousTokenHash hash of the token before the last rotation, or empty without an overlap
+ * @param overlapEndMs Unix time at which {@code previousTokenHash} expires
+ * @param isSuspended whether the firm's orders are refused; it keeps its token and its feed
+ * @param isRevoked whether the firm's logons are refused
+ */
+public record FirmAccess(
+    String tokenHash,
+    String previousTokenHash,
+    long overlapEndMs,
+    boolean isSuspended,
+    boolean isRevoked) {
+  /** Returns whether the token before the last rotation is still accepted at {@code unixTimeMs}. */
+  public boolean hasOverlap(long unixTimeMs) {
+    return !previousTokenHash.isEmpty() && unixTimeMs < overlapEndMs;
+  }
+
+  public FirmAccess withSuspended(boolean value) {
+    return new FirmAccess(tokenHash, previousTokenHash, overlapEndMs, value, isRevoked);
+  }
+
+  public FirmAccess withRevoked(boolean value) {
+    return new FirmAccess(tokenHash, previousTokenHash, overlapEndMs, isSuspended, value);
+  }
+
+  /** Returns a copy in which only {@code newTokenHash} authenticates the firm. */
+  FirmAccess withSingleToken(String newTokenHash) {
+    return new FirmAccess(newTokenHash, "", 0, isSuspended, isRevoked);
+  }
+
+  /** Returns a copy in which the current token stays valid until {@code newOverlapEndMs}. */
+  FirmAccess withOverlappingToken(String newTokenHash, long newOverlapEndMs) {
+    return new FirmAccess(newTokenHash, tokenHash, newOverlapEndMs, isSuspended, isRevoked);
+  }
+}

@@ -1,0 +1,26 @@
+package org.bilbrook.server.node.admin;
+
+/**
+ * The limits that the operator has set for a firm.
+ *
+ * @param maxOrdersPerSecond rate limit over all the firm's gateways, or {@link Firm#NO_RATE_LIMIT}
+ * @param pinnedDelayNs one-way delay for path compensation, or {@link Firm#MEASURED_DELAY}
+ * @param maxUplinkDelayNs largest one-way delay from the firm's gateways to an ingress that the
+ *     service credits, or {@link Firm#NO_UPLINK_LIMIT}
+ */
+public record FirmLimits(long maxOrdersPerSecond, long pinnedDelayNs, long maxUplinkDelayNs) {
+  public static final FirmLimits NONE =
+      new FirmLimits(Firm.NO_RATE_LIMIT, Firm.MEASURED_DELAY, Firm.NO_UPLINK_LIMIT);
+
+  public FirmLimits withMaxOrdersPerSecond(long value) {
+    return new FirmLimits(value, pinnedDelayNs, maxUplinkDelayNs);
+  }
+
+  public FirmLimits withPinnedDelayNs(long value) {
+    return new FirmLimits(maxOrdersPerSecond, value, maxUplinkDelayNs);
+  }
+
+  public FirmLimits withMaxUplinkDelayNs(long value) {
+    return new FirmLimits(maxOrdersPerSecond, pinnedDelayNs, value);
+  }
+}
