@@ -2,11 +2,9 @@ package org.bilbrook.checker;
 
 import static org.bilbrook.checker.BatchTable.Field.DIGEST;
 import static org.bilbrook.checker.BatchTable.Field.FIRST_DELIVERY;
-import static org.bilbrook.checker.BatchTable.Field.FIRST_UNTIMED_DELIVERY;
+import static org.bilbrook.checker.BatchTable.Field.FIRST_PAIR_PROBABILITY;
 import static org.bilbrook.checker.BatchTable.Field.LAST_UNMARKED_DELIVERY;
-import static org.bilbrook.checker.BatchTable.Field.MIN_EARLY_ALLOWANCE;
 import static org.bilbrook.checker.BatchTable.Field.RECORD_COUNT;
-import static org.bilbrook.checker.BatchTable.Field.RELEASE_TIME;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -18,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * and lead. A non-empty batch is <i>open</i>, with a time for each participant, until the feed
  * audit closes it; by then every healthy participant has it, unless one is very far behind.
  */
-final class DeliveryAudit implements DeliveryRecorder {
+final class DeliveryAudit {
   /** Indexed by slot, in which healthy participants come first. */
   private final class OpenBatch {
     final long[] deliveryTimesNs = new long[participants.length];
     final boolean[] isLate = new boolean[participants.length];
+    final boolean[] isComparable = new boolean[participants.length];
     int healthyDeliveryCount;
   }
 
@@ -38,11 +37,10 @@ final class DeliveryAudit implements DeliveryRecorder {
   private final BatchTable batches = new BatchTable();
   private final Long2ObjectHashMap<OpenBatch> openBatches = new Long2ObjectHashMap<>();
   private final ArrayDeque<OpenBatch> freeBatches = new ArrayDeque<>();
-  private final DurationSeries spread;
-  private final LeadStatistics leads;
-  private final long[] lateBySecond;
+  private final SpreadStatistics statistics;
+  private final ReleaseTimeCheck releaseTimes;
+  private final @Nullable FirstDeliveryCheck firstDeliveries;
   private long closedBatchNumber = Long.MIN_VALUE;
-  private long healthyDeliveryCount;
   private long lastEventTimeNs;
 
   DeliveryAudit(RunDescription run, ViolationLog violations) {
@@ -61,50 +59,62 @@ final class DeliveryAudit implements DeliveryRecorder {
       participantBySlot[slotByParticipant[i]] = i;
     }
     healthyCount = nextHealthySlot;
-    spread = new DurationSeries(periods);
-    leads = new LeadStatistics(healthyCount);
-    lateBySecond = new long[periods.getSecondCount()];
+    statistics = new SpreadStatistics(run);
+    releaseTimes = new ReleaseTimeCheck(run, batches, violations);
+    firstDeliveries = run.hasExactChecks() ? new FirstDeliveryCheck(participantBySlot) : null;
   }
 
-  @Override
-  public void onDelivered(
-      int participantIndex,
-      long batchNumber,
-      long firstSequence,
-      int recordCount,
-      long digest,
-      boolean late,
-      long releaseTimeNs,
-      long earlyAllowanceNs,
-      long nowNs) {
-    ParticipantProgress participant = participants[participantIndex];
-    participant.advancePosition(batchNumber, firstSequence, recordCount);
+  void recordDelivery(DeliveryEvent event, int threadIndex) {
+    long batchNumber = event.batchNumber;
+    long nowNs = event.timeNs;
+    int slot = slotByParticipant[event.participantIndex];
+    ParticipantProgress participant = participants[event.participantIndex];
+    participant.advancePosition(batchNumber, event.firstSequence, event.recordCount);
     lastEventTimeNs = Math.max(lastEventTimeNs, nowNs);
-    if (!compareCopy(batchNumber, recordCount, digest)) {
+    if (!compareCopy(batchNumber, event.recordCount, event.digest)) {
       return;
     }
+    compareProbability(batchNumber, event.firstPairProbabilityPpb);
     batches.lowerField(batchNumber, FIRST_DELIVERY, nowNs);
-    participant.recordLiveness(late, batches.getField(batchNumber, FIRST_DELIVERY), nowNs);
-    checkReleaseTime(participantIndex, batchNumber, releaseTimeNs, earlyAllowanceNs, nowNs);
-    if (participant.isHealthy() && periods.isMeasured(nowNs)) {
-      healthyDeliveryCount++;
-      lateBySecond[periods.getSecondIndex(nowNs)] += late ? 1 : 0;
+    participant.recordLiveness(event.isLate, getFirstDeliveryNs(batchNumber), nowNs);
+    releaseTimes.recordDelivery(event);
+    if (participant.isHealthy()) {
+      statistics.recordDelivery(slot, event.isLate, nowNs);
     }
-    if (recordCount > 0 && batchNumber > closedBatchNumber) {
+    if (firstDeliveries != null) {
+      firstDeliveries.setThreadIndex(slot, threadIndex);
+    }
+    if (event.recordCount > 0 && batchNumber > closedBatchNumber) {
       OpenBatch batch = getOpenBatch(batchNumber);
-      int slot = slotByParticipant[participantIndex];
       if (batch.deliveryTimesNs[slot] == RunDescription.NEVER) {
         batch.deliveryTimesNs[slot] = nowNs;
-        batch.isLate[slot] = late;
+        batch.isLate[slot] = event.isLate;
+        batch.isComparable[slot] =
+            !event.isLate && event.pathCompensationNs < run.settings().spreadTargetNs() / 2;
         batch.healthyDeliveryCount += participant.isHealthy() ? 1 : 0;
       }
-    } else if (!late) {
-      checkUnmarkedDelivery(participantIndex, batchNumber, nowNs);
+    } else if (!event.isLate) {
+      checkUnmarkedDelivery(event.participantIndex, batchNumber, nowNs);
     }
   }
 
-  @Override
-  public void flush() {}
+  /** Compares the clients' and the checker's probabilities for a batch's first pair of orders. */
+  void compareProbability(long batchNumber, int probabilityPpb) {
+    if (probabilityPpb == DeliveryEvent.NO_PROBABILITY) {
+      return;
+    }
+    long firstPpb = batches.getField(batchNumber, FIRST_PAIR_PROBABILITY);
+    if (firstPpb == DeliveryEvent.NO_PROBABILITY) {
+      batches.setField(batchNumber, FIRST_PAIR_PROBABILITY, probabilityPpb);
+    } else if (Math.abs(firstPpb - probabilityPpb) > 1) {
+      violations.addViolation(
+          Violation.PROBABILITY,
+          "the first pair of batch %d was computed as %d and as %d ppb",
+          batchNumber,
+          firstPpb,
+          probabilityPpb);
+    }
+  }
 
   /** Compares a copy of a batch with the first one seen; returns false for a stray batch number. */
   boolean compareCopy(long batchNumber, int recordCount, long digest) {
@@ -117,7 +127,7 @@ final class DeliveryAudit implements DeliveryRecorder {
       batches.setField(batchNumber, DIGEST, digest);
     } else if (batches.getField(batchNumber, DIGEST) != digest
         || batches.getField(batchNumber, RECORD_COUNT) != recordCount) {
-      violations.addViolation(Violation.DIVERGENT, "two copies of batch %d differ", batchNumber);
+      violations.addDivergence(batchNumber, "has two copies that differ");
     }
     return true;
   }
@@ -136,54 +146,33 @@ final class DeliveryAudit implements DeliveryRecorder {
     return batch != null && batch.healthyDeliveryCount == healthyCount;
   }
 
-  /** Returns the time of the last healthy delivery, or NEVER if one is missing. */
-  long closeBatch(long batchNumber) {
+  SpreadStatistics.Completion closeBatch(long batchNumber) {
     OpenBatch batch = getOpenBatch(batchNumber);
     openBatches.remove(batchNumber);
     freeBatches.push(batch);
     closedBatchNumber = Math.max(closedBatchNumber, batchNumber);
-    long firstNs = RunDescription.NEVER;
-    long lastNs = Long.MIN_VALUE;
     for (int slot = 0; slot < participants.length; slot++) {
       long timeNs = batch.deliveryTimesNs[slot];
       if (timeNs != RunDescription.NEVER && !batch.isLate[slot]) {
         checkUnmarkedDelivery(participantBySlot[slot], batchNumber, timeNs);
       }
-      if (slot < healthyCount) {
-        firstNs = Math.min(firstNs, timeNs);
-        lastNs = Math.max(lastNs, timeNs);
-      }
     }
-    if (firstNs == RunDescription.NEVER) {
-      return RunDescription.NEVER;
-    } else if (lastNs == RunDescription.NEVER) {
-      spread.recordInfinite(firstNs, firstNs);
-    } else {
-      spread.recordDuration(firstNs, lastNs);
-      if (periods.isMeasured(firstNs) && !periods.overlapsFaultWindow(firstNs, lastNs)) {
-        leads.recordBatch(batch.deliveryTimesNs);
-      }
+    if (firstDeliveries != null) {
+      firstDeliveries.addBatch(batch.deliveryTimesNs, batch.isComparable);
     }
-    return lastNs;
+    return statistics.recordBatch(batch.deliveryTimesNs);
   }
 
   long getFirstDeliveryNs(long batchNumber) {
     return batches.getField(batchNumber, FIRST_DELIVERY);
   }
 
-  /** Returns the release time in true time, or NEVER if no delivery carried one. */
-  long getReleaseTimeNs(long batchNumber) {
-    return batches.getField(batchNumber, RELEASE_TIME);
+  int getBatchIndex(long batchNumber) {
+    return batches.getIndex(batchNumber);
   }
 
-  /** Returns the true time before which no gateway or replay may learn of the batch. */
-  long getEarliestDisclosureNs(long batchNumber) {
-    long releaseTimeNs = getReleaseTimeNs(batchNumber);
-    return releaseTimeNs == RunDescription.NEVER
-        ? Long.MIN_VALUE
-        : releaseTimeNs
-            - batches.getField(batchNumber, MIN_EARLY_ALLOWANCE)
-            - run.timeUncertaintyNs();
+  ReleaseTimeCheck getReleaseTimes() {
+    return releaseTimes;
   }
 
   /** Runs the checks that need every delivery, given the sequence range of the recorded feed. */
@@ -191,11 +180,10 @@ final class DeliveryAudit implements DeliveryRecorder {
     for (long number : openBatches.keySet().stream().sorted().toList()) {
       closeBatch(number);
     }
+    if (firstDeliveries != null) {
+      firstDeliveries.finishCheck(violations);
+    }
     for (long number = batches.getStart(); number < batches.getEnd(); number++) {
-      if (batches.getField(number, FIRST_UNTIMED_DELIVERY) < getEarliestDisclosureNs(number)) {
-        violations.addViolation(
-            Violation.EARLY_RELEASE, "batch %d was replayed before its release", number);
-      }
       if (isTooLate(number, batches.getField(number, LAST_UNMARKED_DELIVERY))) {
         violations.addViolation(
             Violation.UNMARKED_LATE, "batch %d was late without the mark", number);
@@ -205,7 +193,7 @@ final class DeliveryAudit implements DeliveryRecorder {
       ParticipantProgress participant = participants[i];
       boolean hasStarted = participant.getFirstSequence() != Long.MAX_VALUE;
       if ((hasStarted && participant.getFirstSequence() > firstSequence)
-          || (participant.isHealthy() && participant.getNextSequence() < nextSequence)) {
+          || participant.getNextSequence() < nextSequence) {
         violations.addViolation(
             Violation.GAP,
             "participant %d got sequences [%d, %d) of [%d, %d)",
@@ -218,20 +206,8 @@ final class DeliveryAudit implements DeliveryRecorder {
     }
   }
 
-  DurationSeries getSpread() {
-    return spread;
-  }
-
-  LeadStatistics getLeads() {
-    return leads;
-  }
-
-  long getHealthyLateCount(int secondIndex) {
-    return lateBySecond[secondIndex];
-  }
-
-  @Nullable Double getHealthyLateShare() {
-    return Ratios.divide(Arrays.stream(lateBySecond).sum(), healthyDeliveryCount);
+  SpreadStatistics getStatistics() {
+    return statistics;
   }
 
   long getMaxCatchUpNs() {
@@ -245,26 +221,6 @@ final class DeliveryAudit implements DeliveryRecorder {
     return Arrays.stream(participants)
         .filter(each -> each.getNextSequence() < nextSequence)
         .count();
-  }
-
-  private void checkReleaseTime(
-      int participantIndex, long batchNumber, long releaseTimeNs, long allowanceNs, long nowNs) {
-    if (releaseTimeNs == 0) {
-      batches.lowerField(batchNumber, FIRST_UNTIMED_DELIVERY, nowNs + allowanceNs);
-      return;
-    }
-    long trueReleaseTimeNs = releaseTimeNs - run.marketTimeOffsetNs();
-    batches.lowerField(batchNumber, RELEASE_TIME, trueReleaseTimeNs);
-    batches.lowerField(batchNumber, MIN_EARLY_ALLOWANCE, allowanceNs);
-    if (nowNs + allowanceNs + run.timeUncertaintyNs() < trueReleaseTimeNs) {
-      violations.addViolation(
-          Violation.EARLY_RELEASE,
-          "participant %d got batch %d %d ns before its release time, with an allowance of %d ns",
-          participantIndex,
-          batchNumber,
-          trueReleaseTimeNs - nowNs,
-          allowanceNs);
-    }
   }
 
   private void checkUnmarkedDelivery(int participantIndex, long batchNumber, long timeNs) {
@@ -285,7 +241,7 @@ final class DeliveryAudit implements DeliveryRecorder {
   private boolean isTooLate(long batchNumber, long timeNs) {
     return timeNs != Long.MIN_VALUE
         && timeNs - getFirstDeliveryNs(batchNumber)
-            > 2 * run.spreadTargetNs() + run.timeUncertaintyNs();
+            > 2 * run.settings().spreadTargetNs() + run.timeUncertaintyNs();
   }
 
   private OpenBatch getOpenBatch(long batchNumber) {
@@ -293,6 +249,7 @@ final class DeliveryAudit implements DeliveryRecorder {
     if (batch == null) {
       batch = freeBatches.isEmpty() ? new OpenBatch() : freeBatches.pop();
       Arrays.fill(batch.deliveryTimesNs, RunDescription.NEVER);
+      Arrays.fill(batch.isComparable, false);
       batch.healthyDeliveryCount = 0;
       openBatches.put(batchNumber, batch);
     }

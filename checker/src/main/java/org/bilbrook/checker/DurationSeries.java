@@ -19,10 +19,10 @@ final class DurationSeries {
   private final @Nullable Histogram[] includedBySecond;
   private final @Nullable Histogram[] faultedBySecond;
 
-  DurationSeries(RunPeriods periods) {
+  DurationSeries(RunPeriods periods, boolean hasSeconds) {
     this.periods = periods;
-    includedBySecond = new Histogram[periods.getSecondCount()];
-    faultedBySecond = new Histogram[periods.getSecondCount()];
+    includedBySecond = new Histogram[hasSeconds ? periods.getSecondCount() : 0];
+    faultedBySecond = new Histogram[includedBySecond.length];
   }
 
   static Histogram createHistogram(int significantDigits) {
@@ -41,14 +41,24 @@ final class DurationSeries {
         getPercentileUs(histogram, 100));
   }
 
-  /** Records {@code endNs - startNs}. */
+  /**
+   * Records a duration, which is infinite if {@code endNs} is NEVER. One that starts in a fault
+   * window is left out of the total. One that starts before a window counts with its part outside.
+   */
   void recordDuration(long startNs, long endNs) {
-    recordDuration(startNs, endNs, endNs - startNs);
-  }
-
-  /** Records an infinite duration for something that started and failed at the given times. */
-  void recordInfinite(long startNs, long failureTimeNs) {
-    recordDuration(startNs, failureTimeNs, INFINITE_NS);
+    if (!periods.isMeasured(startNs)) {
+      return;
+    }
+    long outsideNs = periods.measureOutsideFaultWindows(startNs, endNs);
+    boolean isIncluded = outsideNs != RunPeriods.IN_FAULT_WINDOW;
+    long valueNs = clampDuration(isIncluded ? outsideNs : endNs - startNs);
+    if (isIncluded) {
+      total.recordValue(valueNs);
+    }
+    if (includedBySecond.length > 0) {
+      getOrCreate(isIncluded ? includedBySecond : faultedBySecond, periods.getSecondIndex(startNs))
+          .recordValue(valueNs);
+    }
   }
 
   void addSeries(DurationSeries other) {
@@ -84,20 +94,6 @@ final class DurationSeries {
       seconds.add(summarizeDurations(merged));
     }
     return seconds;
-  }
-
-  private void recordDuration(long startNs, long endNs, long durationNs) {
-    if (!periods.isMeasured(startNs)) {
-      return;
-    }
-    long valueNs = clampDuration(durationNs);
-    int secondIndex = periods.getSecondIndex(startNs);
-    if (periods.overlapsFaultWindow(startNs, endNs)) {
-      getOrCreate(faultedBySecond, secondIndex).recordValue(valueNs);
-    } else {
-      getOrCreate(includedBySecond, secondIndex).recordValue(valueNs);
-      total.recordValue(valueNs);
-    }
   }
 
   private static void addSeconds(@Nullable Histogram[] targets, @Nullable Histogram[] sources) {

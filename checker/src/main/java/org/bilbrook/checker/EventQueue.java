@@ -154,17 +154,14 @@ final class EventQueue {
   private final AtomicInteger chunkCount = new AtomicInteger();
   private volatile boolean isAbandoned;
 
-  EventQueue(int chunkLength, int initialChunkCount, int maxChunkCount) {
+  EventQueue(int chunkLength, int reserveChunkCount, int maxChunkCount) {
     this.chunkLength = chunkLength;
     this.maxChunkCount = maxChunkCount;
-    this.reserveChunkCount = initialChunkCount / 2;
+    this.reserveChunkCount = reserveChunkCount;
     // The producer and the thread that fills the reserve may both allocate the last chunk.
     this.freeChunks = new ManyToOneConcurrentArrayQueue<>(maxChunkCount + 1);
     Chunk first = allocateChunk();
     this.producer = new Producer(first);
-    while (chunkCount.get() < initialChunkCount) {
-      freeChunks.add(allocateChunk());
-    }
     this.consumer = new Consumer(first);
   }
 

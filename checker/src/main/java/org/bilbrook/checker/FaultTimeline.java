@@ -47,6 +47,6 @@ public final class FaultTimeline extends AbstractList<RunDescription.Fault> {
         startNs,
         fault.endNs() + delayNs,
         fault.windowEndNs() + delayNs,
-        fault.fullRestart());
+        fault.effect());
   }
 }

@@ -16,13 +16,21 @@ final class FeedAudit {
   private final DeliveryAudit deliveries;
   private final @Nullable SampleWriter sample;
   private final TrueTimeCheck trueTime;
+  private final WindowCheck windows;
+
+  private final @Nullable ExactFeedChecks exactChecks;
   private final RaceStatistics races;
   private final CalibrationStatistics calibration = new CalibrationStatistics();
   private final StageStatistics stages;
   private final SequencedOrder order = new SequencedOrder();
   private final boolean[] isHealthy;
+  private final boolean[] isPublisher;
   private final int[] penaltiesNs;
   private final FlagHistory[] publishedFlags;
+
+  // Batches are added one window before their orders are checked.
+  private @Nullable Model latestAddedModel;
+  private @Nullable Model currentModel;
 
   private long firstSequence = Long.MAX_VALUE;
   private long nextSequence;
@@ -42,13 +50,22 @@ final class FeedAudit {
     this.deliveries = deliveries;
     this.sample = sample;
     trueTime = new TrueTimeCheck(run, violations);
+    windows = new WindowCheck(run, violations);
+
+    exactChecks =
+        run.exactChecks() == null
+            ? null
+            : new ExactFeedChecks(
+                run.exactChecks(), run.gateways().size(), violations, deliveries.getReleaseTimes());
     races = new RaceStatistics(run);
     stages = new StageStatistics(periods);
     isHealthy = new boolean[run.gateways().size()];
+    isPublisher = new boolean[isHealthy.length];
     penaltiesNs = new int[isHealthy.length];
     publishedFlags = run.gateways().stream().map(FlagHistory::new).toArray(FlagHistory[]::new);
     for (int i = 0; i < isHealthy.length; i++) {
       isHealthy[i] = run.gateways().get(i).healthy();
+      isPublisher[i] = run.gateways().get(i).role() == RunDescription.Gateway.Role.PUBLISHER;
     }
     lastOrderTimeNs = run.loadStartNs();
   }
@@ -63,9 +80,21 @@ final class FeedAudit {
     long batchNumber = batch.getBatchNumber();
     if (deliveries.compareCopy(batchNumber, batch.getRecordCount(), digest)) {
       checkContinuity(batch);
-      long lastDeliveryNs =
-          batch.getRecordCount() > 0 ? deliveries.closeBatch(batchNumber) : RunDescription.NEVER;
-      window.addBatch(batch, lastDeliveryNs, deliveries.getEarliestDisclosureNs(batchNumber));
+
+      if (exactChecks != null) {
+        exactChecks.checkPayloads(batch);
+      }
+      window.addBatch(
+          batch,
+          batch.getRecordCount() > 0
+              ? deliveries.closeBatch(batchNumber)
+              : SpreadStatistics.Completion.NONE,
+          deliveries.getBatchIndex(batchNumber));
+      Model model = window.getBatches().getLast().model();
+      latestAddedModel = model == null ? latestAddedModel : model;
+      if (latestAddedModel != null && DeliveryEvent.hasFirstPair(batch)) {
+        deliveries.compareProbability(batchNumber, computeFirstPairPpb(batch, latestAddedModel));
+      }
     }
   }
 
@@ -82,6 +111,10 @@ final class FeedAudit {
   /** Completes the audits of the feed and the deliveries once every event is processed. */
   void finishAudit() {
     races.finishRaces();
+    windows.checkBoundWidths();
+    if (exactChecks != null) {
+      exactChecks.finishChecks();
+    }
     deliveries.finishAudit(firstSequence, nextSequence);
   }
 
@@ -135,6 +168,19 @@ final class FeedAudit {
     nextSequence = batch.getNextSequence();
   }
 
+  private static int computeFirstPairPpb(BatchView batch, Model model) {
+    GatewayModel first = model.getEntry(batch.getGatewayId(0));
+    GatewayModel second = model.getEntry(batch.getGatewayId(1));
+    long gapNs =
+        batch.getCorrectedTimeNs(0)
+            + first.getPenaltyNs()
+            - batch.getCorrectedTimeNs(1)
+            - second.getPenaltyNs();
+    return DeliveryEvent.convertToPpb(
+        new ResidualDistribution(first)
+            .computeProbabilityFirst(new ResidualDistribution(second), gapNs));
+  }
+
   private void startBatch(FeedWindow.Batch batch) {
     Model model = batch.model();
     if (model != null) {
@@ -149,6 +195,7 @@ final class FeedAudit {
 
   private void loadModel(Model model, long publicationTimeNs) {
     modelCount++;
+    currentModel = model;
     threshold = model.getThreshold();
     calibration.setModel(ResidualDistribution.createAll(model, penaltiesNs.length));
     Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
@@ -164,7 +211,18 @@ final class FeedAudit {
     long oldestOrderNs = Long.MAX_VALUE;
     long newestOrderNs = Long.MIN_VALUE;
     for (int index = firstIndex; index < batch.endIndex(); index++) {
-      if (window.readOrder(index, order)) {
+      if (!window.readOrder(index, order)) {
+        continue;
+      }
+      boolean isResult = index >= batch.endIndex() - batch.resultCount();
+      if (isResult != isPublisher[order.gatewayId]) {
+        violations.addViolation(
+            Violation.RESULT,
+            "sequence %d of gateway %d is among the %s",
+            order.sequence,
+            order.gatewayId,
+            isResult ? "results" : "orders");
+      } else if (!isResult) {
         oldestOrderNs = Math.min(oldestOrderNs, order.trueTimeNs);
         newestOrderNs = Math.max(newestOrderNs, order.trueTimeNs);
         checkOrder();
@@ -172,13 +230,16 @@ final class FeedAudit {
     }
     if (oldestOrderNs <= newestOrderNs) {
       lastOrderTimeNs = newestOrderNs;
+      if (exactChecks != null) {
+        exactChecks.finishBatch(batch.batchNumber(), newestOrderNs);
+      }
       maxThreshold = Math.max(maxThreshold, periods.isMeasured(newestOrderNs) ? threshold : -1);
       stages.recordBatch(
           oldestOrderNs,
           newestOrderNs,
-          deliveries.getReleaseTimeNs(batch.batchNumber()),
+          deliveries.getReleaseTimes().getTrueReleaseTimeNs(batch.batchNumber()),
           deliveries.getFirstDeliveryNs(batch.batchNumber()),
-          batch.lastDeliveryNs());
+          batch.completion().lastDeliveryNs());
     }
   }
 
@@ -186,6 +247,10 @@ final class FeedAudit {
     order.isHealthy = isHealthy[order.gatewayId];
     order.penaltyNs = penaltiesNs[order.gatewayId];
     trueTime.checkOrder(order);
+    windows.checkOrder(order);
+    if (exactChecks != null) {
+      exactChecks.checkOrder(order, currentModel);
+    }
     boolean isBaseLoad = order.raceId == GatewayRecorder.NO_RACE;
     boolean isInMeasuredRace = !isBaseLoad && races.recordOrder(order);
     if (sample != null) {

@@ -19,18 +19,18 @@ final class FeedWindow {
   /**
    * What the orders of one batch share.
    *
-   * @param endIndex the index after the batch's last order
+   * @param endIndex the index after the batch's last record
    * @param model the model that the batch carries, if any
-   * @param lastDeliveryNs the last healthy delivery, or NEVER if one is missing
-   * @param earliestAcknowledgementNs an earlier acknowledgement would reveal the batch early
+   * @param tableIndex the batch's index in the {@link BatchTable}
    */
   record Batch(
       long batchNumber,
       int endIndex,
+      int resultCount,
       long modelVersion,
       @Nullable Model model,
-      long lastDeliveryNs,
-      long earliestAcknowledgementNs) {}
+      SpreadStatistics.Completion completion,
+      int tableIndex) {}
 
   static final int MAX_PAYLOADS_LENGTH = Limits.MAX_BATCH_LENGTH;
   static final int MAX_ORDER_COUNT = Limits.MAX_BATCH_RECORD_COUNT;
@@ -69,7 +69,7 @@ final class FeedWindow {
   boolean hasCapacityFor(BatchView batch) {
     return batches.size() < MAX_BATCH_COUNT
         && orderCount < TARGET_ORDER_COUNT
-        && orderCount + batch.getOrderCount() <= MAX_ORDER_COUNT
+        && orderCount + batch.getRecordCount() <= MAX_ORDER_COUNT
         && payloadsLength + batch.getLength() <= payloads.capacity();
   }
 
@@ -86,12 +86,12 @@ final class FeedWindow {
     target.putBytes(0, payloads, 0, payloadsLength);
   }
 
-  void addBatch(BatchView batch, long lastDeliveryNs, long earliestAcknowledgementNs) {
+  void addBatch(BatchView batch, SpreadStatistics.Completion completion, int tableIndex) {
     int length = batch.getOffset() + batch.getLength() - batch.getFirstPayloadOffset();
     payloads.putBytes(payloadsLength, batch.getBuffer(), batch.getFirstPayloadOffset(), length);
     long firstSequence = batch.getFirstSequence();
     record.payloadOffset = payloadsLength;
-    for (int i = 0; i < batch.getOrderCount(); i++) {
+    for (int i = 0; i < batch.getRecordCount(); i++) {
       record.sequence = firstSequence + i;
       record.gatewayId = batch.getGatewayId(i);
       record.payloadLength = batch.getPayloadLength(i);
@@ -102,16 +102,17 @@ final class FeedWindow {
       streams[shardIndex].addRecord(record, batches.size());
       record.payloadOffset += record.payloadLength;
     }
-    orderCount += batch.getOrderCount();
+    orderCount += batch.getRecordCount();
     payloadsLength += length;
     batches.add(
         new Batch(
             batch.getBatchNumber(),
             orderCount,
+            batch.getRecordCount() - batch.getOrderCount(),
             batch.getModelVersion(),
             batch.hasModel() ? batch.decodeModel() : null,
-            lastDeliveryNs,
-            earliestAcknowledgementNs));
+            completion,
+            tableIndex));
   }
 
   /**

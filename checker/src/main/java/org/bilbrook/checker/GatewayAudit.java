@@ -1,16 +1,24 @@
 package org.bilbrook.checker;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.MutableLong;
 import org.bilbrook.checker.report.Report;
 import org.jspecify.annotations.Nullable;
 
 /** Consumes the events of gateways: outcomes, refusal shares, flags and outages. */
 final class GatewayAudit implements GatewayRecorder {
+  /**
+   * Finished orders that a repeated outcome is compared with; few keep the ledgers in the cache.
+   */
+  private static final int HISTORY_LENGTH = RecordQueue.RECORDS_PER_PAGE;
+
+  private static final int EXACT_HISTORY_LENGTH = 16 * 1024;
+
   private static final class Counts {
     long submitted;
     long acknowledged;
@@ -35,6 +43,7 @@ final class GatewayAudit implements GatewayRecorder {
 
   private final class Gateway {
     final boolean isHealthy;
+    final boolean isPublisher;
     final OrderLedger ledger;
     final FlagHistory flags;
 
@@ -45,7 +54,10 @@ final class GatewayAudit implements GatewayRecorder {
     Gateway(int gatewayId) {
       RunDescription.Gateway description = run.gateways().get(gatewayId);
       isHealthy = description.healthy();
-      ledger = new OrderLedger(gatewayId, violations, recordPool);
+      isPublisher = description.role() == RunDescription.Gateway.Role.PUBLISHER;
+      int historyLength = run.hasExactChecks() ? EXACT_HISTORY_LENGTH : HISTORY_LENGTH;
+      ledger =
+          new OrderLedger(gatewayId, historyLength, violations, recordPool, firstAcknowledgements);
       flags = new FlagHistory(description);
     }
   }
@@ -53,8 +65,9 @@ final class GatewayAudit implements GatewayRecorder {
   private final RunDescription run;
   private final RunPeriods periods;
   private final ViolationLog violations;
-  private final DurationSeries latency;
-  private final DurationSeries acknowledgementLatency;
+  private final LatencyStatistics latency;
+  private final @Nullable RefusalCheck refusals;
+  private final FirstAcknowledgements firstAcknowledgements = new FirstAcknowledgements();
   private final OutageTracker outages;
   private final RecordPool recordPool = new RecordPool();
   private final Gateway[] gateways;
@@ -62,21 +75,23 @@ final class GatewayAudit implements GatewayRecorder {
   private final Counts warmUp = new Counts();
   private final long[] acknowledgedBySecond;
   private final long[] refusedBySecond;
-  private final long[] refusedByFault;
+  private final Map<Integer, Counts> countsByFault = new TreeMap<>();
   private long notSubmittedCount;
   private long lastEventTimeNs;
 
-  /** Healthy gateways' refused and unresolved orders enter {@code latency} as infinite. */
-  GatewayAudit(RunDescription run, ViolationLog violations, DurationSeries latency) {
+  /**
+   * Healthy gateways' refused, backpressured and unresolved orders enter {@code latency} as
+   * infinite.
+   */
+  GatewayAudit(RunDescription run, ViolationLog violations, LatencyStatistics latency) {
     this.run = run;
     this.periods = new RunPeriods(run);
     this.violations = violations;
     this.latency = latency;
-    acknowledgementLatency = new DurationSeries(periods);
+    refusals = run.hasExactChecks() ? new RefusalCheck(run, violations) : null;
     outages = new OutageTracker(run);
     acknowledgedBySecond = new long[periods.getSecondCount()];
     refusedBySecond = new long[periods.getSecondCount()];
-    refusedByFault = new long[run.faults().size()];
     gateways = new Gateway[run.gateways().size()];
     for (int i = 0; i < gateways.length; i++) {
       gateways[i] = new Gateway(i);
@@ -118,6 +133,9 @@ final class GatewayAudit implements GatewayRecorder {
     if (periods.isMeasured(trueTimeNs)) {
       notSubmittedCount++;
     }
+    if (gateways[gatewayId].isHealthy) {
+      latency.recordUndelivered(gatewayId, trueTimeNs);
+    }
   }
 
   @Override
@@ -130,7 +148,10 @@ final class GatewayAudit implements GatewayRecorder {
       getCounts(trueTimeNs).acknowledged++;
       recordOutcome(gatewayId, trueTimeNs, nowNs, acknowledgedBySecond);
       if (gateway.isHealthy) {
-        acknowledgementLatency.recordDuration(trueTimeNs, nowNs);
+        latency.recordAcknowledgement(gatewayId, trueTimeNs, nowNs);
+      }
+      if (refusals != null && !gateway.isPublisher) {
+        refusals.checkOutcome(gatewayId, trueTimeNs, nowNs, null);
       }
     }
   }
@@ -138,19 +159,30 @@ final class GatewayAudit implements GatewayRecorder {
   @Override
   public void onRefused(int gatewayId, long gatewaySequence, String reason, long nowNs) {
     Gateway gateway = gateways[gatewayId];
-    if (gateway.ledger.addRefusal(gatewaySequence)) {
+    if (gateway.ledger.addRefusal(gatewaySequence, reason.hashCode())) {
       long trueTimeNs = gateway.ledger.getTrueTimeNs(gatewaySequence);
       Counts counts = getCounts(trueTimeNs);
       counts.refused++;
       counts.addRefusals(reason, 1);
-      for (int i = 0; i < refusedByFault.length; i++) {
-        refusedByFault[i] += run.faults().get(i).overlapsWindow(trueTimeNs, nowNs) ? 1 : 0;
+      int faultIndex = periods.findLatestFaultIndex(nowNs);
+      if (faultIndex >= 0) {
+        countsByFault.computeIfAbsent(faultIndex, _ -> new Counts()).addRefusals(reason, 1);
       }
       if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
         gateway.refusalCount++;
       }
       if (gateway.isHealthy) {
-        latency.recordInfinite(trueTimeNs, nowNs);
+        latency.recordUndelivered(gatewayId, trueTimeNs);
+      }
+      if (gateway.isPublisher) {
+        violations.addViolation(
+            Violation.RESULT,
+            "result %d of publisher %d was refused as %s",
+            gatewaySequence,
+            gatewayId,
+            reason);
+      } else if (refusals != null) {
+        refusals.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
       }
     }
   }
@@ -170,9 +202,19 @@ final class GatewayAudit implements GatewayRecorder {
     OrderLedger ledger = gateways[gatewayId].ledger;
     for (long i = Math.max(nextGatewaySequence, ledger.getStart()); i < ledger.getEnd(); i++) {
       getCounts(ledger.getTrueTimeNs(i)).fenced++;
+      if (refusals != null) {
+        refusals.addFencedOrder(gatewayId);
+      }
     }
     ledger.fenceOrders(nextGatewaySequence);
     outages.recordOutcome(gatewayId, nowNs, ledger.hasOutstandingOrders());
+  }
+
+  @Override
+  public void onIngressChanged(int gatewayId, int ingressId, long nowNs) {
+    if (refusals != null) {
+      refusals.recordMove(gatewayId, ingressId, nowNs);
+    }
   }
 
   @Override
@@ -183,7 +225,9 @@ final class GatewayAudit implements GatewayRecorder {
     for (int gatewayId : gatewayIds) {
       gateways[gatewayId] = other.gateways[gatewayId];
     }
-    acknowledgementLatency.addSeries(other.acknowledgementLatency);
+    if (refusals != null && other.refusals != null) {
+      refusals.mergeCheck(other.refusals);
+    }
     outages.mergeTracker(other.outages, gatewayIds);
     measured.addCounts(other.measured);
     warmUp.addCounts(other.warmUp);
@@ -191,13 +235,18 @@ final class GatewayAudit implements GatewayRecorder {
       acknowledgedBySecond[i] += other.acknowledgedBySecond[i];
       refusedBySecond[i] += other.refusedBySecond[i];
     }
-    Arrays.setAll(refusedByFault, i -> refusedByFault[i] + other.refusedByFault[i]);
+    other.countsByFault.forEach(
+        (index, counts) ->
+            countsByFault.computeIfAbsent(index, _ -> new Counts()).addCounts(counts));
     notSubmittedCount += other.notSubmittedCount;
     lastEventTimeNs = Math.max(lastEventTimeNs, other.lastEventTimeNs);
   }
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
   void finishAudit() {
+    if (refusals != null) {
+      refusals.finishCheck();
+    }
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       Gateway gateway = gateways[gatewayId];
       OrderLedger ledger = gateway.ledger;
@@ -208,7 +257,7 @@ final class GatewayAudit implements GatewayRecorder {
         if (!ledger.isResolved(i)) {
           getCounts(trueTimeNs).unresolved++;
           if (gateway.isHealthy && !ledger.isSequenced(i)) {
-            latency.recordInfinite(trueTimeNs, trueTimeNs);
+            latency.recordUndelivered(gatewayId, trueTimeNs);
           }
         }
       }
@@ -227,8 +276,8 @@ final class GatewayAudit implements GatewayRecorder {
     return outages;
   }
 
-  DurationSeries getAcknowledgementLatency() {
-    return acknowledgementLatency;
+  FirstAcknowledgements getFirstAcknowledgements() {
+    return firstAcknowledgements;
   }
 
   long getAcknowledgedCount(int secondIndex) {
@@ -239,8 +288,19 @@ final class GatewayAudit implements GatewayRecorder {
     return refusedBySecond[secondIndex];
   }
 
-  long getRefusedCountInWindow(int faultIndex) {
-    return refusedByFault[faultIndex];
+  /** Returns the refusals, by reason, between the start of a fault and that of the next. */
+  Map<String, Long> getRefusalsAfterFault(int faultIndex) {
+    return summarizeCounts(countsByFault.getOrDefault(faultIndex, new Counts()), 0)
+        .refusedByReason();
+  }
+
+  List<Report.GatewayCounts> listHealthyGateways() {
+    return IntStream.range(0, gateways.length)
+        .filter(id -> gateways[id].isHealthy)
+        .mapToObj(
+            id ->
+                new Report.GatewayCounts(id, gateways[id].outcomeCount, gateways[id].refusalCount))
+        .toList();
   }
 
   @Nullable Double getOfferedShare() {
@@ -256,12 +316,14 @@ final class GatewayAudit implements GatewayRecorder {
     return summarizeCounts(warmUp, warmUp.unresolved);
   }
 
-  @Nullable Double getHealthyRefusalShare() {
+  @Nullable Double getRefusalShare(Predicate<RunDescription.Gateway> filter) {
     long refusalCount = 0;
     long outcomeCount = 0;
-    for (Gateway gateway : gateways) {
-      refusalCount += gateway.isHealthy ? gateway.refusalCount : 0;
-      outcomeCount += gateway.isHealthy ? gateway.outcomeCount : 0;
+    for (int i = 0; i < gateways.length; i++) {
+      if (filter.test(run.gateways().get(i))) {
+        refusalCount += gateways[i].refusalCount;
+        outcomeCount += gateways[i].outcomeCount;
+      }
     }
     return Ratios.divide(refusalCount, outcomeCount);
   }
@@ -296,7 +358,7 @@ final class GatewayAudit implements GatewayRecorder {
       return false;
     }
     countBySecond[periods.getSecondIndex(trueTimeNs)]++;
-    if (periods.overlapsFaultWindow(trueTimeNs, nowNs)
+    if (periods.isInFaultWindow(trueTimeNs)
         || !(gateway.isHealthy || gateway.flags.isFlaggedAt(trueTimeNs))) {
       return false;
     }

@@ -17,6 +17,7 @@ final class GatewayEventQueue implements GatewayRecorder {
   private static final byte FLAG_CHANGED = 4;
   private static final byte AVAILABILITY_CHANGED = 5;
   private static final byte RESTARTED = 6;
+  private static final byte INGRESS_CHANGED = 7;
   private static final int SUBMITTED_LENGTH = 64;
   private static final int OTHER_LENGTH = 32;
 
@@ -87,6 +88,11 @@ final class GatewayEventQueue implements GatewayRecorder {
   }
 
   @Override
+  public void onIngressChanged(int gatewayId, int ingressId, long nowNs) {
+    writeEvent(INGRESS_CHANGED, gatewayId, ingressId, 0, 0, nowNs);
+  }
+
+  @Override
   public void flush() {
     producer.publish();
   }
@@ -136,6 +142,7 @@ final class GatewayEventQueue implements GatewayRecorder {
       case FLAG_CHANGED -> target.onFlagChanged(gatewayId, value != 0, timeNs);
       case AVAILABILITY_CHANGED -> target.onAvailabilityChanged(gatewayId, value != 0, timeNs);
       case RESTARTED -> target.onRestarted(gatewayId, gatewaySequence, timeNs);
+      case INGRESS_CHANGED -> target.onIngressChanged(gatewayId, value, timeNs);
       default -> throw new IllegalStateException("unknown event type " + (byte) header);
     }
     return OTHER_LENGTH;

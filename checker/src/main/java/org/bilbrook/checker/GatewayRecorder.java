@@ -56,6 +56,9 @@ public interface GatewayRecorder {
    */
   void onRestarted(int gatewayId, long nextGatewaySequence, long nowNs);
 
+  /** Records a logon at another ingress or process; {@code ingressId} is equal for equal nodes. */
+  void onIngressChanged(int gatewayId, int ingressId, long nowNs);
+
   /** Publishes the events recorded so far. Called at the end of each duty cycle that had any. */
   void flush();
 }

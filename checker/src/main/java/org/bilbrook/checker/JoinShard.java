@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.RunDescription.Gateway.Role;
 import org.bilbrook.protocol.Limits;
 
 /**
@@ -28,8 +29,9 @@ final class JoinShard {
   private final ViolationLog violations;
   private final int[] gatewayIds;
   private final boolean[] isHealthy;
+  private final Role[] roles;
   private final boolean hasHealthyParticipants;
-  private final DurationSeries latency;
+  private final LatencyStatistics latency;
   private final GatewayAudit gateways;
   private final ClockStatistics clocks;
 
@@ -57,6 +59,7 @@ final class JoinShard {
     this.hasHealthyParticipants = hasHealthyParticipants;
     periods = new RunPeriods(run);
     isHealthy = new boolean[run.gateways().size()];
+    roles = run.gateways().stream().map(RunDescription.Gateway::role).toArray(Role[]::new);
     gatewayIds =
         IntStream.range(0, isHealthy.length)
             .filter(gatewayId -> getShardIndex(gatewayId) == shardIndex)
@@ -64,7 +67,7 @@ final class JoinShard {
     for (int gatewayId : gatewayIds) {
       isHealthy[gatewayId] = run.gateways().get(gatewayId).healthy();
     }
-    latency = new DurationSeries(periods);
+    latency = new LatencyStatistics(run);
     gateways = new GatewayAudit(run, violations, latency);
     clocks = new ClockStatistics(run);
   }
@@ -99,7 +102,7 @@ final class JoinShard {
     return queues;
   }
 
-  DurationSeries getLatency() {
+  LatencyStatistics getLatency() {
     return latency;
   }
 
@@ -113,7 +116,7 @@ final class JoinShard {
 
   /** Takes over the gateways and the figures of {@code other}, once both have stopped. */
   void mergeShard(JoinShard other) {
-    latency.addSeries(other.latency);
+    latency.addStatistics(other.latency);
     gateways.mergeAudit(other.gateways, other.gatewayIds);
     clocks.mergeStatistics(other.clocks, other.gatewayIds);
   }
@@ -160,8 +163,9 @@ final class JoinShard {
       groupedIndexes[groupEnds[getGroup(index)]++] = index;
     }
     // Reading only as far as the window needs leaves the ledgers' records in the cache.
-    if (!batches.isEmpty() && batches.getLast().lastDeliveryNs() != RunDescription.NEVER) {
-      drainEvents(Integer.MAX_VALUE, batches.getLast().lastDeliveryNs());
+    if (!batches.isEmpty()
+        && batches.getLast().completion().lastDeliveryNs() != RunDescription.NEVER) {
+      drainEvents(Integer.MAX_VALUE, batches.getLast().completion().lastDeliveryNs());
     }
   }
 
@@ -223,15 +227,18 @@ final class JoinShard {
 
   private boolean joinOrder(int index, SequencedOrder order, boolean isFinal) {
     FeedWindow.Batch batch = batches.get(orders.readRecord(index, order));
-    order.earliestAcknowledgementNs = batch.earliestAcknowledgementNs();
+    order.batchIndex = batch.tableIndex();
     orders.writeEmptyResult(index);
     if (order.gatewayId < isHealthy.length) {
+      if (roles[order.gatewayId] == Role.UNRECORDED) {
+        return true;
+      }
       OrderLedger ledger = gateways.getLedger(order.gatewayId);
       long gatewaySequence = ledger.findOrder(order, payloads, isFinal);
       if (gatewaySequence != OrderLedger.NOT_FOUND) {
         if (ledger.addFeedRecord(gatewaySequence, order, payloads)) {
           orders.writeResult(index, order);
-          recordOrder(order, batch.lastDeliveryNs());
+          recordOrder(order, batch.completion());
         }
         return true;
       } else if (!isFinal) {
@@ -246,14 +253,16 @@ final class JoinShard {
     return true;
   }
 
-  private void recordOrder(SequencedOrder order, long lastDeliveryNs) {
-    if (!periods.isMeasured(order.trueTimeNs)) {
+  private void recordOrder(SequencedOrder order, SpreadStatistics.Completion completion) {
+    if (!periods.isMeasured(order.trueTimeNs) || roles[order.gatewayId] == Role.PUBLISHER) {
       return;
     }
-    if (lastDeliveryNs != RunDescription.NEVER) {
-      latency.recordDuration(order.trueTimeNs, lastDeliveryNs);
-    } else if (hasHealthyParticipants) {
-      latency.recordInfinite(order.trueTimeNs, order.trueTimeNs);
+    if (hasHealthyParticipants) {
+      latency.recordDelivery(
+          order.gatewayId,
+          order.trueTimeNs,
+          completion.coreDeliveryNs(),
+          completion.lastDeliveryNs());
     }
     order.isHealthy = isHealthy[order.gatewayId];
     clocks.recordOrder(order);

@@ -13,24 +13,17 @@ final class LeadStatistics {
   // A histogram holds no negative value, so each sign has its own.
   private final IntCountsHistogram[] leads;
   private final IntCountsHistogram[] lags;
-  private final long[] sortedTimesNs;
 
   LeadStatistics(int healthyCount) {
     leads = new IntCountsHistogram[healthyCount];
     lags = new IntCountsHistogram[healthyCount];
-    sortedTimesNs = new long[healthyCount];
     Arrays.setAll(leads, _ -> new IntCountsHistogram(MAX_MAGNITUDE, 2));
     Arrays.setAll(lags, _ -> new IntCountsHistogram(MAX_MAGNITUDE, 2));
   }
 
   /** {@code deliveryTimesNs} starts with one time for each healthy participant. */
-  void recordBatch(long[] deliveryTimesNs) {
-    int count = sortedTimesNs.length;
-    System.arraycopy(deliveryTimesNs, 0, sortedTimesNs, 0, count);
-    Arrays.sort(sortedTimesNs);
-    long lowerMedianNs = sortedTimesNs[(count - 1) / 2];
-    long medianNs = lowerMedianNs + (sortedTimesNs[count / 2] - lowerMedianNs) / 2;
-    for (int i = 0; i < count; i++) {
+  void recordBatch(long[] deliveryTimesNs, long medianNs) {
+    for (int i = 0; i < leads.length; i++) {
       long leadNs = medianNs - deliveryTimesNs[i];
       long magnitude = Math.min(MAX_MAGNITUDE, (Math.abs(leadNs) + UNIT_NS / 2) / UNIT_NS);
       (leadNs >= 0 ? leads : lags)[i].recordValue(magnitude);

@@ -16,7 +16,6 @@ final class OrderLedger {
   static final long NOT_FOUND = Long.MIN_VALUE;
 
   private static final int MIN_UNIQUE_PAYLOAD_LENGTH = 6;
-  private static final int HISTORY_LENGTH = RecordQueue.RECORDS_PER_PAGE;
 
   /** After this long, a refused order is dropped although no later order has been sequenced. */
   private static final long REFUSAL_RETENTION_NS = 10 * RunPeriods.NANOS_PER_SECOND;
@@ -29,9 +28,11 @@ final class OrderLedger {
   private static final int TRUE_TIME = 8;
   private static final int STAMP = 16;
   private static final int REPORTED_BOUND = 24;
+
+  /** The sequence number, or the hash of the refusal's reason. */
   private static final int SEQUENCE = 32;
 
-  /** The acknowledgement's time, or the earliest allowed one if the feed record came first. */
+  /** The acknowledgement's time, or the batch's index if the feed record came first. */
   private static final int ACKNOWLEDGEMENT_TIME = 40;
 
   private static final int ERROR_BEYOND_MEAN = 48;
@@ -49,12 +50,22 @@ final class OrderLedger {
   private final int gatewayId;
   private final ViolationLog violations;
   private final RecordQueue orders;
+  private final int historyLength;
+  private final FirstAcknowledgements acknowledgements;
   private long feedCursor;
   private long outcomeCursor;
   private long repeatableOutcomeLimit = Long.MIN_VALUE;
   private int searchFailureCount;
 
-  OrderLedger(int gatewayId, ViolationLog violations, RecordPool pool) {
+  /** {@code historyLength} is the number of finished orders to keep. */
+  OrderLedger(
+      int gatewayId,
+      int historyLength,
+      ViolationLog violations,
+      RecordPool pool,
+      FirstAcknowledgements acknowledgements) {
+    this.historyLength = historyLength;
+    this.acknowledgements = acknowledgements;
     this.orders = new RecordQueue(pool);
     this.gatewayId = gatewayId;
     this.violations = violations;
@@ -122,8 +133,8 @@ final class OrderLedger {
     }
     if (isSequenced(gatewaySequence)) {
       compareWithStored(gatewaySequence, sequence, declaredBoundNs);
-      checkReleaseTime(
-          gatewaySequence, nowNs, orders.getLong(gatewaySequence, ACKNOWLEDGEMENT_TIME));
+      acknowledgements.recordAcknowledgement(
+          (int) orders.getLong(gatewaySequence, ACKNOWLEDGEMENT_TIME), nowNs);
     } else {
       storePosition(gatewaySequence, sequence, declaredBoundNs, nowNs);
     }
@@ -131,10 +142,11 @@ final class OrderLedger {
   }
 
   /** Returns true if this is the order's first outcome. */
-  boolean addRefusal(long gatewaySequence) {
-    if (!addOutcome(gatewaySequence, REFUSED, 0)) {
+  boolean addRefusal(long gatewaySequence, int reasonHash) {
+    if (!addOutcome(gatewaySequence, REFUSED, reasonHash)) {
       return false;
     }
+    orders.putLong(gatewaySequence, SEQUENCE, reasonHash);
     if (isSequenced(gatewaySequence)) {
       reportViolation(
           Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
@@ -144,7 +156,13 @@ final class OrderLedger {
 
   /** Drops the orders from {@code nextGatewaySequence} on, which a new logon has fenced. */
   void fenceOrders(long nextGatewaySequence) {
-    repeatableOutcomeLimit = outcomeCursor;
+    repeatableOutcomeLimit = nextGatewaySequence;
+    if (nextGatewaySequence > getEnd() && getEnd() > 0) {
+      reportViolation(
+          Violation.GATEWAY_SEQUENCE,
+          getEnd(),
+          "was never submitted, but a logon skips its number");
+    }
     for (long i = Math.max(nextGatewaySequence, getStart()); i < getEnd(); i++) {
       if ((getFlags(i) & ACKNOWLEDGED) != 0) {
         reportViolation(Violation.LOST, i, "was acknowledged, but a later logon reuses its number");
@@ -231,16 +249,10 @@ final class OrderLedger {
           Violation.REFUSED_BUT_SEQUENCED, gatewaySequence, "is in the feed but was refused");
     } else if ((flags & ACKNOWLEDGED) != 0) {
       compareWithStored(gatewaySequence, record.sequence, record.declaredBoundNs);
-      checkReleaseTime(
-          gatewaySequence,
-          orders.getLong(gatewaySequence, ACKNOWLEDGEMENT_TIME),
-          record.earliestAcknowledgementNs);
+      acknowledgements.recordAcknowledgement(
+          record.batchIndex, orders.getLong(gatewaySequence, ACKNOWLEDGEMENT_TIME));
     } else {
-      storePosition(
-          gatewaySequence,
-          record.sequence,
-          record.declaredBoundNs,
-          record.earliestAcknowledgementNs);
+      storePosition(gatewaySequence, record.sequence, record.declaredBoundNs, record.batchIndex);
     }
     int offset = orders.getOffset(gatewaySequence);
     UnsafeBuffer buffer = orders.getBuffer(gatewaySequence);
@@ -275,7 +287,7 @@ final class OrderLedger {
 
   private void retireOrders(long nowNs) {
     long start = getStart();
-    long limit = Math.min(outcomeCursor, getEnd() - HISTORY_LENGTH);
+    long limit = Math.min(outcomeCursor, getEnd() - historyLength);
     while (start < limit
         && isResolved(start)
         && (start < feedCursor
@@ -301,6 +313,9 @@ final class OrderLedger {
         reportViolation(Violation.DUPLICATED, gatewaySequence, "has a second outcome");
       } else if (outcome == ACKNOWLEDGED && orders.getLong(gatewaySequence, SEQUENCE) != sequence) {
         reportViolation(Violation.MOVED, gatewaySequence, "was acknowledged again at " + sequence);
+      } else if (orders.getLong(gatewaySequence, SEQUENCE) != sequence) {
+        reportViolation(
+            Violation.DUPLICATED, gatewaySequence, "was refused again for another reason");
       }
       return false;
     }
@@ -336,15 +351,6 @@ final class OrderLedger {
           Violation.DIVERGENT,
           gatewaySequence,
           "has bounds " + storedBoundNs + " and " + boundNs + " ns in acknowledgement and feed");
-    }
-  }
-
-  private void checkReleaseTime(long gatewaySequence, long acknowledgedNs, long earliestNs) {
-    if (acknowledgedNs < earliestNs) {
-      reportViolation(
-          Violation.EARLY_RELEASE,
-          gatewaySequence,
-          "was acknowledged " + (earliestNs - acknowledgedNs) + " ns before its batch's release");
     }
   }
 

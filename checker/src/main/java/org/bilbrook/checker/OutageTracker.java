@@ -78,7 +78,7 @@ final class OutageTracker {
     recordWait(gatewayId, nowNs);
     for (int i = 0; i < faults.size(); i++) {
       RunDescription.Fault fault = faults.get(i);
-      if (fault.fullRestart()
+      if (fault.isFullRestart()
           && getWaitStartNs(gatewayId) < Math.max(fault.endNs(), fault.windowEndNs())
           && lastOutcomeNs[gatewayId] < fault.endNs()) {
         unrecoveredFaults.set(i);
@@ -106,7 +106,7 @@ final class OutageTracker {
       if (nowNs < fault.startNs() || startNs >= Math.max(fault.endNs(), fault.windowEndNs())) {
         continue;
       }
-      if (fault.fullRestart() && lastOutcomeNs[gatewayId] < fault.endNs()) {
+      if (fault.isFullRestart() && lastOutcomeNs[gatewayId] < fault.endNs()) {
         long sinceRestartNs = nowNs - Math.max(startNs, fault.endNs());
         maxFullRestartNs = Math.max(maxFullRestartNs, sinceRestartNs);
         maxOutageByFaultNs[i] = Math.max(maxOutageByFaultNs[i], sinceRestartNs);

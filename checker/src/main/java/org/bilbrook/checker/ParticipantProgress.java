@@ -41,13 +41,14 @@ final class ParticipantProgress {
     return nextSequence;
   }
 
+  /** A restarted client resumes at a sequence number, so it can skip a batch without records. */
   void advancePosition(long batchNumber, long batchFirstSequence, int recordCount) {
     if (firstSequence == Long.MAX_VALUE) {
       firstSequence = batchFirstSequence;
     } else if (batchNumber < nextBatchNumber && recordCount > 0) {
       violations.addViolation(
           Violation.DUPLICATED, "participant %d got batch %d again", index, batchNumber);
-    } else if (batchNumber > nextBatchNumber || batchFirstSequence != nextSequence) {
+    } else if ((isHealthy && batchNumber > nextBatchNumber) || batchFirstSequence != nextSequence) {
       violations.addViolation(
           Violation.GAP,
           "participant %d got batch %d at sequence %d, expected batch %d at sequence %d",

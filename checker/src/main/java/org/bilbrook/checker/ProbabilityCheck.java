@@ -16,17 +16,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProbabilityCheck {
   private static final double TOLERANCE = 0.001;
-  private static final double NEIGHBOUR_LIMIT = 0.5 + TOLERANCE;
+  private static final double ROUNDING_ERROR = 1e-9;
+
+  /** Keys this close to even odds count as even. */
+  private static final double EVEN_ODDS_RESOLUTION_NS = 0.01;
+
+  private static final int TIE_HASH_SHIFT = 17;
   private static final int WINDOW_LENGTH = 1 << 16;
 
   /** Bounds the work for a badly broken order; further pairs of that order are not counted. */
   private static final int MAX_VIOLATIONS_PER_ORDER = 16;
 
   private final int gatewayCount;
+  private final boolean isExact;
+  private final double tolerance;
   private final ViolationLog violations;
 
   // Indexed by later gateway * gatewayCount + earlier gateway.
-  private final float[] zeroGapProbabilities;
+  private final double[] zeroGapProbabilities;
   private final int[] safeNeighbourGapsNs;
   private final int[] safeThresholdGapsNs;
 
@@ -38,12 +45,15 @@ final class ProbabilityCheck {
   private long modelVersion = -1;
   private double thresholdLimit;
   private long safeGapNs;
+  private long maxKeyNs;
   private long uncheckedOrderCount;
 
-  ProbabilityCheck(int gatewayCount, ViolationLog violations) {
-    this.gatewayCount = gatewayCount;
+  ProbabilityCheck(RunDescription run, ViolationLog violations) {
+    gatewayCount = run.gateways().size();
+    isExact = run.hasExactChecks();
+    tolerance = isExact ? ROUNDING_ERROR : TOLERANCE;
     this.violations = violations;
-    zeroGapProbabilities = new float[gatewayCount * gatewayCount];
+    zeroGapProbabilities = new double[gatewayCount * gatewayCount];
     safeNeighbourGapsNs = new int[gatewayCount * gatewayCount];
     safeThresholdGapsNs = new int[gatewayCount * gatewayCount];
     penaltiesNs = new int[gatewayCount];
@@ -59,10 +69,10 @@ final class ProbabilityCheck {
       loadModel(batch.decodeModel(), batch.getBatchNumber());
     }
     ResidualDistribution[] current = distributions;
-    if (current == null) {
+    if (current == null && (!isExact || batch.getOrderCount() == 0)) {
       uncheckedOrderCount += batch.getOrderCount();
       return;
-    } else if (batch.getModelVersion() != modelVersion) {
+    } else if (current == null || batch.getModelVersion() != modelVersion) {
       violations.addViolation(
           Violation.PROBABILITY,
           "batch %d names model %d, but the last published model is %d",
@@ -71,6 +81,7 @@ final class ProbabilityCheck {
           modelVersion);
       return;
     }
+    long earlierMaxKeyNs = maxKeyNs;
     int previousId = -1;
     long previousTimeNs = 0;
     for (int i = 0; i < batch.getOrderCount(); i++) {
@@ -81,7 +92,18 @@ final class ProbabilityCheck {
       }
       long timeNs = batch.getCorrectedTimeNs(i) + penaltiesNs[gatewayId];
       long sequence = batch.getFirstSequence() + i;
-      if (previousId >= 0 && previousId != gatewayId) {
+      maxKeyNs = Math.max(maxKeyNs, timeNs);
+      if (isExact && timeNs < earlierMaxKeyNs) {
+        violations.addViolation(
+            Violation.LATE_ACCEPTED,
+            "sequence %d has a key %d ns below an earlier batch's",
+            sequence,
+            earlierMaxKeyNs - timeNs);
+      }
+      if (isExact && previousId >= 0 && timeNs == previousTimeNs) {
+        checkTie(current, previousId, gatewayId, batch.getTieSeed() + timeNs, sequence);
+      }
+      if (previousId >= 0 && (isExact || previousId != gatewayId)) {
         checkPair(current, true, previousId, gatewayId, timeNs - previousTimeNs, sequence);
       }
       checkAgainstWindow(current, gatewayId, timeNs, sequence);
@@ -103,7 +125,7 @@ final class ProbabilityCheck {
         break;
       }
       int earlierId = windowGatewayIds[index];
-      if (earlierId != gatewayId
+      if ((isExact || earlierId != gatewayId)
           && !checkPair(current, false, earlierId, gatewayId, gapNs, sequence)) {
         violationCount++;
       }
@@ -113,6 +135,18 @@ final class ProbabilityCheck {
     }
     setWindowEntry(insertionIndex, timeNs, gatewayId);
     windowEnd++;
+  }
+
+  private void checkTie(
+      ResidualDistribution[] current, int earlierId, int laterId, long seededKey, long sequence) {
+    long keyHash = SplitMix64.mixBits(seededKey);
+    if (SplitMix64.mixBits(keyHash + earlierId) >>> TIE_HASH_SHIFT
+            > SplitMix64.mixBits(keyHash + laterId) >>> TIE_HASH_SHIFT
+        && Math.abs(current[laterId].computeProbabilityFirst(current[earlierId], 0) - 0.5)
+            < ROUNDING_ERROR / 1000) {
+      violations.addViolation(
+          Violation.PROBABILITY, "sequence %d follows an exact tie against the tie hash", sequence);
+    }
   }
 
   private void setWindowEntry(long position, long timeNs, int gatewayId) {
@@ -133,8 +167,13 @@ final class ProbabilityCheck {
     if (gapNs >= safeGapsNs[pairIndex]) {
       return true;
     }
-    double limit = isNeighbourRule ? NEIGHBOUR_LIMIT : thresholdLimit;
+    double limit = isNeighbourRule ? 0.5 + tolerance : thresholdLimit;
     double probability = current[laterId].computeProbabilityFirst(current[earlierId], gapNs);
+    if (isExact && isNeighbourRule && probability > limit) {
+      double slope =
+          probability - current[laterId].computeProbabilityFirst(current[earlierId], gapNs + 1);
+      limit += EVEN_ODDS_RESOLUTION_NS * slope;
+    }
     if (probability <= limit) {
       safeGapsNs[pairIndex] = (int) Math.max(gapNs, Integer.MIN_VALUE);
       return true;
@@ -142,7 +181,7 @@ final class ProbabilityCheck {
     violations.addViolation(
         Violation.PROBABILITY,
         "sequence %d (gateway %d) follows %s of gateway %d by %d ns, but is first with probability"
-            + " %.4f, above %.4f, under model %d",
+            + " %.9f, above %.9f, under model %d",
         sequence,
         laterId,
         isNeighbourRule ? "its neighbour" : "an order",
@@ -159,13 +198,14 @@ final class ProbabilityCheck {
     updateZeroGapProbabilities(next);
     distributions = next;
     modelVersion = version;
-    thresholdLimit = model.getThreshold() + TOLERANCE;
+    thresholdLimit = model.getThreshold() + tolerance;
     windowEnd = 0;
+    maxKeyNs = Long.MIN_VALUE;
     safeGapNs = 0;
     Arrays.setAll(penaltiesNs, gatewayId -> model.getEntry(gatewayId).getPenaltyNs());
     for (int pairIndex = 0; pairIndex < zeroGapProbabilities.length; pairIndex++) {
-      float probability = zeroGapProbabilities[pairIndex];
-      safeNeighbourGapsNs[pairIndex] = probability <= NEIGHBOUR_LIMIT ? 0 : Integer.MAX_VALUE;
+      double probability = zeroGapProbabilities[pairIndex];
+      safeNeighbourGapsNs[pairIndex] = probability <= 0.5 + tolerance ? 0 : Integer.MAX_VALUE;
       safeThresholdGapsNs[pairIndex] = probability <= thresholdLimit ? 0 : Integer.MAX_VALUE;
       if (probability > thresholdLimit) {
         ResidualDistribution later = next[pairIndex / gatewayCount];
@@ -174,6 +214,13 @@ final class ProbabilityCheck {
           safeGapNs = 2 * safeGapNs + 1;
         }
       }
+    }
+    if (isExact && safeGapNs > 0) {
+      violations.addViolation(
+          Violation.PROBABILITY,
+          "equal keys override the threshold %s of model %d",
+          model.getThreshold(),
+          version);
     }
   }
 
@@ -184,8 +231,8 @@ final class ProbabilityCheck {
       for (int earlier = 0; earlier < later; earlier++) {
         if (isChanged[later] || isChanged[earlier]) {
           double probability = next[later].computeProbabilityFirst(next[earlier], 0);
-          zeroGapProbabilities[later * gatewayCount + earlier] = (float) probability;
-          zeroGapProbabilities[earlier * gatewayCount + later] = (float) (1 - probability);
+          zeroGapProbabilities[later * gatewayCount + earlier] = probability;
+          zeroGapProbabilities[earlier * gatewayCount + later] = 1 - probability;
         }
       }
     }

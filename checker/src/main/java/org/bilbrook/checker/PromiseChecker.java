@@ -34,6 +34,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private final BatchQueue feedQueue = new BatchQueue();
   private final BatchQueue probabilityQueue = new BatchQueue();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final List<String> runFailures = new CopyOnWriteArrayList<>();
   private final Writer sampleOutput;
   private final ReportAssembler audits;
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
@@ -44,6 +45,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   /** Starts the checker's threads; {@code sampleFile} is null if no sample is requested. */
   public PromiseChecker(RunDescription run, @Nullable Path sampleFile) throws IOException {
+    this(run, sampleFile, true);
+  }
+
+  private PromiseChecker(RunDescription run, @Nullable Path sampleFile, boolean isLive)
+      throws IOException {
     sampleOutput =
         sampleFile == null
             ? Writer.nullWriter()
@@ -62,12 +68,21 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
             mergeTarget.getGateways(),
             deliveries,
             new FeedAudit(run, violations, deliveries, sample),
-            new ProbabilityCheck(run.gateways().size(), violations),
+            new ProbabilityCheck(run, violations),
             mergeTarget.getClocks(),
             mergeTarget.getLatency());
     feedThread.start();
     probabilityThread.start();
-    createThread("checker-memory", this::runReserve).start();
+    if (isLive) {
+      createThread("checker-memory", this::runReserve).start();
+    }
+  }
+
+  /**
+   * Creates a checker for stored events. It allocates nothing ahead, since no producer is timed.
+   */
+  public static PromiseChecker createForReplay(RunDescription run) throws IOException {
+    return new PromiseChecker(run, null, false);
   }
 
   @Override
@@ -77,7 +92,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   @Override
   public DeliveryRecorder createDeliveryRecorder() {
-    var queue = new DeliveryEventQueue();
+    var queue = new DeliveryEventQueue(deliveryQueues.size());
     deliveryQueues.add(queue);
     return queue;
   }
@@ -85,6 +100,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   @Override
   public FeedRecorder getFeedRecorder() {
     return feedQueue;
+  }
+
+  /** Records a node or client that failed by itself, which fails the run. Thread-safe. */
+  public void reportFailure(String description) {
+    runFailures.add(description);
   }
 
   /** Processes the remaining events. Call once, after every recording thread has been joined. */
@@ -101,7 +121,10 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
     audits.gateways().finishAudit();
     audits.feed().finishAudit();
-    return audits.assembleReport();
+    ReleaseTimeCheck releaseTimes = audits.deliveries().getReleaseTimes();
+    shards.forEach(
+        shard -> releaseTimes.addAcknowledgements(shard.getGateways().getFirstAcknowledgements()));
+    return audits.assembleReport(releaseTimes.checkBatches(), List.copyOf(runFailures));
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class RecordPool {
   static final int PAGE_LENGTH = 4096;
-  private static final int PAGES_PER_SLAB = 1024;
+  private static final int PAGES_PER_SLAB = 256;
 
   private final IntArrayList freePages = new IntArrayList();
   private UnsafeBuffer[] slabs = {};

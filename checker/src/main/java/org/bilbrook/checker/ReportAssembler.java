@@ -13,27 +13,33 @@ record ReportAssembler(
     FeedAudit feed,
     ProbabilityCheck probabilities,
     ClockStatistics clocks,
-    DurationSeries latency) {
+    LatencyStatistics latency) {
 
-  Report assembleReport() {
+  Report assembleReport(long checkedReleaseCount, List<String> failures) {
+    SpreadStatistics spreads = deliveries.getStatistics();
     double durationS = new RunPeriods(run).toSeconds(run.measurementEndNs());
     Report.Orders orders = gateways.summarizeMeasuredOrders();
     List<Report.Detection> detections = listDetections();
-    List<Double> leadsUs = deliveries.getLeads().getMedianLeadsUs();
+    List<Double> leadsUs = spreads.leads.getMedianLeadsUs();
     return new Report(
         run.scenarioName(),
         gateways.getOfferedShare(),
         Math.round(orders.acknowledged() / durationS),
         orders,
         violations.getCounts(),
+        failures,
         feed.getTrueTime().getReportedBoundInversionCount(),
-        gateways.getHealthyRefusalShare(),
+        gateways.getRefusalShare(RunDescription.Gateway::healthy),
         gateways.getMaxHealthyRefusalShare(),
-        new Report.Latency(latency.summarizeDurations(), latency.getWorstSecondP99Us()),
-        gateways.getAcknowledgementLatency().summarizeDurations(),
-        deliveries.getSpread().summarizeDurations(),
+        new Report.Latency(
+            latency.toLastParticipant.summarizeDurations(),
+            latency.toLastParticipant.getWorstSecondP99Us()),
+        latency.toCoreParticipant.summarizeDurations(),
+        latency.toAcknowledgement.summarizeDurations(),
+        spreads.spread.summarizeDurations(),
+        spreads.coreSpread.summarizeDurations(),
         Ratios.findMax(leadsUs),
-        deliveries.getHealthyLateShare(),
+        spreads.getLateShare(),
         summarizeFairness(),
         Ratios.findMax(detections.stream().map(Report.Detection::detectionMs).toList()),
         countFalseFlags(run.measurementStartNs(), RunDescription.NEVER),
@@ -43,12 +49,14 @@ record ReportAssembler(
         feed.getTrueTime().getExemptPairCount(),
         gateways.getMaxFlaggedRefusalShare(),
         run.timeUncertaintyNs() / 1e3,
+        summarizeThreadedClients(),
         new Report.Details(
             durationS,
             run.gateways().size(),
             run.participants().size(),
             feed.getStages().getBatchCount(),
             feed.getModelCount(),
+            checkedReleaseCount,
             probabilities.getUncheckedOrderCount(),
             deliveries.countParticipantsBehind(feed.getNextSequence()),
             gateways.summarizeWarmUpOrders(),
@@ -61,8 +69,21 @@ record ReportAssembler(
             feed.getRaces().getWinRatios(),
             feed.getCalibration().getBins(),
             leadsUs,
+            spreads.listParticipants(),
+            gateways.listHealthyGateways(),
             clocks.getMeanErrors(),
             clocks.getTraces(gateways)));
+  }
+
+  private Report.ThreadedClients summarizeThreadedClients() {
+    return new Report.ThreadedClients(
+        run.gateways().stream().filter(RunDescription.Gateway::threaded).count(),
+        run.participants().stream().filter(RunDescription.Participant::threaded).count(),
+        gateways.getRefusalShare(gateway -> gateway.healthy() && gateway.threaded()),
+        latency.threadedToLastParticipant.summarizeDurations(),
+        latency.threadedToAcknowledgement.summarizeDurations(),
+        deliveries.getStatistics().threadedSpread.summarizeDurations(),
+        deliveries.getStatistics().getThreadedLateShare());
   }
 
   private Report.Fairness summarizeFairness() {
@@ -141,14 +162,14 @@ record ReportAssembler(
               periods.toSeconds(fault.startNs()),
               periods.toSeconds(Math.min(fault.endNs(), run.measurementEndNs())),
               Ratios.toMillis(gateways.getOutages().getMaxOutageNs(faults.size())),
-              gateways.getRefusedCountInWindow(faults.size())));
+              gateways.getRefusalsAfterFault(faults.size())));
     }
     return faults;
   }
 
   private List<Report.Second> listSeconds() {
-    List<Report.Percentiles> latencies = latency.summarizeSeconds();
-    List<Report.Percentiles> spreads = deliveries.getSpread().summarizeSeconds();
+    List<Report.Percentiles> latencies = latency.toLastParticipant.summarizeSeconds();
+    List<Report.Percentiles> spreads = deliveries.getStatistics().spread.summarizeSeconds();
     List<Report.Second> seconds = new ArrayList<>();
     for (int i = 0; i < latencies.size(); i++) {
       seconds.add(
@@ -156,7 +177,7 @@ record ReportAssembler(
               i,
               gateways.getAcknowledgedCount(i),
               gateways.getRefusedCount(i),
-              deliveries.getHealthyLateCount(i),
+              deliveries.getStatistics().getLateCount(i),
               latencies.get(i),
               spreads.get(i)));
     }

@@ -1,6 +1,7 @@
 package org.bilbrook.checker;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the checker knows about a run before the first order. Fault victims are drawn from the seed
@@ -12,9 +13,9 @@ import java.util.List;
  * @param measurementEndNs end of the load
  * @param gateways indexed by gateway identifier
  * @param participants indexed by participant index
- * @param spreadTargetNs the service's {@code spread_target}
- * @param marketTimeOffsetNs market time minus true time; 0 on one machine
+ * @param marketTimeOffsetNs market time minus true time, or {@link #UNKNOWN_OFFSET}
  * @param timeUncertaintyNs largest error of a comparison of times from two machines; 0 on one
+ * @param exactChecks null for the benchmark's definitions
  */
 public record RunDescription(
     String scenarioName,
@@ -24,12 +25,19 @@ public record RunDescription(
     List<Gateway> gateways,
     List<Participant> participants,
     List<Fault> faults,
-    long spreadTargetNs,
+    Settings settings,
     long marketTimeOffsetNs,
-    long timeUncertaintyNs) {
+    long timeUncertaintyNs,
+    @Nullable ExactChecks exactChecks) {
+
+  /** With {@link ExactChecks}, market time is then inferred from each batch's declared bounds. */
+  public static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
   /** The time of an event that does not occur. */
   public static final long NEVER = Long.MAX_VALUE;
+
+  /** The service's {@code spread_target} and {@code max_window}. */
+  public record Settings(long spreadTargetNs, long maxWindowNs) {}
 
   /**
    * One gateway's health and clock events.
@@ -38,13 +46,48 @@ public record RunDescription(
    * @param undeclaredEventStartNs start of its first undeclared clock event, or {@link #NEVER}
    * @param backdatingStartNs start of its first {@code backdate} event, or {@link #NEVER}
    * @param degradations the intervals in which its error exceeds 150 microseconds, in time order
+   * @param threaded whether it is the threaded client, in a process of its own
+   * @param rateLimit its share of its firm's limit in orders a second, or 0
    */
   public record Gateway(
       boolean healthy,
       boolean namedByClockEvent,
       long undeclaredEventStartNs,
       long backdatingStartNs,
-      List<Degradation> degradations) {}
+      List<Degradation> degradations,
+      boolean threaded,
+      Role role,
+      long rateLimit) {
+
+    /** An identifier whose submissions were not recorded, so that its records are skipped. */
+    public static final Gateway UNRECORDED =
+        new Gateway(false, true, NEVER, NEVER, List.of(), false, Role.UNRECORDED, 0);
+
+    /** What a gateway submits. */
+    public enum Role {
+      TRADER,
+      PUBLISHER,
+      UNRECORDED
+    }
+
+    /** Describes an embedded client that trades without a rate limit. */
+    public Gateway(
+        boolean healthy,
+        boolean namedByClockEvent,
+        long undeclaredEventStartNs,
+        long backdatingStartNs,
+        List<Degradation> degradations) {
+      this(
+          healthy,
+          namedByClockEvent,
+          undeclaredEventStartNs,
+          backdatingStartNs,
+          degradations,
+          false,
+          Role.TRADER,
+          0);
+    }
+  }
 
   /**
    * An interval in which a clock event keeps |mean error| + 2 standard deviations, or the
@@ -60,8 +103,14 @@ public record RunDescription(
    *
    * @param returnTimesNs the end of each fault that names it, and the start of each fault on its
    *     relay; catch-up time runs from each until its next delivery without the late mark
+   * @param threaded whether it is the threaded client, in a process of its own
    */
-  public record Participant(boolean healthy, List<Long> returnTimesNs) {}
+  public record Participant(boolean healthy, List<Long> returnTimesNs, boolean threaded) {
+    /** Describes an embedded client. */
+    public Participant(boolean healthy, List<Long> returnTimesNs) {
+      this(healthy, returnTimesNs, false);
+    }
+  }
 
   /**
    * One fault.
@@ -70,16 +119,31 @@ public record RunDescription(
    * @param endNs time of the restart, resumption, healing or reconnection
    * @param windowEndNs end of the fault window that begins at {@code startNs}; equal to {@code
    *     startNs} if the target is neither a replica nor an ingress
-   * @param fullRestart whether the target is {@code all_replicas}
    */
   public record Fault(
-      String description, long startNs, long endNs, long windowEndNs, boolean fullRestart) {
+      String description, long startNs, long endNs, long windowEndNs, Effect effect) {
+
+    /** The consequence of a fault that a figure or a check depends on. */
+    public enum Effect {
+      /** The target is {@code all_replicas}. */
+      FULL_RESTART,
+      /** An ingress loses the state of its rate limiters. */
+      INGRESS_RESTART,
+      /** Trading must halt, as when the replicas' disks are full. */
+      HALT,
+      OTHER
+    }
+
+    boolean isFullRestart() {
+      return effect == Effect.FULL_RESTART;
+    }
+
     boolean hasWindow() {
       return windowEndNs > startNs;
     }
 
-    boolean overlapsWindow(long fromNs, long toNs) {
-      return toNs >= startNs && fromNs < windowEndNs && hasWindow();
+    boolean isInWindow(long timeNs) {
+      return timeNs >= startNs && timeNs < windowEndNs;
     }
   }
 
@@ -93,8 +157,21 @@ public record RunDescription(
         gateways,
         participants,
         newFaults,
-        spreadTargetNs,
+        settings,
         marketTimeOffsetNs,
-        timeUncertaintyNs);
+        timeUncertaintyNs,
+        exactChecks);
+  }
+
+  boolean hasExactChecks() {
+    return exactChecks != null;
+  }
+
+  boolean hasAllFaults() {
+    return exactChecks == null || exactChecks.hasAllFaults();
+  }
+
+  boolean hasMarketTimeOffset() {
+    return marketTimeOffsetNs != UNKNOWN_OFFSET;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 /** Classifies true times by the measurement period and the fault windows. */
 final class RunPeriods {
   static final long NANOS_PER_SECOND = 1_000_000_000;
+  static final long IN_FAULT_WINDOW = -1;
 
   private final long startNs;
   private final long endNs;
@@ -20,14 +21,61 @@ final class RunPeriods {
     return timeNs >= startNs && timeNs < endNs;
   }
 
-  /** An order or batch that is in flight when a fault begins belongs to that fault's window. */
-  boolean overlapsFaultWindow(long fromNs, long toNs) {
+  boolean isInFaultWindow(long timeNs) {
     for (int index = 0; index < faults.size(); index++) {
-      if (faults.get(index).overlapsWindow(fromNs, toNs)) {
+      if (faults.get(index).isInWindow(timeNs)) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the part of {@code [fromNs, toNs)} outside fault windows, or {@link #IN_FAULT_WINDOW}
+   * if {@code fromNs} is inside one.
+   */
+  long measureOutsideFaultWindows(long fromNs, long toNs) {
+    long windowStartNs = toNs;
+    for (int index = 0; index < faults.size(); index++) {
+      RunDescription.Fault fault = faults.get(index);
+      if (fault.isInWindow(fromNs)) {
+        return IN_FAULT_WINDOW;
+      }
+      if (fault.hasWindow() && fault.startNs() > fromNs) {
+        windowStartNs = Math.min(windowStartNs, fault.startNs());
+      }
+    }
+    if (windowStartNs == toNs) {
+      return Math.max(0, toNs - fromNs);
+    }
+    long windowEndNs = findWindowEndNs(windowStartNs);
+    return windowStartNs
+        - fromNs
+        + (windowEndNs < toNs ? measureOutsideFaultWindows(windowEndNs, toNs) : 0);
+  }
+
+  /** Returns the first time from {@code timeNs} on that is in no fault window. */
+  private long findWindowEndNs(long timeNs) {
+    for (int index = 0; index < faults.size(); index++) {
+      if (faults.get(index).isInWindow(timeNs)) {
+        return findWindowEndNs(faults.get(index).windowEndNs());
+      }
+    }
+    return timeNs;
+  }
+
+  /** Returns the index of the fault that started last up to {@code timeNs}, or -1. */
+  int findLatestFaultIndex(long timeNs) {
+    int latestIndex = -1;
+    long latestStartNs = Long.MIN_VALUE;
+    for (int index = 0; index < faults.size(); index++) {
+      long faultStartNs = faults.get(index).startNs();
+      if (faultStartNs <= timeNs && faultStartNs > latestStartNs) {
+        latestIndex = index;
+        latestStartNs = faultStartNs;
+      }
+    }
+    return latestIndex;
   }
 
   /** Returns the index of the second of a measured time. */

@@ -12,8 +12,8 @@ final class SequencedOrder {
   int penaltyNs;
   long modelVersion;
 
-  /** The true time before which an acknowledgement would reveal the order's batch early. */
-  long earliestAcknowledgementNs;
+  /** The index of the order's batch in the {@link BatchTable}. */
+  int batchIndex;
 
   // From the gateway.
   long gatewaySequence;

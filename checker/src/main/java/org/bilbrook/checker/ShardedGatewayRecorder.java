@@ -67,6 +67,11 @@ final class ShardedGatewayRecorder implements GatewayRecorder {
   }
 
   @Override
+  public void onIngressChanged(int gatewayId, int ingressId, long nowNs) {
+    getQueue(gatewayId).onIngressChanged(gatewayId, ingressId, nowNs);
+  }
+
+  @Override
   public void flush() {
     for (GatewayEventQueue queue : queues) {
       queue.flush();

@@ -31,7 +31,8 @@ final class StageStatistics {
     batchCount++;
     if (releaseTimeNs == RunDescription.NEVER
         || lastDeliveryNs == RunDescription.NEVER
-        || periods.overlapsFaultWindow(oldestOrderNs, lastDeliveryNs)) {
+        || periods.measureOutsideFaultWindows(oldestOrderNs, lastDeliveryNs)
+            < lastDeliveryNs - oldestOrderNs) {
       return;
     }
     batchSpan.recordValue(DurationSeries.clampDuration(newestOrderNs - oldestOrderNs));

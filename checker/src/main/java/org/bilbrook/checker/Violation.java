@@ -12,7 +12,10 @@ enum Violation {
   DUPLICATED,
   /** A participant's batches or sequence numbers are not consecutive. */
   GAP,
-  /** Two copies of a batch differ, or an acknowledgement and the feed declare different bounds. */
+  /**
+   * Two copies of a batch differ, the hash chain or epoch breaks, or an acknowledgement and the
+   * feed declare different bounds.
+   */
   DIVERGENT,
   /** A gateway's orders or outcomes are out of its own sequence. */
   GATEWAY_SEQUENCE,
@@ -25,7 +28,23 @@ enum Violation {
   /** A plaintext or an acknowledgement was obtained before the release time. */
   EARLY_RELEASE,
   /** A late delivery has no late mark. */
-  UNMARKED_LATE;
+  UNMARKED_LATE,
+  /** An order is in the feed although its window had closed. */
+  LATE_ACCEPTED,
+  /** A healthy gateway's bounds are loose, or corrected times are outside their bounds. */
+  DECLARED_BOUND,
+  /** A publisher's result was refused, or a record is in the wrong part of its batch. */
+  RESULT,
+  /** A degraded clock is not flagged and penalized, or stays so after its recovery. */
+  CLOCK_FLAG,
+  /** One participant is reliably ahead of another. */
+  FIRST_DELIVERY,
+  /** A gateway was admitted beyond its rate limit, or limited within it or without having one. */
+  RATE_LIMIT,
+  /** Trading did not halt while the disks were full, or halted while they were not. */
+  HALT,
+  /** A revoked firm logged on, traded or received a batch, or was not told of its revocation. */
+  REVOCATION;
 
   String getKey() {
     return name().toLowerCase(Locale.ROOT);

@@ -18,6 +18,17 @@ final class ViolationLog {
     addAll(violation, 1, format, arguments);
   }
 
+  /**
+   * Of two versions of a batch at most one is committed, so the other was also released wrongly.
+   */
+  void addDivergence(long batchNumber, String finding) {
+    addViolation(Violation.DIVERGENT, "batch %d %s", batchNumber, finding);
+    addViolation(
+        Violation.EARLY_RELEASE,
+        "a version of batch %d that is not committed was delivered",
+        batchNumber);
+  }
+
   synchronized void addAll(Violation violation, long count, String format, Object... arguments) {
     counts.merge(violation, count, Long::sum);
     List<String> descriptions =

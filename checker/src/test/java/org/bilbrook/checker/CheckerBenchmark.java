@@ -64,9 +64,10 @@ public final class CheckerBenchmark {
             Collections.nCopies(lastGatewaySequences.length, History.HEALTHY_GATEWAY),
             Collections.nCopies(participantCount, new RunDescription.Participant(true, List.of())),
             List.of(),
-            2 * MS,
+            History.SETTINGS,
             0,
-            0);
+            0,
+            null);
     try (var checker = new PromiseChecker(run, null)) {
       GatewayRecorder gateways = checker.createGatewayRecorder();
       DeliveryRecorder deliveries = checker.createDeliveryRecorder();
@@ -111,9 +112,15 @@ public final class CheckerBenchmark {
       gateways.onAcknowledged(
           order >> 16, gatewaySequences[i], firstSequence + i, BOUND_NS, releaseNs + MS);
     }
+    var event = new DeliveryEvent();
+    event.batchNumber = number;
+    event.firstSequence = firstSequence;
+    event.recordCount = count;
+    event.releaseTimeNs = releaseNs;
     for (int i = 0; i < participantCount; i++) {
-      long timeNs = releaseNs + random.nextLong(MS);
-      deliveries.onDelivered(i, number, firstSequence, count, 0, false, releaseNs, 0, timeNs);
+      event.participantIndex = i;
+      event.timeNs = releaseNs + random.nextLong(MS);
+      deliveries.onDelivered(event);
     }
     gateways.flush();
     deliveries.flush();

@@ -29,6 +29,8 @@ final class History {
       new RunDescription.Gateway(
           true, false, RunDescription.NEVER, RunDescription.NEVER, List.of());
 
+  static final RunDescription.Settings SETTINGS = new RunDescription.Settings(2 * MS, 5 * MS);
+
   enum Outcome {
     ACKNOWLEDGED,
     REFUSED,
@@ -52,6 +54,9 @@ final class History {
     long acknowledgedSequenceError;
     int acknowledgedBoundErrorNs;
     boolean isPayloadCorrupt;
+
+    /** Replaces the first eight bytes of the payload unless it is 0. */
+    long payloadPrefix;
   }
 
   static final class Delivery {
@@ -59,6 +64,9 @@ final class History {
     boolean isLate;
     boolean isReplay;
     long digestError;
+    int clockBoundNs = 50_000;
+    int pathCompensationNs;
+    int probabilityPpb = DeliveryEvent.NO_PROBABILITY;
     int copyCount = 1;
   }
 
@@ -66,6 +74,10 @@ final class History {
     final List<Order> orders = new ArrayList<>();
     final Delivery[] deliveries = new Delivery[PARTICIPANT_COUNT];
     long releaseTimeNs;
+    int resultCount;
+
+    long sequenceError;
+    long modelVersionError;
     @Nullable Model model;
   }
 
@@ -82,6 +94,8 @@ final class History {
   Consumer<GatewayRecorder> eventsAfterOrders = _ -> {};
   int payloadLength = 24;
   long timeUncertaintyNs;
+  long hiddenMarketOffsetNs;
+  @Nullable ExactChecks exactChecks;
   @Nullable Path sampleFile;
   private final long[] nextGatewaySequences = new long[GATEWAY_COUNT];
 
@@ -90,6 +104,19 @@ final class History {
     var knotsNs = new int[GatewayModel.KNOT_COUNT];
     Arrays.setAll(knotsNs, i -> centerNs + (i - 16) * 1_000);
     return new GatewayModel(flags, 0, penaltyNs, knotsNs);
+  }
+
+  static RunDescription.Gateway createGateway(
+      RunDescription.Gateway.Role role, boolean isThreaded, long rateLimit) {
+    return new RunDescription.Gateway(
+        true,
+        false,
+        RunDescription.NEVER,
+        RunDescription.NEVER,
+        List.of(),
+        isThreaded,
+        role,
+        rateLimit);
   }
 
   static Model createModel(int thresholdPpm, Map<Integer, GatewayModel> entries) {
@@ -146,9 +173,10 @@ final class History {
         gateways,
         participants,
         faults,
-        2 * MS,
-        0,
-        timeUncertaintyNs);
+        SETTINGS,
+        hiddenMarketOffsetNs == 0 ? 0 : RunDescription.UNKNOWN_OFFSET,
+        timeUncertaintyNs,
+        exactChecks);
   }
 
   Report checkHistory() {
@@ -202,10 +230,12 @@ final class History {
     orders.forEach(order -> order.sequence = 0);
     long sequence = 1;
     long modelVersion = 0;
+
     for (int number = 1; number <= batches.size(); number++) {
       Batch batch = batches.get(number - 1);
       Model model = number == 1 ? firstModel : batch.model;
       modelVersion = model == null ? modelVersion : number;
+      sequence += batch.sequenceError;
       long firstSequence = sequence;
       BatchWriter writer =
           new BatchWriter()
@@ -214,20 +244,23 @@ final class History {
                   0,
                   number,
                   firstSequence,
-                  modelVersion,
+                  modelVersion + batch.modelVersionError,
                   model == null ? new byte[0] : model.encode(),
-                  batch.releaseTimeNs,
+                  batch.releaseTimeNs + hiddenMarketOffsetNs,
                   0,
-                  batch.orders.size(),
-                  0);
+                  batch.orders.size() - batch.resultCount,
+                  batch.resultCount);
       for (Order order : batch.orders) {
         order.sequence = order.sequence == 0 ? sequence : order.sequence;
         sequence++;
         long orderIndex = order.isPayloadCorrupt ? -1 : order.gatewaySequence;
         OrderPayloads.writePayload(order.gatewayId, orderIndex, payload, order.payloadLength);
+        if (order.payloadPrefix != 0) {
+          payload.putLong(0, order.payloadPrefix);
+        }
         writer.addRecord(
             order.gatewayId,
-            order.correctedNs,
+            order.correctedNs + hiddenMarketOffsetNs,
             order.declaredBoundNs,
             payload,
             0,
@@ -238,21 +271,24 @@ final class History {
     }
   }
 
-  private static void recordDeliveries(
+  private void recordDeliveries(
       DeliveryRecorder recorder, Batch batch, long number, long firstSequence) {
     for (int i = PARTICIPANT_COUNT - 1; i >= 0; i--) {
       Delivery delivery = batch.deliveries[i];
+      var event = new DeliveryEvent();
+      event.participantIndex = i;
+      event.batchNumber = number;
+      event.firstSequence = firstSequence;
+      event.recordCount = batch.orders.size();
+      event.digest = number + delivery.digestError;
+      event.isLate = delivery.isLate;
+      event.releaseTimeNs = delivery.isReplay ? 0 : batch.releaseTimeNs + hiddenMarketOffsetNs;
+      event.pathCompensationNs = delivery.pathCompensationNs;
+      event.relayClockBoundNs = delivery.isReplay ? 0 : delivery.clockBoundNs;
+      event.firstPairProbabilityPpb = delivery.probabilityPpb;
+      event.timeNs = delivery.timeNs;
       for (int copy = 0; copy < delivery.copyCount; copy++) {
-        recorder.onDelivered(
-            i,
-            number,
-            firstSequence,
-            batch.orders.size(),
-            number + delivery.digestError,
-            delivery.isLate,
-            delivery.isReplay ? 0 : batch.releaseTimeNs,
-            delivery.isReplay ? 0 : 50 * US,
-            delivery.timeNs);
+        recorder.onDelivered(event);
       }
     }
   }

@@ -15,13 +15,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.bilbrook.checker.History.Batch;
 import org.bilbrook.checker.History.Order;
 import org.bilbrook.checker.History.Outcome;
+import org.bilbrook.checker.RunDescription.Fault.Effect;
 import org.bilbrook.checker.report.HtmlReport;
 import org.bilbrook.checker.report.Report;
 import org.junit.jupiter.api.Test;
@@ -66,11 +69,64 @@ class ReportFiguresTest {
     history.submitOrder(1, 9 * SECOND).outcome = Outcome.REFUSED;
     report = history.checkHistory();
 
-    assertEquals(1, report.details().faults().getFirst().refused());
+    assertEquals(
+        Map.of("WINDOW_CLOSED", 2L), report.details().faults().getFirst().refusedByReason());
     assertEquals(1.0 / 61, report.healthyRefusalShare(), 1e-12);
     assertEquals(1.0 / 21, report.maxGatewayRefusalShare(), 1e-12);
     assertEquals(1e12, report.latencyUs().max());
     assertEquals(1e12, report.latencyUs().worstSecondP99());
+  }
+
+  @Test
+  void keepsOrderWhoseWaitReachesALaterFaultWindow() {
+    history.faults.add(createFault(5 * SECOND, false));
+    Batch batch = history.releaseBatch(history.submitOrder(0, 3 * SECOND));
+    batch.deliveries[2].timeNs = START_NS + 6 * SECOND;
+    assertEquals(2e6, history.checkHistory().latencyUs().max(), 2e3);
+
+    batch.deliveries[2].timeNs = START_NS + 9 * SECOND;
+    assertEquals(3e6, history.checkHistory().latencyUs().max(), 3e3);
+
+    Order refused = history.submitOrder(1, 4 * SECOND);
+    refused.outcome = Outcome.REFUSED;
+    refused.outcomeTimeNs = START_NS + 6 * SECOND;
+    Report report = history.checkHistory();
+    assertEquals(1e12, report.latencyUs().max());
+    assertEquals(0.5, report.healthyRefusalShare());
+  }
+
+  @Test
+  void countsBackpressuredOrderAsInfiniteLatency() {
+    history.addRegularBatches(1, 0);
+    history.eventsAfterOrders = recorder -> recorder.onNotSubmitted(0, START_NS);
+
+    assertEquals(1e12, history.checkHistory().latencyUs().max());
+  }
+
+  @Test
+  void measuresCoreFiguresAtThe90thPercentileOfParticipants() {
+    history.participants.addAll(Collections.nCopies(17, history.participants.getFirst()));
+    var statistics = new SpreadStatistics(history.describeRun());
+    long[] timesNs = LongStream.range(0, 20).map(index -> START_NS + (19 - index) * MS).toArray();
+    timesNs[0] = RunDescription.NEVER;
+
+    assertEquals(
+        new SpreadStatistics.Completion(START_NS + 17 * MS, RunDescription.NEVER),
+        statistics.recordBatch(timesNs));
+    assertEquals(17_000, statistics.coreSpread.summarizeDurations().max(), 20);
+    assertEquals(1e12, statistics.spread.summarizeDurations().max());
+  }
+
+  @Test
+  void reportsThreadedClientsApart() {
+    history.gateways.set(3, History.createGateway(RunDescription.Gateway.Role.TRADER, true, 0));
+    history.participants.set(1, new RunDescription.Participant(true, List.of(), true));
+
+    Report report = history.addRegularBatches(10, 0).checkHistory();
+
+    assertEquals(2_900, report.coreLatencyUs().max(), 3);
+    assertEquals(2_600, report.threadedClients().latencyUs().max(), 3);
+    assertEquals(100, report.threadedClients().spreadUs().max(), 0.2);
   }
 
   @Test
@@ -225,7 +281,8 @@ class ReportFiguresTest {
         fairness/reference_accuracy fairness/gain fairness/min_win_ratio fairness/max_win_ratio
         fairness/min_degraded_win_ratio fairness/max_degraded_win_ratio fairness/calibration_error
         fairness/max_threshold fairness/bound_ratio_p50 fairness/bound_ratio_p99 max_detection_ms
-        false_flag_count max_outage_ms full_restart_ms max_catch_up_ms
+        false_flag_count max_outage_ms full_restart_ms max_catch_up_ms core_latency_us/p99
+        core_spread_us/p99
         """;
     expectedPointers
         .lines()
@@ -240,7 +297,7 @@ class ReportFiguresTest {
     HtmlReport.writeReport(history.checkHistory(), file);
     assertTrue(Files.readString(file).contains("Void run"));
     history.faults.add(
-        new RunDescription.Fault("<script>", START_NS, START_NS + MS, START_NS, false));
+        new RunDescription.Fault("<script>", START_NS, START_NS + MS, START_NS, Effect.OTHER));
     history.addRegularBatches(300, 0).batches.getLast().orders.removeLast();
     history.submitOrder(0, 5 * SECOND).outcome = Outcome.REFUSED;
 
@@ -313,6 +370,10 @@ class ReportFiguresTest {
     long startNs = START_NS + offsetNs;
     long windowNs = isFullRestart ? 8 * SECOND : 3 * SECOND;
     return new RunDescription.Fault(
-        "kill", startNs, startNs + SECOND, startNs + windowNs, isFullRestart);
+        "kill",
+        startNs,
+        startNs + SECOND,
+        startNs + windowNs,
+        isFullRestart ? Effect.FULL_RESTART : Effect.OTHER);
   }
 }

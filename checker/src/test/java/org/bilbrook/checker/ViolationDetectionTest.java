@@ -14,6 +14,7 @@ import java.util.Map;
 import org.bilbrook.checker.History.Batch;
 import org.bilbrook.checker.History.Order;
 import org.bilbrook.checker.History.Outcome;
+import org.bilbrook.checker.RunDescription.Gateway.Role;
 import org.bilbrook.checker.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +105,149 @@ class ViolationDetectionTest {
   void countsCopyWithOtherDigest() {
     batch.deliveries[1].digestError = 1;
 
-    assertViolation("divergent", 1);
+    assertEquals(Map.of("divergent", 1L, "early_release", 1L), history.findViolations());
+  }
+
+  @Test
+  void countsGapInSequenceNumbers() {
+    batch.sequenceError = 1;
+
+    assertViolation("gap", 1 + History.PARTICIPANT_COUNT);
+  }
+
+  @Test
+  void countsCutOffParticipantThatNeverReachesTheEnd() {
+    history.participants.set(1, new RunDescription.Participant(false, List.of(START_NS)));
+    history.batches.getLast().deliveries[1].copyCount = 0;
+
+    assertViolation("gap", 1);
+  }
+
+  @Test
+  void countsBatchUnderUnpublishedModel() {
+    batch.modelVersionError = 1;
+
+    assertViolation("probability", 1);
+  }
+
+  @Test
+  void countsClientProbabilityThatIsNotTheModels() {
+    Batch race =
+        history.releaseBatch(
+            history.submitOrder(0, SECOND), history.submitOrder(1, SECOND + 16 * US));
+    // The difference of two uniform residuals of width 32 µs has a triangular distribution.
+    race.deliveries[1].probabilityPpb = 875_000_000;
+    assertEquals(Map.of(), history.findViolations());
+
+    race.deliveries[1].probabilityPpb += 2;
+    assertViolation("probability", 1);
+  }
+
+  @Test
+  void countsOrderPlacedAfterItsWindowUnderAWideBound() {
+    history.releaseBatch(history.submitOrder(0, SECOND + 6 * MS));
+    Order late = history.submitOrder(1, SECOND);
+    late.correctedNs += 6 * MS;
+    late.declaredBoundNs += 6_000_000;
+    history.releaseBatch(late);
+
+    assertViolation("late_accepted", 1);
+  }
+
+  @Test
+  void countsLooseBoundsOnlyIfTheyAreTypicalOfAGateway() {
+    history.addRegularBatches(100, 6 * SECOND);
+    List<Order> orders =
+        history.orders.reversed().stream().filter(each -> each.gatewayId == 1).toList();
+    orders.subList(0, 100).forEach(each -> each.declaredBoundNs = 6_000_000);
+    assertEquals(Map.of(), history.findViolations());
+
+    orders.get(100).declaredBoundNs = 6_000_000;
+    assertViolation("declared_bound", 1);
+  }
+
+  @Test
+  void limitsClockBoundToAQuarterOfTheSpreadTarget() {
+    batch.deliveries[0].clockBoundNs = 1_000_000_000;
+    batch.deliveries[0].timeNs = batch.releaseTimeNs - 500 * US;
+    assertEquals(Map.of(), history.findViolations());
+
+    batch.deliveries[0].timeNs--;
+    assertViolation("early_release", 1);
+  }
+
+  @Test
+  void limitsPathCompensationToTheSpreadTarget() {
+    batch.deliveries[0].pathCompensationNs = 1_000_000_000;
+    batch.deliveries[0].timeNs = batch.releaseTimeNs - 2 * MS - 51 * US;
+
+    assertViolation("early_release", 1);
+  }
+
+  @Test
+  void countsRefusedOrMisplacedResult() {
+    var published = new History();
+    published.gateways.set(3, History.createGateway(Role.PUBLISHER, false, 0));
+    Batch mixed =
+        published.releaseBatch(published.submitOrder(0, SECOND), published.submitOrder(3, 0));
+    mixed.resultCount = 1;
+    assertEquals(Map.of(), published.findViolations());
+
+    mixed.resultCount = 2;
+    assertEquals(Map.of("result", 1L), published.findViolations());
+
+    published.submitOrder(3, SECOND).outcome = Outcome.REFUSED;
+    assertEquals(Map.of("result", 2L), published.findViolations());
+  }
+
+  @Test
+  void countsSecondAcknowledgement() {
+    history.eventsAfterOrders =
+        recorder ->
+            recorder.onAcknowledged(
+                order.gatewayId,
+                order.gatewaySequence,
+                order.sequence,
+                30 * US,
+                order.outcomeTimeNs);
+
+    assertViolation("duplicated", 1);
+  }
+
+  @Test
+  void countsOutcomesThatChangeAfterRestart() {
+    Order refused = history.submitOrder(order.gatewayId, SECOND);
+    refused.outcome = Outcome.REFUSED;
+    long nowNs = START_NS + 2 * SECOND;
+    history.eventsAfterOrders =
+        recorder -> {
+          recorder.onRestarted(order.gatewayId, refused.gatewaySequence + 1, nowNs);
+          recorder.onAcknowledged(
+              order.gatewayId, order.gatewaySequence, order.sequence + 1, 30 * US, nowNs);
+          recorder.onRefused(order.gatewayId, order.gatewaySequence + 1, "WINDOW_CLOSED", nowNs);
+          recorder.onRefused(order.gatewayId, refused.gatewaySequence, "OVERLOADED", nowNs);
+        };
+
+    assertEquals(Map.of("moved", 1L, "duplicated", 2L), history.findViolations());
+  }
+
+  @Test
+  void countsAcknowledgedOrderThatALogonFences() {
+    Order last = history.orders.getLast();
+    history.eventsAfterOrders =
+        recorder -> recorder.onRestarted(last.gatewayId, last.gatewaySequence, START_NS + SECOND);
+
+    assertEquals(1, history.findViolations().get("lost"));
+  }
+
+  @Test
+  void countsLogonBeyondTheLastOrder() {
+    Order last = history.orders.getLast();
+    history.eventsAfterOrders =
+        recorder ->
+            recorder.onRestarted(last.gatewayId, last.gatewaySequence + 2, START_NS + SECOND);
+
+    assertViolation("gateway_sequence", 1);
   }
 
   @Test

@@ -11,12 +11,13 @@ enum EventType {
   FLAG_CHANGED(5, 2),
   AVAILABILITY_CHANGED(6, 2),
   RESTARTED(7, 2),
-  DELIVERED(8, 8),
+  DELIVERED(8, 10),
 
   /** The digest and the length of a batch, whose bytes follow. */
-  BATCH(9, 2);
+  BATCH(9, 2),
+  INGRESS_CHANGED(10, 2);
 
-  static final int MAX_FIELD_COUNT = 8;
+  static final int MAX_FIELD_COUNT = 10;
   private static final EventType[] BY_CODE = values();
 
   private final int code;

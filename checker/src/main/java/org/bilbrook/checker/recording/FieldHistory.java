@@ -7,7 +7,7 @@ import java.util.Arrays;
  * difference from its predecessor, which shrinks an order and its outcome from 100 bytes to 23.
  */
 final class FieldHistory {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int FIELDS_PER_CLIENT =
       EventType.values().length * EventType.MAX_FIELD_COUNT;

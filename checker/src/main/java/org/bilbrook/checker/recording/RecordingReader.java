@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.checker.GatewayRecorder;
 import org.bilbrook.checker.RunRecorder;
@@ -27,6 +28,7 @@ final class RecordingReader implements AutoCloseable {
   private final long[] fields = new long[EventType.MAX_FIELD_COUNT];
   private final @Nullable GatewayRecorder gateways;
   private final @Nullable DeliveryRecorder deliveries;
+  private final DeliveryEvent delivery = new DeliveryEvent();
   private long timeMarkNs;
 
   RecordingReader(Path file, RunRecorder recorder) throws IOException {
@@ -101,20 +103,25 @@ final class RecordingReader implements AutoCloseable {
       case AVAILABILITY_CHANGED ->
           getGateways().onAvailabilityChanged(index, fields[0] != 0, fields[1]);
       case RESTARTED -> getGateways().onRestarted(index, fields[0], fields[1]);
-      case DELIVERED ->
-          Objects.requireNonNull(deliveries)
-              .onDelivered(
-                  index,
-                  fields[0],
-                  fields[1],
-                  (int) fields[2],
-                  fields[3],
-                  fields[4] != 0,
-                  fields[5],
-                  fields[6],
-                  fields[7]);
+      case INGRESS_CHANGED -> getGateways().onIngressChanged(index, (int) fields[0], fields[1]);
+      case DELIVERED -> replayDelivery(index);
       case BATCH -> replayBatch(fields[0], (int) fields[1]);
     }
+  }
+
+  private void replayDelivery(int participantIndex) {
+    delivery.participantIndex = participantIndex;
+    delivery.batchNumber = fields[0];
+    delivery.firstSequence = fields[1];
+    delivery.recordCount = (int) fields[2];
+    delivery.digest = fields[3];
+    delivery.isLate = fields[4] != 0;
+    delivery.releaseTimeNs = fields[5];
+    delivery.pathCompensationNs = (int) fields[6];
+    delivery.relayClockBoundNs = (int) fields[7];
+    delivery.firstPairProbabilityPpb = (int) fields[8];
+    delivery.timeNs = fields[9];
+    Objects.requireNonNull(deliveries).onDelivered(delivery);
   }
 
   private void replayBatch(long digest, int length) throws IOException {

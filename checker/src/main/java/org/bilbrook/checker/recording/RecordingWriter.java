@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.checker.FeedRecorder;
 import org.bilbrook.checker.GatewayRecorder;
@@ -118,25 +119,23 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   }
 
   @Override
-  public void onDelivered(
-      int participantIndex,
-      long batchNumber,
-      long firstSequence,
-      int recordCount,
-      long digest,
-      boolean late,
-      long releaseTimeNs,
-      long earlyAllowanceNs,
-      long nowNs) {
-    startEvent(EventType.DELIVERED, participantIndex);
-    putField(batchNumber);
-    putField(firstSequence);
-    putField(recordCount);
-    putField(digest);
-    putField(late ? 1 : 0);
-    putField(releaseTimeNs);
-    putField(earlyAllowanceNs);
-    putField(nowNs);
+  public void onIngressChanged(int gatewayId, int ingressId, long nowNs) {
+    putChange(EventType.INGRESS_CHANGED, gatewayId, ingressId, nowNs);
+  }
+
+  @Override
+  public void onDelivered(DeliveryEvent event) {
+    startEvent(EventType.DELIVERED, event.participantIndex);
+    putField(event.batchNumber);
+    putField(event.firstSequence);
+    putField(event.recordCount);
+    putField(event.digest);
+    putField(event.isLate ? 1 : 0);
+    putField(event.releaseTimeNs);
+    putField(event.pathCompensationNs);
+    putField(event.relayClockBoundNs);
+    putField(event.firstPairProbabilityPpb);
+    putField(event.timeNs);
   }
 
   @Override

@@ -141,7 +141,7 @@ public final class HtmlReport {
           formatNumber(fault.startSeconds(), 1) + " s",
           formatNumber(fault.endSeconds(), 1) + " s",
           formatMillis(fault.outageMs()),
-          formatCount(fault.refused()));
+          formatCount(fault.refusedByReason().values().stream().mapToLong(Long::longValue).sum()));
     }
     html.append("</table>\n");
   }

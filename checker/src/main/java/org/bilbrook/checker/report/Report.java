@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * a figure has no data. Violations cover the whole run, and figures the measurement period.
  *
  * @param ordersPerSecond acknowledged orders a second
+ * @param failures the nodes and clients that failed by themselves
  * @param exemptTrueTimeInversions pairs against true time with a backdated order, or with an order
  *     from an undeclared clock event before its gateway was flagged
  * @param maxFlaggedRefusalShare the highest refusal share of an honest gateway while it is flagged
@@ -27,12 +28,15 @@ public record Report(
     long ordersPerSecond,
     Orders orders,
     Map<String, Long> violations,
+    List<String> failures,
     long reportedBoundInversions,
     @Nullable Double healthyRefusalShare,
     @Nullable Double maxGatewayRefusalShare,
     Latency latencyUs,
+    Percentiles coreLatencyUs,
     Percentiles ackLatencyUs,
     Percentiles spreadUs,
+    Percentiles coreSpreadUs,
     @Nullable Double maxLeadUs,
     @Nullable Double healthyLateShare,
     Fairness fairness,
@@ -44,6 +48,7 @@ public record Report(
     long exemptTrueTimeInversions,
     @Nullable Double maxFlaggedRefusalShare,
     double timeUncertaintyUs,
+    ThreadedClients threadedClients,
     Details details) {
 
   /** Stands for the latency of an order that was refused or never delivered. */
@@ -95,8 +100,23 @@ public record Report(
       long racePairCount) {}
 
   /**
+   * The figures of the healthy threaded clients, which the other figures include.
+   *
+   * @param spreadUs from a batch's first delivery to each threaded participant's
+   */
+  public record ThreadedClients(
+      long gatewayCount,
+      long participantCount,
+      @Nullable Double refusalShare,
+      Percentiles latencyUs,
+      Percentiles ackLatencyUs,
+      Percentiles spreadUs,
+      @Nullable Double lateShare) {}
+
+  /**
    * Data for diagnosis and plots. Times in seconds count from the end of warm-up.
    *
+   * @param checkedReleaseCount batches whose release time was known, and so checked
    * @param ordersWithoutModel orders whose model was published before the recording began, so that
    *     their probabilities were not checked
    * @param participantsBehind participants that had not reached the end of the feed
@@ -108,6 +128,7 @@ public record Report(
       int participantCount,
       long batchCount,
       long modelCount,
+      long checkedReleaseCount,
       long ordersWithoutModel,
       long participantsBehind,
       Orders warmupOrders,
@@ -120,19 +141,27 @@ public record Report(
       List<WinRatio> winRatios,
       List<CalibrationBin> calibration,
       List<Double> leadsUs,
+      List<ParticipantCounts> participants,
+      List<GatewayCounts> gateways,
       List<ClockError> clockErrors,
       List<ClockTrace> clockTraces) {}
 
   /**
-   * One injected fault, with the longest outage that overlaps it and the orders refused in its
-   * window.
+   * One injected fault, with the longest outage that overlaps it and the refusals until the next
+   * fault.
    */
   public record Fault(
       String description,
       double startSeconds,
       double endSeconds,
       @Nullable Double outageMs,
-      long refused) {}
+      Map<String, Long> refusedByReason) {}
+
+  /** The batches that a healthy participant received last, and those marked late. */
+  public record ParticipantCounts(int index, long lastCount, long lateCount) {}
+
+  /** A healthy gateway's outcomes outside fault windows. */
+  public record GatewayCounts(int gatewayId, long outcomeCount, long refusalCount) {}
 
   /** One undeclared clock error above 150 microseconds. */
   public record Detection(
@@ -166,6 +195,11 @@ public record Report(
 
   public boolean hasViolation() {
     return violations.values().stream().anyMatch(count -> count > 0);
+  }
+
+  /** Returns whether a promise was broken, or a node or client failed by itself. */
+  public boolean hasFailed() {
+    return hasViolation() || !failures.isEmpty();
   }
 
   /** Returns whether too few of the scheduled orders were submitted for the run to count. */

@@ -33,6 +33,9 @@ final class SummaryFormatter {
     if (report.hasViolation()) {
       return "A promise was broken";
     }
+    if (report.hasFailed()) {
+      return "A node or client failed";
+    }
     return report.isVoid()
         ? "Void run: under 99% of the scheduled orders were submitted"
         : "No promise was broken";
@@ -70,12 +73,29 @@ final class SummaryFormatter {
         .forEach(
             (name, stage) ->
                 appendLine("", name.replace('_', ' ') + ": " + describePercentiles(stage)));
+    appendLine("Core latency", describePercentiles(report.coreLatencyUs()));
     appendLine("Ack latency", describePercentiles(report.ackLatencyUs()));
     appendLine(
         "Spread",
         describePercentiles(report.spreadUs()),
         "largest lead " + formatMicros(report.maxLeadUs()),
         "marked late " + formatPercent(report.healthyLateShare(), 3));
+    appendLine("Core spread", describePercentiles(report.coreSpreadUs()));
+    Report.ThreadedClients threaded = report.threadedClients();
+    if (threaded.gatewayCount() + threaded.participantCount() > 0) {
+      appendLine(
+          "Threaded",
+          threaded.gatewayCount()
+              + " gateways: latency "
+              + describePercentiles(threaded.latencyUs()),
+          "refused " + formatPercent(threaded.refusalShare(), 4));
+      appendLine(
+          "",
+          threaded.participantCount()
+              + " participants: spread "
+              + describePercentiles(threaded.spreadUs()),
+          "marked late " + formatPercent(threaded.lateShare(), 3));
+    }
     if (report.timeUncertaintyUs() > 0) {
       appendLine("True time", "known to " + formatMicros(report.timeUncertaintyUs()));
     }
@@ -121,7 +141,7 @@ final class SummaryFormatter {
           "",
           fault.description() + " at " + formatNumber(fault.startSeconds(), 1) + " s",
           "outage " + formatMillis(fault.outageMs()),
-          formatCount(fault.refused()) + " refused");
+          "refused " + (fault.refusedByReason().isEmpty() ? "0" : fault.refusedByReason()));
     }
     if (report.details().participantsBehind() > 0) {
       appendLine(
@@ -145,6 +165,7 @@ final class SummaryFormatter {
           formatCount(report.details().ordersWithoutModel())
               + " orders preceded the first recorded model; their probabilities were not checked");
     }
+    report.failures().forEach(failure -> appendLine("Failure", failure));
     appendLine("Result", describeResult(report));
   }
 

@@ -3,6 +3,7 @@ package org.bilbrook.checker.recording;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.checker.FeedRecorder;
 import org.bilbrook.checker.GatewayRecorder;
@@ -68,11 +70,25 @@ class RecordingSetTest {
       gateways.onFlagChanged(id, count % 2 == 0, time);
       gateways.onAvailabilityChanged(id, count % 3 == 0, time);
       gateways.onRestarted(id, count, time);
+      gateways.onIngressChanged(id, -count, time);
       byte[] batch = new byte[random.nextInt(10_000, 300_000)];
       random.nextBytes(batch);
       recorder.getFeedRecorder().onBatch(new UnsafeBuffer(batch), 3, batch.length - 3, time);
       deliveries.flush();
-      deliveries.onDelivered(id, count, 5, 6, random.nextLong(), count % 2 == 0, time, 8, time + 1);
+
+      var event = new DeliveryEvent();
+      event.participantIndex = id;
+      event.batchNumber = count;
+      event.firstSequence = 5;
+      event.recordCount = 6;
+      event.digest = random.nextLong();
+      event.isLate = count % 2 == 0;
+      event.releaseTimeNs = time;
+      event.pathCompensationNs = 7;
+      event.relayClockBoundNs = 8;
+      event.firstPairProbabilityPpb = 9;
+      event.timeNs = time + 1;
+      deliveries.onDelivered(event);
     }
   }
 
@@ -99,13 +115,14 @@ class RecordingSetTest {
     }
 
     private <T> T createProxy(Class<T> type) {
+      var mapper = new ObjectMapper();
       return type.cast(
           Proxy.newProxyInstance(
               type.getClassLoader(),
               new Class<?>[] {type},
               (_, method, arguments) -> {
                 if (arguments != null) {
-                  calls.add(method.getName() + Arrays.toString(arguments));
+                  calls.add(method.getName() + mapper.valueToTree(arguments));
                 }
                 return null;
               }));

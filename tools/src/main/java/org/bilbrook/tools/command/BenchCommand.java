@@ -21,7 +21,8 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Run a scenario on a new local cluster and check every promise.",
     footer =
-        "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input or a void run.",
+        "%nExit status: 0, no promise broken; 1, a promise broken, or a node or client"
+            + " that failed by itself; 2, bad input or a void run.",
     sortOptions = false)
 final class BenchCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;

@@ -70,7 +70,7 @@ final class CoordinationCodec {
       List<String> hostedNodeNames) {}
 
   /** What a load process adds to the report. */
-  record Summary(long timeUncertaintyNs, List<String> lines) {}
+  record Summary(long timeUncertaintyNs, List<String> lines, List<String> failures) {}
 
   private CoordinationCodec() {}
 

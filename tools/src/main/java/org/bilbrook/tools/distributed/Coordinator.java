@@ -22,7 +22,6 @@ import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinatorServer.Upload;
 import org.bilbrook.tools.fault.FaultPlan;
@@ -168,12 +167,13 @@ public final class Coordinator {
     // A comparison involves two load processes, or one load process and market time.
     long secondNs = uncertaintiesNs.size() > 1 ? uncertaintiesNs.get(1) : 0;
     long uncertaintyNs = uncertaintiesNs.getFirst() + Math.max(secondNs, marketUncertaintyNs);
-    long spreadTargetNs = cluster.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-    RunDescription facts =
-        new RunDescriptionBuilder(workload, plan).describeRun(spreadTargetNs, 0, uncertaintyNs);
-    try (var checker = new PromiseChecker(facts, sampleFile)) {
+    RunDescription description =
+        new RunDescriptionBuilder(workload, plan)
+            .describeRun(RunDescriptionBuilder.readSettings(cluster), 0, uncertaintyNs);
+    try (var checker = new PromiseChecker(description, sampleFile)) {
       RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
+      uploads.forEach(upload -> upload.summary().failures().forEach(checker::reportFailure));
       List<String> lines = new ArrayList<>();
       uploads.forEach(upload -> describeUpload(upload, lines));
       lines.add("Market time is known to " + formatMicroseconds(marketUncertaintyNs));

@@ -106,9 +106,9 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   }
 
   /** Sends the recordings and the summary, and waits until the coordinator has them. */
-  void uploadRecordings(List<Path> files, List<String> summaryLines)
+  void uploadRecordings(List<Path> files, List<String> summaryLines, List<String> failures)
       throws IOException, InterruptedException {
-    var summary = new Summary(steering.getUncertaintyNs(), summaryLines);
+    var summary = new Summary(steering.getUncertaintyNs(), summaryLines, failures);
     withConnection(
         _ -> {
           pendingFiles.addAll(files);

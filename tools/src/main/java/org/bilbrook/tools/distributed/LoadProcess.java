@@ -142,7 +142,7 @@ public final class LoadProcess {
         session.runLoad(plan, link, (_, _) -> {});
       }
       output.println("Sending the recordings");
-      link.uploadRecordings(recordings.finish(), session.getSummaryLines());
+      link.uploadRecordings(recordings.finish(), session.getSummaryLines(), session.getFailures());
     }
   }
 

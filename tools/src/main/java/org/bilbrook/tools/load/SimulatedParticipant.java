@@ -1,9 +1,7 @@
 package org.bilbrook.tools.load;
 
-import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.util.zip.CRC32C;
-import org.agrona.DirectBuffer;
+import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.BatchDecryptor;
@@ -27,12 +25,13 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
   private final Credentials credentials;
   private final ParticipantSettings settings;
   private final BatchDecryptor decryptor;
-  private final CRC32C checksum = new CRC32C();
+  private final DeliveryConverter converter;
 
   private @Nullable ParticipantClient client;
   private @Nullable DeliveryRecorder recorder;
   private @Nullable FeedTap feedTap;
   private long nextSequence;
+  private boolean hasRestarted;
 
   SimulatedParticipant(
       int index,
@@ -47,6 +46,7 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
             context.getWorkload().createParticipantPath(index),
             context.getWorkload().createParticipantOscillator(index)));
     this.index = index;
+    converter = new DeliveryConverter(index);
     this.credentials = credentials;
     this.decryptor = decryptor;
     nextSequence = startSequence;
@@ -102,6 +102,7 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
   @Override
   void dropLibrary() {
     nextSequence = Objects.requireNonNull(client).getNextSequence();
+    hasRestarted = true;
     client = null;
   }
 
@@ -118,36 +119,19 @@ final class SimulatedParticipant extends SimulatedClient implements FeedListener
           "participant " + index + " received a batch before the load: the cluster is in use");
       return;
     }
-    long digest = computeDigest(batch);
-    feedTap.offerBatch(batch, digest);
+    // Decoding every model in every participant would add to the measured latency.
+    DeliveryEvent event =
+        converter.convertDelivery(
+            delivery,
+            timeline.toTrueTimeNs(delivery.getDeliveryTimeNs()),
+            index == 0 || hasRestarted);
+    feedTap.offerBatch(batch, event.digest);
     context.markUnflushedEvents();
-    recorder.onDelivered(
-        index,
-        batch.getBatchNumber(),
-        batch.getFirstSequence(),
-        batch.getRecordCount(),
-        digest,
-        delivery.isLate(),
-        delivery.getReleaseTimeNs(),
-        (long) delivery.getPathCompensationNs() + delivery.getRelayClockBoundNs(),
-        timeline.toTrueTimeNs(delivery.getDeliveryTimeNs()));
+    recorder.onDelivered(event);
   }
 
   @Override
   public void onError(FeedException error) {
     context.reportClientError("participant " + index + " failed: " + error.getMessage());
-  }
-
-  private long computeDigest(BatchView batch) {
-    DirectBuffer buffer = batch.getBuffer();
-    int offset = buffer.wrapAdjustment() + batch.getOffset();
-    checksum.reset();
-    if (buffer.byteArray() != null) {
-      checksum.update(buffer.byteArray(), offset, batch.getLength());
-    } else {
-      ByteBuffer bytes = buffer.byteBuffer().duplicate().clear();
-      checksum.update(bytes.slice(offset, batch.getLength()));
-    }
-    return (long) batch.getLength() << Integer.SIZE | checksum.getValue();
   }
 }

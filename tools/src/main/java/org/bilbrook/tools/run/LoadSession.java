@@ -118,12 +118,14 @@ public final class LoadSession {
     collectProblems();
   }
 
-  /** Returns lines about processor use, and about nodes and clients that failed by themselves. */
+  /** Returns lines about processor use and the service's stages. */
   public List<String> getSummaryLines() {
-    List<String> lines = new ArrayList<>(summaryLines);
-    lines.add(problems.isEmpty() ? "Unplanned node or client failures: none" : "Problems:");
-    problems.forEach(problem -> lines.add("  " + problem));
-    return lines;
+    return List.copyOf(summaryLines);
+  }
+
+  /** Returns the nodes and clients that failed by themselves. */
+  public List<String> getFailures() {
+    return List.copyOf(problems);
   }
 
   private void reportProgress(FaultInjector injector) throws IOException, InterruptedException {
@@ -187,13 +189,15 @@ public final class LoadSession {
         progressCount = target.getProgressCount(status);
         deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
       } else if (System.nanoTime() - deadlineNs > 0) {
-        problems.add(
-            "no progress for %d s after the load: %d orders have no outcome, %d participants lack the last batch, %s"
-                .formatted(
-                    DRAIN_IDLE_TIMEOUT.toSeconds(),
-                    status.sumGateways(ClientStatus::outstandingCount),
-                    status.countParticipantsBefore(status.getLastSequence()),
-                    describeReadiness(status)));
+        // After the loss of a majority of the disks, the service halts by design.
+        (workload.getScenario().destroysMajority() ? summaryLines : problems)
+            .add(
+                "no progress for %d s after the load: %d orders have no outcome, %d participants lack the last batch, %s"
+                    .formatted(
+                        DRAIN_IDLE_TIMEOUT.toSeconds(),
+                        status.sumGateways(ClientStatus::outstandingCount),
+                        status.countParticipantsBefore(status.getLastSequence()),
+                        describeReadiness(status)));
         return;
       }
     }

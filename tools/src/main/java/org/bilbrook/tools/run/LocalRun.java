@@ -13,7 +13,6 @@ import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
-import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
@@ -140,16 +139,16 @@ public final class LocalRun {
                   + scenario.warmupNs(),
               status.gateways().stream().map(ClientStatus::nodeName).toList(),
               status.participants().stream().map(ClientStatus::nodeName).toList());
-      long spreadTargetNs =
-          cluster.getConfig().getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs();
-      RunDescription facts =
-          new RunDescriptionBuilder(workload, plan).describeRun(spreadTargetNs, 0, 0);
-      var faults = new FaultTimeline(facts.faults());
-      try (var checker = new PromiseChecker(facts.withFaults(faults), options.sampleFile())) {
+      RunDescription description =
+          new RunDescriptionBuilder(workload, plan)
+              .describeRun(RunDescriptionBuilder.readSettings(cluster.getConfig()), 0, 0);
+      var faults = new FaultTimeline(description.faults());
+      try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
         try (load) {
           load.startRecording(checker);
           session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
         }
+        session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
         summaryLines.addAll(misbehavingClients.stopClients());
         return new RunResult(scenario, checker.finish(), summaryLines);

@@ -7,6 +7,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.RunDescription.Degradation;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Scenario.ClockEvent;
@@ -37,9 +40,16 @@ public final class RunDescriptionBuilder {
     startNs = runPlan.measurementStartNs();
   }
 
-  /** Builds the facts; the arguments are described in {@link RunDescription}. */
+  /** Returns the settings of {@code cluster} that the checker's limits derive from. */
+  public static RunDescription.Settings readSettings(ClusterConfig cluster) {
+    return new RunDescription.Settings(
+        cluster.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs(),
+        cluster.getSettings(ClockSettings.DEFAULTS).maxWindowNs());
+  }
+
+  /** Describes the run; the arguments are described in {@link RunDescription}. */
   public RunDescription describeRun(
-      long spreadTargetNs, long marketTimeOffsetNs, long timeUncertaintyNs) {
+      RunDescription.Settings settings, long marketTimeOffsetNs, long timeUncertaintyNs) {
     Scenario scenario = workload.getScenario();
     return new RunDescription(
         scenario.name(),
@@ -51,9 +61,10 @@ public final class RunDescriptionBuilder {
             .mapToObj(this::describeParticipant)
             .toList(),
         faultPlan.entries().stream().map(this::describeFault).toList(),
-        spreadTargetNs,
+        settings,
         marketTimeOffsetNs,
-        timeUncertaintyNs);
+        timeUncertaintyNs,
+        null);
   }
 
   private RunDescription.Gateway describeGateway(int gatewayId) {
@@ -139,6 +150,8 @@ public final class RunDescriptionBuilder {
         startNs + fault.startNs(),
         startNs + fault.getEndNs(),
         startNs + windowEndNs,
-        fault.target() == Target.ALL_REPLICAS);
+        fault.target() == Target.ALL_REPLICAS
+            ? RunDescription.Fault.Effect.FULL_RESTART
+            : RunDescription.Fault.Effect.OTHER);
   }
 }

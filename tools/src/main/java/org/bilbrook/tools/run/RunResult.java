@@ -7,12 +7,15 @@ import org.bilbrook.tools.scenario.Scenario;
 /**
  * The checker's report, and what the harness adds to it.
  *
- * @param summaryLines processor use, and nodes and clients that failed by themselves
+ * @param summaryLines processor use and the service's stages
  */
 public record RunResult(Scenario scenario, Report report, List<String> summaryLines) {
-  /** Returns 1 if a promise was broken, otherwise 2 if the run is void, otherwise 0. */
+  /**
+   * Returns 1 if a promise was broken or a node or client failed by itself, otherwise 2 if the run
+   * is void, otherwise 0.
+   */
   public int getExitStatus() {
-    return report.hasViolation() || lacksOutcomes() ? 1 : report.isVoid() ? 2 : 0;
+    return report.hasFailed() || lacksOutcomes() ? 1 : report.isVoid() ? 2 : 0;
   }
 
   /** Returns the summary for a terminal. */

@@ -175,7 +175,7 @@ class BenchCommandTest {
     report.get("violations").forEach(count -> assertEquals(0, count.asLong(), output));
     assertEquals(0, report.at("/orders/unresolved").asLong(), output);
     assertTrue(report.at("/orders/acknowledged").asLong() > 0, output);
-    assertFalse(output.contains("Problems:"), output);
+    assertEquals(0, report.get("failures").size(), output);
   }
 
   private void assertNoTemporaryFile() throws IOException {

@@ -19,15 +19,16 @@ class RunDescriptionBuilderTest {
 
   @Test
   void excludesTheClientsOfANodeThatAFaultHits() {
-    RunDescription facts =
+    RunDescription description =
         describeRun(
             formatFault("kill", "order_entry_node", 1, 2, 1)
                 + formatFault("pause", "fanout_node", 1, 4, 1));
 
-    assertEquals(5, facts.gateways().stream().filter(RunDescription.Gateway::healthy).count());
+    assertEquals(
+        5, description.gateways().stream().filter(RunDescription.Gateway::healthy).count());
     assertEquals(
         List.of(List.of(START_NS + 4 * SECOND_NS), List.of(START_NS + 4 * SECOND_NS)),
-        facts.participants().stream()
+        description.participants().stream()
             .filter(participant -> !participant.healthy())
             .map(RunDescription.Participant::returnTimesNs)
             .toList());
@@ -35,17 +36,18 @@ class RunDescriptionBuilderTest {
 
   @Test
   void givesSuccessiveFaultsDifferentClients() {
-    RunDescription facts =
+    RunDescription description =
         describeRun(
             formatFault("kill", "gateway", 4, 2, 1) + formatFault("partition", "gateway", 5, 3, 1));
 
-    assertEquals(1, facts.gateways().stream().filter(RunDescription.Gateway::healthy).count());
-    assertTrue(facts.participants().stream().allMatch(RunDescription.Participant::healthy));
+    assertEquals(
+        1, description.gateways().stream().filter(RunDescription.Gateway::healthy).count());
+    assertTrue(description.participants().stream().allMatch(RunDescription.Participant::healthy));
   }
 
   @Test
   void opensAFaultWindowOnlyForReplicasAndIngresses() {
-    RunDescription facts =
+    RunDescription description =
         describeRun(
             formatFault("partition", "leader", 1, 1, 5)
                 + formatFault("kill", "all_replicas", 1, 8, 2)
@@ -53,7 +55,7 @@ class RunDescriptionBuilderTest {
 
     assertEquals(
         List.of(4L, 17L, 9L),
-        facts.faults().stream()
+        description.faults().stream()
             .map(fault -> (fault.windowEndNs() - START_NS) / SECOND_NS)
             .toList());
   }
@@ -84,6 +86,6 @@ class RunDescriptionBuilderTest {
             IntStream.range(0, 10).mapToObj(gatewayId -> "ingress-" + gatewayId % 2).toList(),
             IntStream.range(0, 6).mapToObj(index -> "relay-" + index % 3).toList());
     return new RunDescriptionBuilder(createWorkload("", "", tables), plan)
-        .describeRun(2_000_000, 0, 0);
+        .describeRun(new RunDescription.Settings(2_000_000, 5_000_000), 0, 0);
   }
 }

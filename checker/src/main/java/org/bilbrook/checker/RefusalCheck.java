@@ -1,0 +1,112 @@
+package org.bilbrook.checker;
+
+import java.util.BitSet;
+import java.util.List;
+import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that orders are refused as {@code RATE_LIMITED} and {@code HALTED} exactly when they
+ * should be.
+ */
+final class RefusalCheck {
+  /** The time allowed for trading to halt or to resume after the free space has changed. */
+  private static final long HALT_TIMEOUT_NS = 2 * RunPeriods.NANOS_PER_SECOND;
+
+  private final RunDescription run;
+  private final RunPeriods periods;
+  private final ViolationLog violations;
+  private final @Nullable RateLimitCheck[] rateLimits;
+  private final List<RunDescription.Fault> halts;
+  private final BitSet observedHaltIndexes = new BitSet();
+
+  /** {@code run} must already have the actual times of its faults. */
+  RefusalCheck(RunDescription run, ViolationLog violations) {
+    this.run = run;
+    this.periods = new RunPeriods(run);
+    this.violations = violations;
+    halts =
+        run.faults().stream()
+            .filter(fault -> fault.effect() == RunDescription.Fault.Effect.HALT)
+            .toList();
+    rateLimits = new RateLimitCheck[run.gateways().size()];
+    for (int gatewayId = 0; gatewayId < rateLimits.length; gatewayId++) {
+      if (run.gateways().get(gatewayId).rateLimit() > 0) {
+        rateLimits[gatewayId] = new RateLimitCheck(run, gatewayId, violations);
+      }
+    }
+  }
+
+  /** Takes each gateway's orders in sequence; {@code reason} is null for an acknowledgement. */
+  void checkOutcome(int gatewayId, long trueTimeNs, long outcomeTimeNs, @Nullable String reason) {
+    boolean isLimited = RefusalReason.RATE_LIMITED.name().equals(reason);
+    RateLimitCheck rateLimit = rateLimits[gatewayId];
+    if (rateLimit != null) {
+      rateLimit.checkOrder(trueTimeNs, outcomeTimeNs, reason == null, isLimited);
+    } else if (isLimited) {
+      reportViolation(Violation.RATE_LIMIT, gatewayId, trueTimeNs, "was limited without a limit");
+    }
+    if (run.hasAllFaults()) {
+      checkHalt(gatewayId, trueTimeNs, outcomeTimeNs, reason);
+    }
+  }
+
+  void recordMove(int gatewayId, int ingressId, long nowNs) {
+    RateLimitCheck rateLimit = rateLimits[gatewayId];
+    if (rateLimit != null) {
+      rateLimit.recordMove(ingressId, nowNs);
+    }
+  }
+
+  void addFencedOrder(int gatewayId) {
+    RateLimitCheck rateLimit = rateLimits[gatewayId];
+    if (rateLimit != null) {
+      rateLimit.addFencedOrder();
+    }
+  }
+
+  void mergeCheck(RefusalCheck other) {
+    observedHaltIndexes.or(other.observedHaltIndexes);
+  }
+
+  void finishCheck() {
+    int index = observedHaltIndexes.nextClearBit(0);
+    if (index < halts.size()) {
+      violations.addViolation(
+          Violation.HALT, "no order was refused as HALTED in %s", halts.get(index));
+    }
+  }
+
+  private void checkHalt(
+      int gatewayId, long trueTimeNs, long outcomeTimeNs, @Nullable String reason) {
+    boolean isHalted = RefusalReason.HALTED.name().equals(reason);
+    for (int index = 0; index < halts.size(); index++) {
+      RunDescription.Fault halt = halts.get(index);
+      if (isHalted
+          && outcomeTimeNs >= halt.startNs()
+          && trueTimeNs <= halt.endNs() + HALT_TIMEOUT_NS) {
+        observedHaltIndexes.set(index);
+        return;
+      }
+      if (reason == null
+          && trueTimeNs > halt.startNs() + HALT_TIMEOUT_NS
+          && outcomeTimeNs < halt.endNs()) {
+        reportViolation(Violation.HALT, gatewayId, trueTimeNs, "was acknowledged during a halt");
+      }
+    }
+    if (isHalted) {
+      reportViolation(
+          Violation.HALT, gatewayId, trueTimeNs, "was refused as HALTED without a cause");
+    }
+  }
+
+  private void reportViolation(
+      Violation violation, int gatewayId, long trueTimeNs, String finding) {
+    violations.addViolation(
+        violation,
+        "at %.3f s, an order of gateway %d %s",
+        periods.toSeconds(trueTimeNs),
+        gatewayId,
+        finding);
+  }
+}
