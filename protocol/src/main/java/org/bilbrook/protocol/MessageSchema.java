@@ -12,7 +12,7 @@ import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.log.StatusRequestDecoder;
 import org.bilbrook.protocol.sbe.registry.RegistryDocumentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
-import org.bilbrook.protocol.sbe.time.TimeRequestDecoder;
+import org.bilbrook.protocol.sbe.time.TimeProbeDecoder;
 
 /**
  * An SBE schema and the versions of it that this release reads. All schemas share one header
@@ -39,7 +39,7 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
           "log message", StatusRequestDecoder.SCHEMA_ID, StatusRequestDecoder.SCHEMA_VERSION);
   public static final MessageSchema TIME =
       createWireSchema(
-          "time message", TimeRequestDecoder.SCHEMA_ID, TimeRequestDecoder.SCHEMA_VERSION);
+          "time message", TimeProbeDecoder.SCHEMA_ID, TimeProbeDecoder.SCHEMA_VERSION);
   public static final MessageSchema ADMIN =
       createWireSchema(
           "admin message", CommandRequestDecoder.SCHEMA_ID, CommandRequestDecoder.SCHEMA_VERSION);

@@ -1,5 +1,6 @@
 package org.bilbrook.local.node;
 
+import org.bilbrook.server.node.time.RawMonotonicClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class NodeProcess {
             cluster,
             node,
             isCreatingCluster,
-            () -> networkDecorator.apply(new NioNetwork()),
+            () -> networkDecorator.apply(new NioNetwork(RawMonotonicClock.create())),
             (component, cause) -> haltProcess(node, component, cause));
     runtime.pinThreads();
     NodeServices.startServices(runtime);

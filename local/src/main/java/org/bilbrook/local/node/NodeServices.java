@@ -1,5 +1,6 @@
 package org.bilbrook.local.node;
 
+import org.bilbrook.server.node.affinity.DescriptorTable;
 import java.io.IOException;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
@@ -32,6 +33,7 @@ final class NodeServices {
   }
 
   private static void startRelay(NodeRuntime runtime) {
+    DescriptorTable.reserveCapacity();
     RelayService.start(runtime);
     var certificates = new CertificateStore(runtime.getCluster());
     startWarmUp(() -> RelayWarmUp.runWarmUp(runtime.getTlsMaterial(), certificates));

@@ -57,7 +57,7 @@ public final class IngressService {
         context.getSettings(ClockSettings.DEFAULTS),
         context.getMarketClock(),
         context.getFirmRegistry(),
-        new SecureRandom());
+        context.createRandom());
   }
 
   private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {

@@ -1,5 +1,7 @@
 package org.bilbrook.server.node;
 
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -53,8 +55,14 @@ public interface NodeContext {
    */
   Network createNetwork();
 
-  /** Starts a thread that owns {@code network}. An exception from an agent ends the process. */
-  EventLoop startEventLoop(
+  /** Creates a cryptographically secure random source for one thread. */
+  RandomGenerator createRandom();
+
+  /**
+   * Starts a thread that owns {@code network}, and returns its executor. An exception from an agent
+   * ends the process.
+   */
+  Executor startEventLoop(
       String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents);
 
   /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */

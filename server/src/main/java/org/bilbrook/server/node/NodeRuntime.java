@@ -1,5 +1,8 @@
 package org.bilbrook.server.node;
 
+import java.security.SecureRandom;
+import java.security.NoSuchAlgorithmException;
+import java.util.random.RandomGenerator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +136,15 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public Network createNetwork() {
     return networkFactory.get();
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    try {
+      return SecureRandom.getInstance("DRBG");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no DRBG random source", e);
+    }
   }
 
   @Override

@@ -1,15 +1,15 @@
 package org.bilbrook.server.node;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.TimeSynchronizer;
-import org.bilbrook.server.node.time.TimeSynchronizer.ReplicaAddress;
+import org.bilbrook.server.node.time.TimeMesh;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -23,44 +23,38 @@ public final class TimeService {
 
   /** Returns the node's clock at once; it is synchronized when a majority of replicas is up. */
   public static MarketClock start(NodeContext context) {
-    NodeConfig node = context.getNode();
-    List<NodeConfig> replicas = context.getCluster().getNodes(NodeRole.REPLICA);
-    List<ReplicaAddress> addresses =
-        replicas.stream()
-            .map(
-                replica ->
-                    new ReplicaAddress(
-                        replica.getAddress(replica.ports().getTimePort()),
-                        Security.forClient(context.getTlsMaterial(), replica.name())))
-            .toList();
+    return start(context, new SystemEpochNanoClock(), HostClock.readKernelId());
+  }
+
+  /** Starts market time on the networks' monotonic clock, which {@code kernelId} identifies. */
+  public static MarketClock start(
+      NodeContext context, EpochNanoClock realTimeClock, long kernelId) {
     Network network = context.createNetwork();
-    HostClock host =
-        new HostClock(network.getClock(), new SystemEpochNanoClock(), HostClock.readKernelId());
-    boolean isReplica = node.role() == NodeRole.REPLICA;
-    int ownIndex =
-        isReplica ? context.getCluster().getRoleIndex(node) : TimeSynchronizer.NOT_A_REPLICA;
-    TimeSynchronizer synchronizer = new TimeSynchronizer(network, host, addresses, ownIndex);
-    if (isReplica) {
-      listenForNodes(context, network, synchronizer);
-    }
+    var host = new HostClock(network.getClock(), realTimeClock, kernelId);
+    var synchronizer = new TimeSynchronizer(host, createMesh(context, network, host));
     context.startEventLoop("time", network, IdlePolicy.BLOCKING, List.of(synchronizer));
 
     MarketClock clock = synchronizer.getClock();
     context.addReadinessCheck("market time is synchronized", clock::isSynchronized);
     context.addAdminCommand(READ_COMMAND, _ -> readSynchronizedTimeNs(clock));
     context.addStatus("time", synchronizer::getStatus);
-    context
-        .getMetrics()
-        .addGauge(
-            "market_time_bound_seconds",
-            "Largest possible error of this node's market time",
-            () -> clock.getBoundNs() / 1e9);
-    context
-        .getMetrics()
-        .addGauge(
-            "host_clock_error_seconds",
-            "This host's real-time clock minus market time",
-            () -> synchronizer.getStatus().hostErrorNs() / 1e9);
+    NodeMetrics metrics = context.getMetrics();
+    metrics.addGauge(
+        "market_time_bound_seconds",
+        "Largest possible error of this node's market time",
+        () -> clock.getBoundNs() / 1e9);
+    metrics.addGauge(
+        "market_time_doubtful",
+        "1 while this node's market time is too uncertain to serve firms fairly",
+        () -> clock.isDoubtful() ? 1 : 0);
+    metrics.addGauge(
+        "market_time_utc_offset_seconds",
+        "The median of the replica hosts' real-time clocks minus market time",
+        () -> clock.getUtcOffsetNs() / 1e9);
+    metrics.addGauge(
+        "host_clock_error_seconds",
+        "This host's real-time clock minus the median of the replica hosts' clocks",
+        () -> synchronizer.getStatus().hostErrorNs() / 1e9);
     return clock;
   }
 
@@ -71,19 +65,27 @@ public final class TimeService {
     return clock.getTimeNs();
   }
 
-  private static void listenForNodes(
-      NodeContext context, Network network, TimeSynchronizer synchronizer) {
+  private static TimeMesh createMesh(NodeContext context, Network network, HostClock host) {
+    List<NodeConfig> nodes =
+        context.getCluster().getNodes().stream()
+            .sorted(Comparator.comparing(it -> it.role() != NodeRole.REPLICA))
+            .toList();
+    List<TimeMesh.Member> members =
+        nodes.stream()
+            .map(
+                it ->
+                    new TimeMesh.Member(
+                        it.name(),
+                        it.getAddress(it.ports().getTimePort(it.role())),
+                        Security.forClient(context.getTlsMaterial(), it.name())))
+            .toList();
     NodeConfig node = context.getNode();
-    Set<String> nodeNames =
-        context.getCluster().getNodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
+    int replicaCount = context.getCluster().getNodes(NodeRole.REPLICA).size();
+    var mesh = new TimeMesh(network, host, members, replicaCount, nodes.indexOf(node));
     network.listen(
-        node.getBindAddress(node.ports().getTimePort()),
+        node.getBindAddress(node.ports().getTimePort(node.role())),
         Security.forMutualServer(context.getTlsMaterial()),
-        connection -> {
-          if (!nodeNames.contains(connection.getPeerName())) {
-            connection.close("peer " + connection.getPeerName() + " is not a node of this cluster");
-          }
-          return synchronizer.acceptNode(connection);
-        });
+        mesh::acceptPeer);
+    return mesh;
   }
 }

@@ -16,7 +16,6 @@ public final class RelayService {
 
   /** Starts all threads, and registers the relay's status, metrics and readiness. */
   public static void start(NodeContext context) {
-    DescriptorTable.reserveCapacity();
     int workerCount = context.getNode().threadCount();
     List<DeliveryRecorder> recorders = new ArrayList<>();
     for (int i = 0; i < 2 * workerCount; i++) {

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.server.node.release.BatchDistributor;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
@@ -41,17 +42,30 @@ public final class ReplicaService {
       // Not on the model thread, which must prepare the logged model meanwhile.
       Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
     }
+    BatchDistributor distributor = ReleaseService.start(context, new BatchArchive(log.openReader()));
+    return startSequencer(
+        context, network, log, distributor, modelExecutor, startOrderingThread(context));
+  }
+
+  /** Starts the sequencer's event loop on {@code network}, with services that run already. */
+  public static Sequencer startSequencer(
+      NodeContext context,
+      Network network,
+      ReplicatedLog log,
+      BatchDistributor distributor,
+      Executor modelExecutor,
+      Executor orderingExecutor) {
     var sequencer =
         new Sequencer(
             new Sequencer.Services(
                 context.getSettings(SequencerSettings.DEFAULTS),
                 log,
-                ReleaseService.start(context, new BatchArchive(log.openReader())),
+                distributor,
                 context.getMarketClock(),
                 network.getClock(),
                 modelExecutor,
-                startOrderingThread(context),
-                new SecureRandom()));
+                orderingExecutor,
+                context.createRandom()));
     listenForSources(context, network, sequencer);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
     registerMonitoring(context, sequencer);

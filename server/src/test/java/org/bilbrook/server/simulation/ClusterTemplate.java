@@ -15,6 +15,7 @@ record ClusterTemplate(
   static ClusterTemplate create(Path directory, LocalTopology topology) throws IOException {
     // The smallest buffers, because each start of a node allocates them.
     topology
+        .withSetting("release.delivery_record_bytes", "0")
         .withSetting("release.backlog_bytes", "\"8MiB\"")
         .withSetting("release.replay_cache_bytes", "\"16MiB\"");
     try (var ports = new PortAllocator()) {

@@ -155,7 +155,7 @@ final class FaultInjector {
 
   /** The process can end at any point of the drain. */
   private void drainIngress(ServiceHost ingress) {
-    ingress.requestDrain();
+    ingress.getContext().startDrain();
     runner.accept(random.nextLong(MAX_DRAIN_DURATION_NS));
     restartHost(ingress);
   }

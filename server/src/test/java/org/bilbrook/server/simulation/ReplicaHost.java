@@ -1,5 +1,8 @@
 package org.bilbrook.server.simulation;
 
+import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.release.ReleaseService;
+import org.bilbrook.server.replica.ReplicaService;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.log.LogSettings;
@@ -49,30 +52,16 @@ final class ReplicaHost extends ServiceHost {
     if (cluster.bug == PlantedBug.NO_RECOVERY_GATE && isDiskReplaced) {
       GateBypass.openGate(replica.getConsensus());
     }
-    SimulatedNetwork replayNetwork = createNetwork();
-    replayNetwork.addAgent(
-        ReplayServer.createForReplica(
-            createTreeNode(replayNetwork), new BatchArchive(replica.openReader())));
-    SimulatedNetwork releaseNetwork = createNetwork();
-    var distributor = new QueuedBatchDistributor(createTreeNode(releaseNetwork));
-    releaseNetwork.addAgent(distributor.createReleaseAgent());
+    BatchDistributor distributor =
+        ReleaseService.start(getContext(), new BatchArchive(replica.openReader()));
     sequencer =
-        new Sequencer(
-            new Sequencer.Services(
-                cluster.sequencerSettings,
-                new ObservedLog(replica, cluster.checker, cluster.bug),
-                EarlyDistributor.plantBug(distributor, cluster.bug),
-                getMarketClock(),
-                monotonicClock,
-                Runnable::run,
-                Runnable::run,
-                createRandom()));
-    SimulatedNetwork network = createNetwork();
-    network.listen(
-        config.getBindAddress(config.ports().getSequencerPort()),
-        Security.PLAIN,
-        sequencer::acceptSource);
-    network.addAgent(sequencer);
+        ReplicaService.startSequencer(
+            getContext(),
+            createNetwork(),
+            new ObservedLog(replica, cluster.checker, cluster.bug),
+            EarlyDistributor.plantBug(distributor, cluster.bug),
+            Runnable::run,
+            Runnable::run);
   }
 
   @Override

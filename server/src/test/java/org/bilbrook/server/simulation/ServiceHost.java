@@ -1,5 +1,7 @@
 package org.bilbrook.server.simulation;
 
+import org.bilbrook.server.ingress.IngressService;
+import org.bilbrook.server.relay.RelayService;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.core.clock.ClockSettings;
@@ -18,12 +20,11 @@ import org.bilbrook.server.relay.ReleasedWatermark;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 
-/** An ingress or a relay, wired as its service class does it; also the base of a replica. */
+/** An ingress or a relay; also the base of a replica. */
 class ServiceHost extends SimulatedHost {
   final NodeConfig config;
   private final long maxClockErrorNs;
-  private final List<IngressWorker> ingressWorkers = new ArrayList<>();
-  private MarketClock marketClock;
+  private SimulatedNodeContext context;
 
   ServiceHost(SimulatedCluster cluster, NodeConfig config, long maxClockErrorNs) {
     super(cluster, config.name());
@@ -33,11 +34,11 @@ class ServiceHost extends SimulatedHost {
 
   @Override
   void start() {
-    startTime();
+    context = new SimulatedNodeContext(this);
     if (config.role() == NodeRole.INGRESS) {
-      startIngress();
+IngressService.start(context);
     } else if (config.role() == NodeRole.RELAY) {
-      startRelay();
+RelayService.start(context);
     }
   }
 
@@ -46,98 +47,12 @@ class ServiceHost extends SimulatedHost {
     return maxClockErrorNs;
   }
 
-  /** Returns the clock of the running or the last process. */
+  /** Returns the running or the last process. */
+  final SimulatedNodeContext getContext() {
+    return context;
+  }
+
   final MarketClock getMarketClock() {
-    return marketClock;
-  }
-
-  /** Starts the drain that SIGTERM starts on an ingress. */
-  final void requestDrain() {
-    ingressWorkers.forEach(IngressWorker::requestDrain);
-  }
-
-  final TreeNode createTreeNode(SimulatedNetwork network) {
-    return new TreeNode(
-        cluster.config,
-        config,
-        cluster.releaseSettings,
-        cluster.template.tlsMaterial(),
-        marketClock,
-        network,
-        createRandom());
-  }
-
-  private void startTime() {
-    boolean isReplica = config.role() == NodeRole.REPLICA;
-    SimulatedNetwork network = createNetwork();
-    var synchronizer =
-        new TimeSynchronizer(
-            network,
-            new HostClock(monotonicClock, this::getRealTimeNs, HostClock.UNKNOWN_KERNEL),
-            cluster.config.getNodes(NodeRole.REPLICA).stream()
-                .map(
-                    it ->
-                        new TimeSynchronizer.ReplicaAddress(
-                            it.getAddress(it.ports().getTimePort()), Security.PLAIN))
-                .toList(),
-            isReplica ? cluster.config.getRoleIndex(config) : TimeSynchronizer.NOT_A_REPLICA);
-    if (isReplica) {
-      network.listen(
-          config.getBindAddress(config.ports().getTimePort()),
-          Security.PLAIN,
-          synchronizer::acceptNode);
-    }
-    network.addAgent(synchronizer);
-    marketClock = synchronizer.getClock();
-  }
-
-  private void startIngress() {
-    ingressWorkers.clear();
-    List<IngressConfig.Replica> replicas =
-        cluster.config.getNodes(NodeRole.REPLICA).stream()
-            .map(
-                it ->
-                    new IngressConfig.Replica(
-                        it.getAddress(it.ports().getSequencerPort()), Security.PLAIN))
-            .toList();
-    for (int index = 0; index < config.threadCount(); index++) {
-      var ingressConfig =
-          new IngressConfig(
-              cluster.config.getGlobalWorkerIndex(config, index),
-              config.threadCount(),
-              config.getBindAddress(config.ports().getFirmPort(index)),
-              Security.PLAIN,
-              replicas,
-              cluster.ingressSettings,
-              ClockSettings.DEFAULTS,
-              marketClock,
-              () -> cluster.registry,
-              createRandom());
-      SimulatedNetwork network = createNetwork();
-      ingressWorkers.add(new IngressWorker(ingressConfig, network));
-      network.addAgent(ingressWorkers.getLast());
-    }
-  }
-
-  private void startRelay() {
-    var watermark = new ReleasedWatermark();
-    for (int index = 0; index < config.threadCount(); index++) {
-      SimulatedNetwork replayNetwork = createNetwork();
-      replayNetwork.addAgent(
-          new RelayReplayAgent(
-              createTreeNode(replayNetwork),
-              index,
-              () -> cluster.registry,
-              watermark,
-              new DeliveryRecorder()));
-      SimulatedNetwork network = createNetwork();
-      network.addAgent(
-          new RelayWorker(
-              createTreeNode(network),
-              index,
-              () -> cluster.registry,
-              watermark,
-              new DeliveryRecorder()));
-    }
+    return context.getMarketClock();
   }
 }

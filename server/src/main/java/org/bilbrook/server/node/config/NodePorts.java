@@ -3,7 +3,7 @@ package org.bilbrook.server.node.config;
 /**
  * Derives the TCP port of each service from a node's base port.
  *
- * <p>Every node has the admin and HTTP ports. A replica has seven more. An ingress or a relay has
+ * <p>Every node has the admin, HTTP and time ports. A replica has six more. An ingress or a relay has
  * {@link #PORTS_PER_WORKER} more for each worker.
  */
 public record NodePorts(int basePort) {
@@ -32,9 +32,9 @@ public record NodePorts(int basePort) {
     return basePort + 1;
   }
 
-  /** Clock probes to a replica. */
-  public int getTimePort() {
-    return basePort + 6;
+  /** Clock probes between nodes. */
+  public int getTimePort(NodeRole role) {
+    return basePort + (role == NodeRole.REPLICA ? 6 : 2);
   }
 
   /** Log replication between replicas. */

@@ -30,7 +30,6 @@ public record TreeNode(
 
   /** Creates the environment of a new thread, with its own network and secure random source. */
   public static TreeNode create(NodeContext context) {
-    try {
       return new TreeNode(
           context.getCluster(),
           context.getNode(),
@@ -38,10 +37,7 @@ public record TreeNode(
           context.getTlsMaterial(),
           context.getMarketClock(),
           context.createNetwork(),
-          SecureRandom.getInstance("DRBG"));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no DRBG random source", e);
-    }
+          context.createRandom());
   }
 
   public long getMonotonicTimeNs() {

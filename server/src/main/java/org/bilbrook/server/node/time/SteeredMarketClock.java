@@ -21,6 +21,7 @@ final class SteeredMarketClock implements MarketClock {
   private long floorNs = Long.MIN_VALUE;
   private boolean isInitialized;
   private volatile boolean isSynchronized;
+  private volatile boolean isDoubtful;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
   private volatile long utcOffsetNs;
 
@@ -57,7 +58,7 @@ final class SteeredMarketClock implements MarketClock {
 
   @Override
   public boolean isDoubtful() {
-    return !isSynchronized;
+    return isDoubtful || !isSynchronized;
   }
 
   @Override
@@ -105,7 +106,12 @@ final class SteeredMarketClock implements MarketClock {
     }
   }
 
-  void setQuality(boolean newIsSynchronized, long newBoundNs) {
+  void setUnsynchronized() {
+    setQuality(false, true, UNSYNCHRONIZED_BOUND_NS);
+  }
+
+  void setQuality(boolean newIsSynchronized, boolean newIsDoubtful, long newBoundNs) {
+    isDoubtful = newIsDoubtful;
     boundNs = newBoundNs;
     isSynchronized = newIsSynchronized;
   }

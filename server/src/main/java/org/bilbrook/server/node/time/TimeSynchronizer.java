@@ -3,15 +3,11 @@ package org.bilbrook.server.node.time;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.Network;
+import java.util.stream.Stream;
 import org.bilbrook.transport.ScheduledAgent;
-import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,148 +16,122 @@ import org.slf4j.LoggerFactory;
  * Maintains one node's market time.
  *
  * <p>The <i>reference</i> is the first replica whose market time agrees with the replicas' median.
- * It slews toward the median of the replica hosts' real-time clocks, and all other nodes follow it.
- * So no single clock can move market time, and a change of reference does not step it. This is
- * independent of the log's leadership. See journal/market-time.md.
+ * It follows the replica hosts' real-time clocks. Every other node follows the reference, over its
+ * direct link and through each of its other peers. So no single clock or link can move market time,
+ * and a change of reference does not step it. This is independent of the log's leadership. See
+ * journal/market-time.md.
  */
 public final class TimeSynchronizer implements ScheduledAgent {
-  /** The {@code ownIndex} of a node that is not a replica. */
-  public static final int NOT_A_REPLICA = -1;
+  /** The largest rate at which a node approaches the reference. */
+  static final double MAX_APPROACH_RATE = 200e-6;
 
-  /** Largest rate of market time against a node's monotonic clock. */
-  static final double MAX_SLEW = 300e-6;
-
-  /** Leaves followers the rest of {@link #MAX_SLEW} for their oscillators' errors. */
-  private static final double MAX_REFERENCE_SLEW = 100e-6;
-
-  /**
-   * Per nanosecond. Gateways' clocks are tracked against market time, so its rate must be smooth.
-   */
-  private static final double MAX_REFERENCE_SLEW_CHANGE = 2e-6 / 1e9;
-
-  private static final double REFERENCE_TIME_CONSTANT_NS = 30e9;
-  private static final double FOLLOWER_TIME_CONSTANT_NS = 1e9;
+  private static final double APPROACH_TIME_CONSTANT_NS = 1e9;
   private static final double HOLDOVER_DRIFT = 100e-6;
-  private static final long HOST_DEADBAND_NS = 20_000;
 
   /** Market times that differ by more than this and their bounds disagree. */
   private static final long AGREEMENT_NS = MILLISECONDS.toNanos(1);
 
-  private static final long UPDATE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+  /** A node that knows of a larger error is doubtful until it has slewed it off. */
+  private static final long MAX_KNOWN_ERROR_NS = 250_000;
 
-  /** How long the thread blocks while it tracks no clock of another kernel. */
-  private static final long RELAXED_TIMEOUT_NS = MILLISECONDS.toNanos(20);
+  private static final long UPDATE_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
   /** Time for the nodes that outlived all replicas to reconnect and report their market time. */
   private static final long MIN_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(300);
 
   private static final long PARTIAL_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(2_000);
 
-  /**
-   * Without all replicas, market time starts only if their hosts' median is known this well. A
-   * start on a wrong clock would refuse every order until slewing had removed the error.
-   */
+  /** Without all replicas, market time starts only if their hosts' median is known this well. */
   private static final long MAX_BOOTSTRAP_SPREAD_NS = MILLISECONDS.toNanos(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(TimeSynchronizer.class);
-
-  /** Where to reach a replica's time port. */
-  public record ReplicaAddress(InetSocketAddress address, Security security) {}
 
   /**
    * A node's view of market time.
    *
    * @param referenceIndex the replica that it follows, or -1 if it runs on its own oscillator
-   * @param hostErrorNs this host's real-time clock minus market time
+   * @param peerCount the nodes whose clocks it tracks
+   * @param utcOffsetNs see {@link MarketClock#getUtcOffsetNs}
+   * @param hostErrorNs this host's real-time clock minus the median of the replica hosts' clocks
    */
   public record Status(
-      boolean isSynchronized, long boundNs, int referenceIndex, double slewPpm, long hostErrorNs) {}
+      boolean isSynchronized,
+      boolean isDoubtful,
+      long boundNs,
+      int referenceIndex,
+      int peerCount,
+      double slewPpm,
+      long utcOffsetNs,
+      long hostErrorNs) {}
 
   private final HostClock host;
+  private final TimeMesh mesh;
   private final int ownIndex;
   private final int replicaCount;
   private final SteeredMarketClock clock;
-  private final TimeResponder responder;
-  private final List<ReplicaProber> probers = new ArrayList<>();
+  private final WallClockFollower wallClocks;
   private final long startTimeNs;
   private long updateTimeNs;
   private long stepFloorNs;
+  private long medianLinkBoundNs;
+  private @Nullable ReferenceEstimate directEstimate;
+  private NodeTime ownTime;
   private boolean hasReportedSpread;
   private volatile int referenceIndex = -1;
+  private volatile int peerCount;
 
-  /**
-   * Creates the synchronizer of one node. {@code host} must use the network's monotonic clock.
-   *
-   * @param replicas all replicas, in the same order on every node
-   * @param ownIndex this node's index in {@code replicas}, or {@link #NOT_A_REPLICA}
-   */
-  public TimeSynchronizer(
-      Network network, HostClock host, List<ReplicaAddress> replicas, int ownIndex) {
+  /** Creates the synchronizer of one node. {@code host} must use the network's monotonic clock. */
+  public TimeSynchronizer(HostClock host, TimeMesh mesh) {
     this.host = host;
-    this.ownIndex = ownIndex;
-    replicaCount = replicas.size();
+    this.mesh = mesh;
+    ownIndex = mesh.getOwnIndex();
+    replicaCount = mesh.getReplicaCount();
     clock = new SteeredMarketClock(host.monotonicClock(), host.measureOffsetNs());
-    responder = new TimeResponder(host, clock, () -> stepFloorNs);
-    for (int index = 0; index < replicaCount; index++) {
-      if (index != ownIndex) {
-        ReplicaAddress replica = replicas.get(index);
-        probers.add(
-            new ReplicaProber(index, network, replica.address(), replica.security(), host, clock));
-      }
-    }
+    wallClocks = new WallClockFollower(host, replicaCount);
     startTimeNs = host.monotonicClock().nanoTime();
     updateTimeNs = startTimeNs;
+    ownTime = createOwnTime(startTimeNs);
   }
 
   public MarketClock getClock() {
     return clock;
   }
 
-  /** The acceptor of a replica's time port. */
-  public ConnectionHandler acceptNode(Connection connection) {
-    return responder;
-  }
-
   /** Thread-safe. */
   public Status getStatus() {
     long nowNs = host.monotonicClock().nanoTime();
-    long hostErrorNs = nowNs + host.measureOffsetNs() - clock.toMarketTimeNs(nowNs);
+    long utcOffsetNs = clock.getUtcOffsetNs();
     return new Status(
         clock.isSynchronized(),
+        clock.isDoubtful(),
         clock.getBoundNs(),
         referenceIndex,
+        peerCount,
         clock.getMapping().slew() * 1e6,
-        hostErrorNs);
+        utcOffsetNs,
+        nowNs + host.measureOffsetNs() - clock.toMarketTimeNs(nowNs) - utcOffsetNs);
   }
 
   @Override
   public int doWork() {
     long nowNs = host.monotonicClock().nanoTime();
-    int workCount = 0;
-    for (int index = 0; index < probers.size(); index++) {
-      workCount += probers.get(index).doWork(nowNs);
-    }
-    long elapsedNs = nowNs - updateTimeNs;
-    if (elapsedNs >= UPDATE_INTERVAL_NS) {
-      updateTimeNs = nowNs;
-      updateClock(nowNs, elapsedNs);
-    }
     // A floor within the nodes' normal disagreement is waited out instead.
     long floorNs = clock.getRequestedFloorNs();
     if (clock.isInitialized() && floorNs > clock.toMarketTimeNs(nowNs) + AGREEMENT_NS) {
       stepFloorNs = floorNs;
       clock.setMapping(new TimeMapping(nowNs, floorNs, clock.getMapping().slew()));
     }
-    return workCount;
+    if (nowNs - updateTimeNs >= UPDATE_INTERVAL_NS || stepFloorNs != ownTime.stepFloorNs()) {
+      updateClock(nowNs, nowNs - updateTimeNs);
+      updateTimeNs = nowNs;
+      ownTime = createOwnTime(nowNs);
+    }
+    return mesh.sendDueProbes(ownTime, nowNs);
   }
 
   @Override
   public long getIdleTimeoutNs() {
-    boolean isRelaxed = true;
-    for (int index = 0; index < probers.size(); index++) {
-      isRelaxed &= probers.get(index).isRelaxed();
-    }
-    return isRelaxed ? RELAXED_TIMEOUT_NS : ReplicaProber.PROBE_INTERVAL_NS;
+    return mesh.getMinProbeIntervalNs();
   }
 
   @Override
@@ -169,92 +139,94 @@ public final class TimeSynchronizer implements ScheduledAgent {
     return "time";
   }
 
+  private NodeTime createOwnTime(long nowNs) {
+    return new NodeTime(
+        clock.getMapping(),
+        host.measureOffsetNs(),
+        wallClocks.measureHostSlew(nowNs),
+        stepFloorNs,
+        medianLinkBoundNs,
+        directEstimate,
+        clock.isSynchronized(),
+        clock.isDoubtful());
+  }
+
   private void updateClock(long nowNs, long elapsedNs) {
-    List<ReplicaTime> replicas = estimateReplicaTimes(nowNs);
-    long latestFloorNs =
-        replicas.stream()
-            .filter(ReplicaTime::isSynchronized)
-            .mapToLong(ReplicaTime::stepFloorNs)
-            .max()
-            .orElse(0);
-    List<ReplicaTime> candidates =
-        replicas.stream()
-            .filter(replica -> replica.isSynchronized() && replica.stepFloorNs() == latestFloorNs)
+    List<PeerView> peers = mesh.createViews(nowNs);
+    var ownView = new PeerView(ownIndex, createOwnTime(nowNs), nowNs, 0, 0, true);
+    List<PeerView> replicas =
+        Stream.concat(peers.stream(), Stream.of(ownView))
+            .filter(it -> it.index() < replicaCount)
+            .sorted(Comparator.comparingInt(PeerView::index))
             .toList();
-    ReplicaTime reference = selectReference(candidates, clock.toMarketTimeNs(nowNs));
+    List<PeerView> candidates = listCandidates(replicas);
+    PeerView reference = selectReference(candidates, clock.toMarketTimeNs(nowNs));
+    peerCount = peers.size();
     referenceIndex = reference == null ? -1 : reference.index();
-    if (reference == null && !clock.isInitialized()) {
-      bootstrapTime(replicas, nowNs);
-    } else if (reference == null) {
+    directEstimate = null;
+    if (mesh.countClockJumps() > peers.size()) {
+      // A jump against most peers is this node's own, as after a migration of its virtual machine.
+      clock.setUnsynchronized();
+    } else if (reference == null && !clock.isInitialized()) {
+      bootstrapTime(peers, replicas, nowNs);
+    } else if (reference == null || (peers.isEmpty() && mesh.getLinkCount() > 0)) {
       clock.setQuality(
-          clock.isSynchronized() || ownIndex != NOT_A_REPLICA,
+          clock.isSynchronized() || (ownIndex < replicaCount && replicas.size() > replicaCount / 2),
+          true,
           clock.getBoundNs() + (long) (elapsedNs * HOLDOVER_DRIFT));
     } else if (reference.index() == ownIndex) {
-      steerTowardHosts(replicas, nowNs, elapsedNs);
+      clock.setMapping(wallClocks.steerMapping(clock.getMapping(), replicas, nowNs, elapsedNs));
+      clock.setQuality(true, checkLinkBounds(peers), 0);
+      directEstimate = new ReferenceEstimate(0, clock.getMapping().slew(), 0);
     } else {
       long agreeingCount =
           candidates.stream()
-              .filter(
-                  replica -> isInAgreement(replica, reference.marketTimeNs(), reference.boundNs()))
+              .filter(it -> isInAgreement(it, reference.getMarketTimeNs(), reference.boundNs()))
               .count();
-      followReference(reference, agreeingCount > replicaCount / 2, nowNs);
+      followReference(reference, peers, agreeingCount > replicaCount / 2, nowNs);
     }
     long timeNs = clock.toMarketTimeNs(nowNs);
-    clock.setUtcOffsetNs(clampToHostMedianNs(replicas, timeNs + clock.getUtcOffsetNs()) - timeNs);
+    clock.setUtcOffsetNs(
+        wallClocks.clampToMedianNs(timeNs + clock.getUtcOffsetNs(), replicas) - timeNs);
   }
 
-  /** Returns the replicas in view, including this one, by index. */
-  private List<ReplicaTime> estimateReplicaTimes(long nowNs) {
-    List<ReplicaTime> replicas = new ArrayList<>();
-    for (ReplicaProber prober : probers) {
-      ReplicaTime replica = prober.estimateTime(nowNs);
-      if (replica != null) {
-        replicas.add(replica);
-      }
-    }
-    if (ownIndex != NOT_A_REPLICA) {
-      TimeMapping mapping = clock.getMapping();
-      replicas.add(
-          new ReplicaTime(
-              ownIndex,
-              clock.isSynchronized(),
-              nowNs + host.measureOffsetNs(),
-              mapping.toMarketTimeNs(nowNs),
-              mapping.slew(),
-              0,
-              stepFloorNs,
-              mapping));
-    }
-    replicas.sort(Comparator.comparingInt(ReplicaTime::index));
-    return replicas;
+  /** Returns the synchronized replicas that have followed the latest step to a logged time. */
+  private static List<PeerView> listCandidates(List<PeerView> replicas) {
+    List<PeerView> candidates = replicas.stream().filter(it -> it.time().isSynchronized()).toList();
+    long floorNs = candidates.stream().mapToLong(it -> it.time().stepFloorNs()).max().orElse(0);
+    return candidates.stream().filter(it -> it.time().stepFloorNs() == floorNs).toList();
   }
 
   /** Of two middle values, the one nearer to this node's own time is the median. */
-  private static @Nullable ReplicaTime selectReference(
-      List<ReplicaTime> candidates, long ownTimeNs) {
+  private static @Nullable PeerView selectReference(List<PeerView> candidates, long ownTimeNs) {
     if (candidates.isEmpty()) {
       return null;
     }
-    List<ReplicaTime> sorted =
-        candidates.stream().sorted(Comparator.comparingLong(ReplicaTime::marketTimeNs)).toList();
-    ReplicaTime lower = sorted.get((sorted.size() - 1) / 2);
-    ReplicaTime upper = sorted.get(sorted.size() / 2);
-    ReplicaTime median =
-        ownTimeNs - lower.marketTimeNs() <= upper.marketTimeNs() - ownTimeNs ? lower : upper;
+    List<PeerView> sorted =
+        candidates.stream().sorted(Comparator.comparingLong(PeerView::getMarketTimeNs)).toList();
+    PeerView lower = sorted.get((sorted.size() - 1) / 2);
+    PeerView upper = sorted.get(sorted.size() / 2);
+    PeerView median =
+        ownTimeNs - lower.getMarketTimeNs() <= upper.getMarketTimeNs() - ownTimeNs ? lower : upper;
     return candidates.stream()
-        .filter(replica -> isInAgreement(replica, median.marketTimeNs(), median.boundNs()))
-        .findFirst()
+        .filter(it -> isInAgreement(it, median.getMarketTimeNs(), median.boundNs()))
+        .min(Comparator.comparing(it -> it.time().isDoubtful()))
         .orElse(median);
   }
 
-  private static boolean isInAgreement(ReplicaTime replica, long timeNs, long boundNs) {
-    // A replica that trails a runaway reference has a growing bound, which must not excuse it.
-    long toleranceNs = AGREEMENT_NS + Math.min(2 * AGREEMENT_NS, replica.boundNs() + boundNs);
-    return Math.abs(replica.marketTimeNs() - timeNs) <= toleranceNs;
+  private static boolean isInAgreement(PeerView replica, long timeNs, long boundNs) {
+    return isWithinTolerance(replica.getMarketTimeNs() - timeNs, replica.boundNs() + boundNs);
   }
 
-  /** Starts market time on the first replica of a majority in which none has it. */
-  private void bootstrapTime(List<ReplicaTime> replicas, long nowNs) {
+  private static boolean isWithinTolerance(long differenceNs, long boundNs) {
+    return Math.abs(differenceNs) <= AGREEMENT_NS + Math.min(2 * AGREEMENT_NS, boundNs);
+  }
+
+  /**
+   * Starts market time on the first replica of a majority in which none has it: from the nodes that
+   * outlived the replicas, or else from the replica hosts' real-time clocks.
+   */
+  private void bootstrapTime(List<PeerView> peers, List<PeerView> replicas, long nowNs) {
     long delayNs =
         replicas.size() == replicaCount ? MIN_BOOTSTRAP_DELAY_NS : PARTIAL_BOOTSTRAP_DELAY_NS;
     if (replicas.size() <= replicaCount / 2
@@ -262,11 +234,22 @@ public final class TimeSynchronizer implements ScheduledAgent {
         || nowNs - startTimeNs < delayNs) {
       return;
     }
-    long survivorTimeNs = responder.estimateSurvivorTimeNs(nowNs);
-    long hostTimeNs = clampToHostMedianNs(replicas, survivorTimeNs);
-    long spreadNs = clampToHostMedianNs(replicas, Long.MAX_VALUE) - hostTimeNs;
-    if (survivorTimeNs == Long.MIN_VALUE && spreadNs > MAX_BOOTSTRAP_SPREAD_NS) {
-      if (!hasReportedSpread) {
+    List<PeerView> survivors =
+        peers.stream()
+            .filter(it -> it.time().isSynchronized())
+            .sorted(Comparator.comparingLong(PeerView::getMarketTimeNs))
+            .toList();
+    if (!survivors.isEmpty()) {
+      PeerView median = survivors.get(survivors.size() / 2);
+      startMarketTime(median.getMarketTimeNs(), nowNs);
+    } else if (!mesh.hasSynchronizedPeer(nowNs)) {
+      long minTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).min().orElseThrow();
+      long maxTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).max().orElseThrow();
+      long timeNs = wallClocks.clampToMedianNs(minTimeNs, replicas);
+      long spreadNs = wallClocks.clampToMedianNs(maxTimeNs, replicas) - timeNs;
+      if (spreadNs <= MAX_BOOTSTRAP_SPREAD_NS) {
+        startMarketTime(timeNs, nowNs);
+      } else if (!hasReportedSpread) {
         hasReportedSpread = true;
         LOG.warn(
             "Market time does not start: the clocks of the {} reachable replica hosts differ by {}"
@@ -274,60 +257,86 @@ public final class TimeSynchronizer implements ScheduledAgent {
             replicas.size(),
             NANOSECONDS.toMillis(spreadNs));
       }
-      return;
     }
-    clock.setMapping(new TimeMapping(nowNs, Math.max(hostTimeNs, survivorTimeNs), 0));
-    clock.setQuality(true, 0);
   }
 
-  /** Returns the nearest value that the hosts' median can have, whatever the missing hosts show. */
-  private long clampToHostMedianNs(List<ReplicaTime> replicas, long timeNs) {
-    if (replicas.size() <= replicaCount / 2) {
-      return timeNs;
-    }
-    long[] hostTimesNs = replicas.stream().mapToLong(ReplicaTime::hostTimeNs).sorted().toArray();
-    return Math.clamp(
-        timeNs,
-        hostTimesNs[hostTimesNs.length - 1 - replicaCount / 2],
-        hostTimesNs[replicaCount / 2]);
+  private void startMarketTime(long timeNs, long nowNs) {
+    clock.setMapping(new TimeMapping(nowNs, timeNs, wallClocks.measureHostSlew(nowNs)));
+    clock.setQuality(true, false, 0);
   }
 
-  private void steerTowardHosts(List<ReplicaTime> replicas, long nowNs, long elapsedNs) {
+  private void followReference(
+      PeerView reference, List<PeerView> peers, boolean hasMajority, long nowNs) {
     TimeMapping mapping = clock.getMapping();
-    long timeNs = mapping.toMarketTimeNs(nowNs);
-    long errorNs = clampToHostMedianNs(replicas, timeNs) - timeNs;
-    errorNs -= Math.clamp(errorNs, -HOST_DEADBAND_NS, HOST_DEADBAND_NS);
-    double targetSlew =
-        Math.clamp(errorNs / REFERENCE_TIME_CONSTANT_NS, -MAX_REFERENCE_SLEW, MAX_REFERENCE_SLEW);
-    double maxChange = MAX_REFERENCE_SLEW_CHANGE * elapsedNs;
-    clock.setMapping(
-        mapping.withSlew(
-            nowNs, Math.clamp(targetSlew, mapping.slew() - maxChange, mapping.slew() + maxChange)));
-    clock.setQuality(true, 0);
-  }
-
-  private void followReference(ReplicaTime reference, boolean hasMajority, long nowNs) {
-    TimeMapping mapping = clock.getMapping();
-    long errorNs = reference.marketTimeNs() - mapping.toMarketTimeNs(nowNs);
-    boolean isFar = !isInAgreement(reference, mapping.toMarketTimeNs(nowNs), 0);
+    long ownTimeNs = mapping.toMarketTimeNs(nowNs);
+    ReferenceEstimate estimate = estimateReference(reference, peers, ownTimeNs);
+    long targetNs = ownTimeNs + estimate.offsetNs();
+    boolean isFar = !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
     boolean mayStep =
-        !clock.isInitialized() || hasMajority || reference.stepFloorNs() > stepFloorNs;
-    double slew = Math.clamp(reference.slew(), -MAX_SLEW, MAX_SLEW);
-    if (reference.sharedMapping() != null && (mayStep || !isFar)) {
-      clock.setMapping(reference.sharedMapping());
+        !clock.isInitialized() || hasMajority || reference.time().stepFloorNs() > stepFloorNs;
+    if (reference.isKernelShared() && (mayStep || !isFar)) {
+      clock.setMapping(reference.time().mapping());
     } else if (!clock.isInitialized() || (mayStep && isFar)) {
-      clock.setMapping(new TimeMapping(nowNs, reference.marketTimeNs(), slew));
+      clock.setMapping(new TimeMapping(nowNs, targetNs, estimate.slew()));
     } else {
-      clock.setMapping(
-          mapping.withSlew(
-              nowNs, Math.clamp(slew + errorNs / FOLLOWER_TIME_CONSTANT_NS, -MAX_SLEW, MAX_SLEW)));
+      double approachRate =
+          Math.clamp(
+              estimate.offsetNs() / APPROACH_TIME_CONSTANT_NS,
+              -MAX_APPROACH_RATE,
+              MAX_APPROACH_RATE);
+      clock.setMapping(mapping.withSlew(nowNs, estimate.slew() + approachRate));
     }
-    stepFloorNs = reference.stepFloorNs();
+    stepFloorNs = reference.time().stepFloorNs();
+    directEstimate = estimateDirectly(reference, clock.toMarketTimeNs(nowNs));
 
     // After a step back the clock stands still, and is unusable until the mapping has caught up.
     long timeNs = clock.getTimeNs();
     long leadNs = Math.max(0, timeNs - clock.toMarketTimeNs(host.monotonicClock().nanoTime()));
-    long residualNs = Math.abs(reference.marketTimeNs() - clock.toMarketTimeNs(nowNs));
-    clock.setQuality(leadNs <= AGREEMENT_NS, reference.boundNs() + residualNs + leadNs);
+    long knownErrorNs = Math.abs(targetNs - clock.toMarketTimeNs(nowNs)) + leadNs;
+    clock.setQuality(
+        leadNs <= AGREEMENT_NS,
+        checkLinkBounds(peers) || knownErrorNs > MAX_KNOWN_ERROR_NS,
+        estimate.boundNs() + knownErrorNs);
+  }
+
+  private static ReferenceEstimate estimateReference(
+      PeerView reference, List<PeerView> peers, long ownTimeNs) {
+    ReferenceEstimate directPath = estimateDirectly(reference, ownTimeNs);
+    if (reference.isKernelShared()) {
+      return directPath;
+    }
+    List<ReferenceEstimate> paths = new ArrayList<>(List.of(directPath, directPath));
+    for (PeerView peer : peers) {
+      ReferenceEstimate peerEstimate = peer.time().reference();
+      if (peerEstimate != null && peer.index() != reference.index()) {
+        // A peer that contradicts the direct path still follows another market time.
+        ReferenceEstimate path = peer.extendPath(peerEstimate, ownTimeNs);
+        if (Math.abs(path.offsetNs() - directPath.offsetNs())
+            <= path.boundNs() + directPath.boundNs()) {
+          paths.add(path);
+        }
+      }
+    }
+    return ReferenceEstimate.combinePaths(paths);
+  }
+
+  private static ReferenceEstimate estimateDirectly(PeerView reference, long ownTimeNs) {
+    return reference.extendPath(
+        new ReferenceEstimate(0, reference.time().mapping().slew(), 0), ownTimeNs);
+  }
+
+  /**
+   * Updates {@code medianLinkBoundNs}, and returns whether it is far above the peers'. That is so
+   * on a node that started while its links were slow, and cannot know in which direction they are.
+   */
+  private boolean checkLinkBounds(List<PeerView> peers) {
+    if (peers.isEmpty()) {
+      return false;
+    }
+    double[] boundsNs = peers.stream().mapToDouble(PeerView::boundNs).toArray();
+    double[] peerBoundsNs =
+        peers.stream().mapToDouble(it -> (double) it.time().medianLinkBoundNs()).toArray();
+    medianLinkBoundNs = Math.round(RobustStatistics.computeMedian(boundsNs));
+    return medianLinkBoundNs > 2 * RobustStatistics.computeMedian(peerBoundsNs) + AGREEMENT_NS;
   }
 }

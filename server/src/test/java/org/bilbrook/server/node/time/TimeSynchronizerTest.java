@@ -9,27 +9,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.server.node.time.TimeSynchronizer.ReplicaAddress;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three replicas and two other nodes in virtual time, each with its own imperfect clocks. */
+/** Three replicas and four other nodes in virtual time, each with its own imperfect clocks. */
 class TimeSynchronizerTest {
   private static final long EPOCH_NS = 1_800_000_000_000_000_000L;
   private static final long MILLISECOND_NS = 1_000_000;
   private static final long SECOND_NS = 1_000_000_000;
   private static final int REPLICA_COUNT = 3;
-  private static final List<ReplicaAddress> ADDRESSES =
-      IntStream.range(0, REPLICA_COUNT)
-          .mapToObj(
-              index ->
-                  new ReplicaAddress(
-                      InetSocketAddress.createUnresolved("node" + index, 7), Security.PLAIN))
+  private static final int NODE_COUNT = 7;
+  private static final List<TimeMesh.Member> MEMBERS =
+      IntStream.range(0, NODE_COUNT)
+          .mapToObj(index -> "node" + index)
+          .map(
+              name ->
+                  new TimeMesh.Member(
+                      name, InetSocketAddress.createUnresolved(name, 7), Security.PLAIN))
           .toList();
 
   private final Simulation simulation = new Simulation(1);
@@ -59,15 +61,9 @@ class TimeSynchronizerTest {
       HostClock host =
           new HostClock(
               monotonicClock, () -> EPOCH_NS + simulation.getTimeNs() + hostErrorNs, kernelId);
-      TimeSynchronizer synchronizer =
-          new TimeSynchronizer(
-              network,
-              host,
-              ADDRESSES,
-              index < REPLICA_COUNT ? index : TimeSynchronizer.NOT_A_REPLICA);
-      if (index < REPLICA_COUNT) {
-        network.listen(ADDRESSES.get(index).address(), Security.PLAIN, synchronizer::acceptNode);
-      }
+      var mesh = new TimeMesh(network, host, MEMBERS, REPLICA_COUNT, index);
+      var synchronizer = new TimeSynchronizer(host, mesh);
+      network.listen(MEMBERS.get(index).address(), Security.PLAIN, mesh::acceptPeer);
       network.addAgent(synchronizer);
       clock = synchronizer.getClock();
       previousTimeNs = Long.MIN_VALUE;
@@ -85,7 +81,7 @@ class TimeSynchronizerTest {
   TimeSynchronizerTest() {
     simulation.setTickNs(50_000);
     simulation.setDelay(100_000, 100_000);
-    IntStream.range(0, 5).forEach(index -> nodes.add(new Node(index)));
+    IntStream.range(0, NODE_COUNT).forEach(index -> nodes.add(new Node(index)));
   }
 
   @AfterEach
@@ -137,7 +133,78 @@ class TimeSynchronizerTest {
     runSmoothly(120 * SECOND_NS);
 
     assertAllAgree(50_000);
-    assertEquals(-2.0 * MILLISECOND_NS, (double) nodes.get(3).getErrorNs(), 200_000);
+    double expectedNs = -120.0 * SECOND_NS * WallClockFollower.MAX_APPROACH_RATE;
+    assertEquals(expectedNs, (double) nodes.get(3).getErrorNs(), 50_000);
+  }
+
+  @Test
+  void runsAtRateOfRealTimeClocksWhateverOscillatorsDo() {
+    nodes.forEach(node -> node.rateError += 150e-6);
+    startNodes();
+    runSmoothly(10 * SECOND_NS);
+
+    assertEquals(0, (double) nodes.get(3).getErrorNs(), 50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 20000, 0, 0",
+    "3, 20000, 0, 0",
+    "3, 0, 3000, 0",
+    "3, 200, 0, 0",
+    "1, 7000, 1000, 0",
+    "3, 1000, 0, 5000"
+  })
+  void delayOnAllLinksOfOneNodeMovesNoClock(
+      int index, long outboundUs, long inboundUs, long jitterUs) {
+    simulation.setDelay(100_000, 20_000);
+    startNodes();
+    delayLinks(index, outboundUs, inboundUs, jitterUs);
+    simulation.resetConnections("node" + index);
+
+    long maxShiftNs = measureMaxShiftNs(60 * SECOND_NS);
+    assertTrue(maxShiftNs < 25_000, "maxShiftNs " + maxShiftNs);
+    assertAllAgree(50_000);
+    nodes.forEach(node -> assertFalse(node.clock.isDoubtful(), "node " + node.index));
+  }
+
+  @Test
+  void routeChangeWithUnchangedRoundTripIsOutvotedByOtherPaths() {
+    simulation.setDelay(150_000, 20_000);
+    startNodes();
+    simulation.setDelay("node3", "node0", 250_000, 20_000);
+    simulation.setDelay("node0", "node3", 50_000, 20_000);
+
+    long maxShiftNs = measureMaxShiftNs(10 * SECOND_NS);
+    assertTrue(maxShiftNs < 20_000, "maxShiftNs " + maxShiftNs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 20000, 0", "3, 20000, 0", "3, 0, 3000"})
+  void nodeThatStartsBehindDelayIsDoubtfulUntilItEnds(int index, long outboundUs, long inboundUs) {
+    startNodes();
+    nodes.get(index).network.close();
+    delayLinks(index, outboundUs, inboundUs, 0);
+    nodes.get(index).start();
+    simulation.runFor(4 * SECOND_NS);
+    for (Node node : nodes) {
+      assertEquals(node.index == index, node.clock.isDoubtful(), "node " + node.index);
+      assertTrue(Math.abs(node.getErrorNs()) < node.clock.getBoundNs() + 50_000);
+    }
+
+    delayLinks(index, 0, 0, 0);
+    simulation.runFor(4 * SECOND_NS);
+    assertAllAgree(50_000);
+    assertFalse(nodes.get(index).clock.isDoubtful());
+  }
+
+  @Test
+  void nodeWhoseMonotonicClockJumpsIsUnsynchronizedAtOnce() {
+    startNodes();
+    nodes.get(3).originNs += 30 * MILLISECOND_NS;
+    simulation.runFor(20 * MILLISECOND_NS);
+
+    nodes.forEach(node -> assertEquals(node.index != 3, node.isSynchronized()));
   }
 
   @ParameterizedTest
@@ -166,17 +233,19 @@ class TimeSynchronizerTest {
     assertEquals(0, (double) nodes.get(3).getErrorNs(), MILLISECOND_NS);
   }
 
-  @Test
-  void holdsOverWithGrowingBoundAndResumesAfterAllReplicasRestart() {
+  @ParameterizedTest
+  @ValueSource(longs = {-SECOND_NS, 8 * 3600 * SECOND_NS})
+  void holdsOverWithGrowingBoundAndResumesAfterAllReplicasRestart(long hostErrorNs) {
     startNodes();
     long errorNs = nodes.get(3).getErrorNs();
     long boundNs = nodes.get(3).clock.getBoundNs();
     nodes.subList(0, REPLICA_COUNT).forEach(node -> node.network.close());
     runSmoothly(3 * SECOND_NS);
     assertTrue(nodes.get(3).clock.getBoundNs() > boundNs);
+    assertTrue(nodes.get(3).clock.isDoubtful());
 
     for (Node node : nodes.subList(0, REPLICA_COUNT)) {
-      node.hostErrorNs = -SECOND_NS;
+      node.hostErrorNs = hostErrorNs;
       node.start();
     }
     runSmoothly(6 * SECOND_NS);
@@ -250,6 +319,30 @@ class TimeSynchronizerTest {
     assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
   }
 
+  private void delayLinks(int index, long outboundUs, long inboundUs, long outboundJitterUs) {
+    String name = "node" + index;
+    for (TimeMesh.Member peer : MEMBERS) {
+      simulation.setDelay(
+          name, peer.name(), (100 + outboundUs) * 1000, (20 + outboundJitterUs) * 1000);
+      simulation.setDelay(peer.name(), name, (100 + inboundUs) * 1000, 20_000);
+    }
+  }
+
+  /** Runs, and returns the largest movement of any node's market time against the last node's. */
+  private long measureMaxShiftNs(long durationNs) {
+    long[] startErrorsNs = nodes.stream().mapToLong(Node::getErrorNs).toArray();
+    long maxShiftNs = 0;
+    for (long endNs = simulation.getTimeNs() + durationNs; simulation.getTimeNs() < endNs; ) {
+      simulation.runFor(100 * MILLISECOND_NS);
+      long commonShiftNs = nodes.getLast().getErrorNs() - startErrorsNs[NODE_COUNT - 1];
+      for (Node node : nodes) {
+        long shiftNs = node.getErrorNs() - startErrorsNs[node.index] - commonShiftNs;
+        maxShiftNs = Math.max(maxShiftNs, Math.abs(shiftNs));
+      }
+    }
+    return maxShiftNs;
+  }
+
   private void startNodes() {
     nodes.forEach(Node::start);
     simulation.runFor(4 * SECOND_NS);
@@ -271,7 +364,7 @@ class TimeSynchronizerTest {
           assertEquals(
               elapsedNs,
               (double) (node.clock.getTimeNs() - node.previousTimeNs),
-              elapsedNs * (TimeSynchronizer.MAX_SLEW + 35e-6),
+              elapsedNs * (TimeSynchronizer.MAX_APPROACH_RATE + 35e-6),
               "node " + node.index);
         }
         node.previousTimeNs = node.isSynchronized() ? node.clock.getTimeNs() : Long.MIN_VALUE;
@@ -280,7 +373,6 @@ class TimeSynchronizerTest {
   }
 
   private void assertAllAgree(long toleranceNs) {
-
     Node first = nodes.get(0);
     for (Node node : nodes) {
       assertTrue(node.isSynchronized(), "node " + node.index + " is synchronized");

@@ -1,0 +1,22 @@
+package org.bilbrook.server.node.time;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node tells its peers about its clocks.
+ *
+ * @param hostOffsetNs its host's real-time clock minus its monotonic clock
+ * @param hostSlew the rate at which {@code hostOffsetNs} grows
+ * @param stepFloorNs the latest logged time to which its market time was stepped
+ * @param medianLinkBoundNs the median error bound of its links
+ * @param reference the estimate over its direct link to the reference, or null without one
+ */
+record NodeTime(
+    TimeMapping mapping,
+    long hostOffsetNs,
+    double hostSlew,
+    long stepFloorNs,
+    long medianLinkBoundNs,
+    @Nullable ReferenceEstimate reference,
+    boolean isSynchronized,
+    boolean isDoubtful) {}

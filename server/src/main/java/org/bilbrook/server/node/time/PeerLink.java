@@ -1,0 +1,198 @@
+package org.bilbrook.server.node.time;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.time.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.time.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.time.TimeProbeDecoder;
+import org.bilbrook.protocol.sbe.time.TimeProbeEncoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges probes with one peer. Both ends send periodically and echo the other's last probe. */
+final class PeerLink implements ConnectionHandler {
+  static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
+  static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
+  private static final long STALE_NS = MILLISECONDS.toNanos(500);
+  private static final int PROBE_LENGTH = MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH;
+  private static final int MAX_MESSAGE_LENGTH = 256;
+  private static final int MAX_QUEUED_BYTES = 16 * 1024;
+  private static final ReferenceEstimate NO_REFERENCE = new ReferenceEstimate(0, 0, -1);
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final TimeProbeEncoder encoder = new TimeProbeEncoder();
+  private final TimeProbeDecoder decoder = new TimeProbeDecoder();
+  private final int peerIndex;
+  private final HostClock host;
+
+  private @Nullable Connection connection;
+  private long sendTimeNs;
+
+  // The last probe received on the current connection; valid if peerTime is not null.
+  private @Nullable NodeTime peerTime;
+  private long remoteSendTimeNs;
+  private long receiveTimeNs;
+  private boolean hasEcho;
+  private long echoSendTimeNs;
+
+  /** It outlives a connection, so that a reconnection during a delay keeps the offset. */
+  private @Nullable OscillatorTracker tracker;
+
+  private boolean isKernelShared;
+  private boolean hasClockJumped;
+
+  PeerLink(int peerIndex, HostClock host) {
+    this.peerIndex = peerIndex;
+    this.host = host;
+  }
+
+  /** Sends {@code ownTime} in a probe if one is due. */
+  int sendDueProbe(NodeTime ownTime, long nowNs) {
+    if (connection == null || nowNs - sendTimeNs < getProbeIntervalNs()) {
+      return 0;
+    }
+    sendTimeNs = nowNs;
+    MutableDirectBuffer buffer = connection.claim(PROBE_LENGTH);
+    if (buffer != null) {
+      encodeProbe(buffer, ownTime);
+      connection.commit(PROBE_LENGTH);
+      connection.flush();
+    }
+    return 1;
+  }
+
+  long getProbeIntervalNs() {
+    return connection == null || (hasEcho && isKernelShared)
+        ? SHARED_KERNEL_PROBE_INTERVAL_NS
+        : PROBE_INTERVAL_NS;
+  }
+
+  /** Returns the peer's clocks at {@code nowNs}, or null without enough recent probes. */
+  @Nullable PeerView createView(long nowNs) {
+    if (peerTime == null || tracker == null || !hasEcho || nowNs - echoSendTimeNs > STALE_NS) {
+      return null;
+    }
+    if (isKernelShared) {
+      return new PeerView(peerIndex, peerTime, nowNs, 0, 0, true);
+    }
+    if (!tracker.isSettled()) {
+      return null;
+    }
+    long remoteTimeNs = tracker.toRemoteTimeNs(nowNs);
+    return new PeerView(
+        peerIndex, peerTime, remoteTimeNs, tracker.getRate(), tracker.getBoundNs(), false);
+  }
+
+  /** Returns whether the peer has recently reported that it has market time. */
+  boolean isPeerSynchronized(long nowNs) {
+    return peerTime != null
+        && peerTime.isSynchronized()
+        && hasEcho
+        && nowNs - echoSendTimeNs <= STALE_NS;
+  }
+
+  /** Returns whether the offset is being learned again because either monotonic clock jumped. */
+  boolean hasClockJumped() {
+    return hasClockJumped;
+  }
+
+  @Override
+  public void onConnected(Connection newConnection) {
+    if (connection != null) {
+      connection.close("the peer has reconnected");
+    }
+    connection = newConnection;
+    connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
+    connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
+    sendTimeNs = host.monotonicClock().nanoTime() - PROBE_INTERVAL_NS;
+    peerTime = null;
+    hasEcho = false;
+    isKernelShared = host.kernelId() != HostClock.UNKNOWN_KERNEL;
+  }
+
+  @Override
+  public void onClosed(Connection closedConnection, String reason) {
+    if (closedConnection.equals(connection)) {
+      connection = null;
+    }
+  }
+
+  @Override
+  public void onMessage(
+      Connection source, DirectBuffer buffer, int offset, int length, long newReceiveTimeNs) {
+    int templateId = MessageSchema.TIME.readTemplateId(buffer, offset, length);
+    if (templateId != TimeProbeDecoder.TEMPLATE_ID || length != PROBE_LENGTH) {
+      throw new FormatException(
+          "time message has templateId %d and length %d, expected %d and %d"
+              .formatted(templateId, length, TimeProbeDecoder.TEMPLATE_ID, PROBE_LENGTH));
+    }
+    TimeProbeDecoder probe = decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+    peerTime = decodeNodeTime(probe);
+    remoteSendTimeNs = probe.sendTimeNs();
+    receiveTimeNs = newReceiveTimeNs;
+    isKernelShared &= probe.kernelId() == host.kernelId();
+    if (probe.hasEcho() != 0) {
+      echoSendTimeNs = probe.echoSendTimeNs();
+      addExchange(probe.echoReceiveTimeNs());
+      hasEcho = true;
+    }
+  }
+
+  private void addExchange(long echoReceiveTimeNs) {
+    // Virtual machines restored from one snapshot share a boot id, so causality must agree too.
+    isKernelShared &=
+        echoReceiveTimeNs - echoSendTimeNs >= 0 && receiveTimeNs - remoteSendTimeNs >= 0;
+    if (tracker != null
+        && tracker.addExchange(echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
+      hasClockJumped &= !tracker.isSettled();
+    } else {
+      // In a connection's first exchange, a new offset only shows that the peer has rebooted.
+      hasClockJumped |= hasEcho && tracker != null && tracker.isSettled() && !isKernelShared;
+      tracker = new OscillatorTracker(receiveTimeNs, remoteSendTimeNs);
+    }
+  }
+
+  private void encodeProbe(MutableDirectBuffer buffer, NodeTime time) {
+    ReferenceEstimate reference = time.reference() == null ? NO_REFERENCE : time.reference();
+    encoder
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .echoSendTimeNs(remoteSendTimeNs)
+        .echoReceiveTimeNs(receiveTimeNs)
+        .kernelId(host.kernelId())
+        .hostOffsetNs(time.hostOffsetNs())
+        .hostSlew(time.hostSlew())
+        .anchorMonotonicNs(time.mapping().anchorMonotonicNs())
+        .anchorMarketNs(time.mapping().anchorMarketNs())
+        .slew(time.mapping().slew())
+        .stepFloorNs(time.stepFloorNs())
+        .medianLinkBoundNs(time.medianLinkBoundNs())
+        .referenceOffsetNs(reference.offsetNs())
+        .referenceSlew(reference.slew())
+        .referenceBoundNs(reference.boundNs())
+        .hasEcho((short) (peerTime != null ? 1 : 0))
+        .isSynchronized((short) (time.isSynchronized() ? 1 : 0))
+        .isDoubtful((short) (time.isDoubtful() ? 1 : 0))
+        .sendTimeNs(host.monotonicClock().nanoTime());
+  }
+
+  private static NodeTime decodeNodeTime(TimeProbeDecoder probe) {
+    return new NodeTime(
+        new TimeMapping(probe.anchorMonotonicNs(), probe.anchorMarketNs(), probe.slew()),
+        probe.hostOffsetNs(),
+        probe.hostSlew(),
+        probe.stepFloorNs(),
+        probe.medianLinkBoundNs(),
+        probe.referenceBoundNs() < 0
+            ? null
+            : new ReferenceEstimate(
+                probe.referenceOffsetNs(), probe.referenceSlew(), probe.referenceBoundNs()),
+        probe.isSynchronized() != 0,
+        probe.isDoubtful() != 0);
+  }
+}

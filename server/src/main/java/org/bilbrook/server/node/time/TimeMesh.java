@@ -1,0 +1,126 @@
+package org.bilbrook.server.node.time;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+
+/**
+ * One node's links for market time. A replica is linked to every node. The other nodes form a ring,
+ * in which each is also linked to its nearest neighbours. The node with the higher index connects.
+ */
+public final class TimeMesh {
+  private static final int MAX_RING_DISTANCE = 3;
+  private static final long IDLE_TIMEOUT_NS = 2_000_000_000;
+
+  /** A node and its time port. */
+  public record Member(String name, InetSocketAddress address, Security security) {}
+
+  private final int ownIndex;
+  private final int replicaCount;
+  private final List<PeerLink> links = new ArrayList<>();
+  private final List<ReconnectingLink> connectors = new ArrayList<>();
+  private final Map<String, PeerLink> acceptedLinkByName = new HashMap<>();
+
+  /**
+   * Creates the links of {@code members.get(ownIndex)}.
+   *
+   * @param members all nodes, in the same order on every node, starting with the replicas
+   */
+  public TimeMesh(
+      Network network, HostClock host, List<Member> members, int replicaCount, int ownIndex) {
+    this.ownIndex = ownIndex;
+    this.replicaCount = replicaCount;
+    for (int index = 0; index < members.size(); index++) {
+      int distance = Math.abs(index - ownIndex);
+      boolean isPeer =
+          Math.min(index, ownIndex) < replicaCount
+              || Math.min(distance, members.size() - replicaCount - distance) <= MAX_RING_DISTANCE;
+      if (index == ownIndex || !isPeer) {
+        continue;
+      }
+      Member peer = members.get(index);
+      var link = new PeerLink(index, host);
+      links.add(link);
+      if (index < ownIndex) {
+        connectors.add(new ReconnectingLink(network, peer.address(), peer.security(), link));
+        connectors.getLast().setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+      } else {
+        acceptedLinkByName.put(peer.name(), link);
+      }
+    }
+  }
+
+  /** The acceptor of this node's time port. */
+  public ConnectionHandler acceptPeer(Connection connection) {
+    PeerLink link = acceptedLinkByName.get(connection.getPeerName());
+    if (link != null) {
+      return link;
+    }
+    connection.close(connection.getPeerName() + " is not a time peer in this node's cluster file");
+    return (_, _, _, _, _) -> {};
+  }
+
+  int getOwnIndex() {
+    return ownIndex;
+  }
+
+  int getReplicaCount() {
+    return replicaCount;
+  }
+
+  int getLinkCount() {
+    return links.size();
+  }
+
+  int sendDueProbes(NodeTime ownTime, long nowNs) {
+    int workCount = 0;
+    for (int index = 0; index < connectors.size(); index++) {
+      workCount += connectors.get(index).doWork();
+    }
+    for (int index = 0; index < links.size(); index++) {
+      workCount += links.get(index).sendDueProbe(ownTime, nowNs);
+    }
+    if (workCount > 1) {
+      // The first write after a sleep is the slowest, so no link may always be first.
+      Collections.rotate(links, 1);
+    }
+    return workCount;
+  }
+
+  long getMinProbeIntervalNs() {
+    long intervalNs = PeerLink.SHARED_KERNEL_PROBE_INTERVAL_NS;
+    for (int index = 0; index < links.size(); index++) {
+      intervalNs = Math.min(intervalNs, links.get(index).getProbeIntervalNs());
+    }
+    return intervalNs;
+  }
+
+  /** Returns the peers whose clocks are tracked at {@code nowNs}. */
+  List<PeerView> createViews(long nowNs) {
+    List<PeerView> views = new ArrayList<>();
+    for (PeerLink link : links) {
+      PeerView view = link.createView(nowNs);
+      if (view != null) {
+        views.add(view);
+      }
+    }
+    return views;
+  }
+
+  /** Returns whether a peer has market time, even if its clock is not tracked yet. */
+  boolean hasSynchronizedPeer(long nowNs) {
+    return links.stream().anyMatch(link -> link.isPeerSynchronized(nowNs));
+  }
+
+  long countClockJumps() {
+    return links.stream().filter(PeerLink::hasClockJumped).count();
+  }
+}

@@ -1,0 +1,80 @@
+package org.bilbrook.server.node.time;
+
+import java.util.List;
+
+/**
+ * Relates market time to the replica hosts' real-time clocks. Market time takes its rate from their
+ * median, and approaches its value only slowly: gateways' clocks are tracked against market time,
+ * and any constant offset is harmless whereas a changing one is not.
+ */
+final class WallClockFollower {
+  /** The largest rate at which market time approaches the hosts' median. */
+  static final double MAX_APPROACH_RATE = 5e-6;
+
+  private static final double APPROACH_TIME_CONSTANT_NS = 30e9;
+  private static final double DEADBAND_NS = 20_000;
+
+  /** The largest oscillator error that Linux can correct. A faster change is a correction. */
+  private static final double MAX_HOST_SLEW = 500e-6;
+
+  /** Per nanosecond. */
+  private static final double MAX_SLEW_CHANGE = 2e-6 / 1e9;
+
+  private static final long SAMPLE_INTERVAL_NS = 250_000_000;
+  private static final int AVERAGED_SAMPLE_COUNT = 40;
+
+  private final HostClock host;
+  private final int replicaCount;
+  private long sampleTimeNs;
+  private long sampleOffsetNs;
+  private int sampleCount;
+  private double hostSlew;
+
+  WallClockFollower(HostClock host, int replicaCount) {
+    this.host = host;
+    this.replicaCount = replicaCount;
+    sampleOffsetNs = host.measureOffsetNs();
+    sampleTimeNs = host.monotonicClock().nanoTime();
+  }
+
+  /** Returns the mean rate of this host's real-time clock against its oscillator, minus 1. */
+  double measureHostSlew(long nowNs) {
+    if (nowNs - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
+      long offsetNs = host.measureOffsetNs();
+      double slew = (double) (offsetNs - sampleOffsetNs) / (double) (nowNs - sampleTimeNs);
+      if (Math.abs(slew) <= MAX_HOST_SLEW) {
+        sampleCount = Math.min(sampleCount + 1, AVERAGED_SAMPLE_COUNT);
+        hostSlew += (slew - hostSlew) / sampleCount;
+      }
+      sampleTimeNs = nowNs;
+      sampleOffsetNs = offsetNs;
+    }
+    return hostSlew;
+  }
+
+  /** Returns the nearest value that the hosts' median can have, whatever the missing hosts show. */
+  long clampToMedianNs(long timeNs, List<PeerView> replicas) {
+    double[] offsetsNs =
+        replicas.stream().mapToDouble(it -> (double) (it.getHostTimeNs() - timeNs)).toArray();
+    return timeNs + Math.round(RobustStatistics.clampToMedian(0, offsetsNs, replicaCount));
+  }
+
+  /** Returns the reference's {@code mapping} with its slew adjusted after {@code elapsedNs}. */
+  TimeMapping steerMapping(
+      TimeMapping mapping, List<PeerView> replicas, long nowNs, long elapsedNs) {
+    if (replicas.size() <= replicaCount / 2) {
+      return mapping;
+    }
+    long timeNs = mapping.toMarketTimeNs(nowNs);
+    double errorNs = (double) (clampToMedianNs(timeNs, replicas) - timeNs);
+    errorNs -= Math.clamp(errorNs, -DEADBAND_NS, DEADBAND_NS);
+    double[] slews = replicas.stream().mapToDouble(PeerView::getHostSlew).toArray();
+    double targetSlew =
+        RobustStatistics.clampToMedian(hostSlew, slews, replicaCount)
+            + Math.clamp(
+                errorNs / APPROACH_TIME_CONSTANT_NS, -MAX_APPROACH_RATE, MAX_APPROACH_RATE);
+    double maxChange = MAX_SLEW_CHANGE * elapsedNs;
+    return mapping.withSlew(
+        nowNs, Math.clamp(targetSlew, mapping.slew() - maxChange, mapping.slew() + maxChange));
+  }
+}

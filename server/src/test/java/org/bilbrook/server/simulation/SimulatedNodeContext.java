@@ -1,0 +1,159 @@
+package org.bilbrook.server.simulation;
+
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.server.node.TimeService;
+import org.bilbrook.server.node.admin.AdminCommand;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.time.HostClock;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.TlsMaterial;
+
+/** One process of a {@link ServiceHost}, in which the production wiring classes start a node. */
+final class SimulatedNodeContext implements NodeContext {
+  private final ServiceHost host;
+  private final NodeMetrics metrics = new NodeMetrics();
+  private final Map<String, SimulatedNetwork> networkByThreadName = new HashMap<>();
+  private final Map<String, BooleanSupplier> readinessChecks = new LinkedHashMap<>();
+  private final Map<String, Supplier<?>> statusSections = new LinkedHashMap<>();
+  private final MarketClock marketClock;
+  private Runnable drainStart = () -> {};
+
+  /** Starts market time. */
+  SimulatedNodeContext(ServiceHost host) {
+    this.host = host;
+    marketClock = TimeService.start(this, host::getRealTimeNs, HostClock.UNKNOWN_KERNEL);
+  }
+
+  /** Starts the handover that SIGTERM starts. */
+  void startDrain() {
+    drainStart.run();
+  }
+
+  void pauseThread(String name) {
+    networkByThreadName.get(name).setPaused(true);
+  }
+
+  List<String> findUnmetConditions() {
+    return readinessChecks.keySet().stream()
+        .filter(condition -> !readinessChecks.get(condition).getAsBoolean())
+        .toList();
+  }
+
+  List<?> collectStatus() {
+    return statusSections.values().stream().map(Supplier::get).toList();
+  }
+
+  @Override
+  public ClusterConfig getCluster() {
+    return host.cluster.config;
+  }
+
+  @Override
+  public NodeConfig getNode() {
+    return host.config;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The classes are equal.
+  public <T extends Record> T getSettings(T defaults) {
+    return Stream.of(host.cluster.ingressSettings, host.cluster.sequencerSettings)
+        .filter(settings -> settings.getClass().equals(defaults.getClass()))
+        .map(settings -> (T) settings)
+        .findFirst()
+        .orElseGet(() -> getCluster().getSettings(defaults));
+  }
+
+  @Override
+  public boolean isCreatingCluster() {
+    return false;
+  }
+
+  @Override
+  public TlsMaterial getTlsMaterial() {
+    return host.cluster.template.tlsMaterial();
+  }
+
+  @Override
+  public MarketClock getMarketClock() {
+    return marketClock;
+  }
+
+  @Override
+  public Supplier<FirmRegistry> getFirmRegistry() {
+    return () -> host.cluster.registry;
+  }
+
+  @Override
+  public Network createNetwork() {
+    return host.createNetwork();
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return host.createRandom();
+  }
+
+  @Override
+  public Executor startEventLoop(
+      String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents) {
+    var simulatedNetwork = (SimulatedNetwork) network;
+    networkByThreadName.put(name, simulatedNetwork);
+    agents.forEach(simulatedNetwork::addAgent);
+    return Runnable::run;
+  }
+
+  @Override
+  public void addPollingLoop(EventLoop loop) {}
+
+  @Override
+  public void suspendPinningWhile(BooleanSupplier condition) {}
+
+  @Override
+  public void failNode(String component, Throwable cause) {
+    throw new AssertionError(component + " of " + host + " failed", cause);
+  }
+
+  /** A simulated process only ever ends by a crash. */
+  @Override
+  public void closeOnShutdown(AutoCloseable resource) {}
+
+  @Override
+  public void drainOnShutdown(Runnable start, BooleanSupplier isDrained) {
+    drainStart = start;
+  }
+
+  @Override
+  public NodeMetrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public void addStatus(String section, Supplier<?> status) {
+    statusSections.put(section, status);
+  }
+
+  @Override
+  public void addReadinessCheck(String condition, BooleanSupplier isReady) {
+    readinessChecks.put(condition, isReady);
+  }
+
+  @Override
+  public void addAdminCommand(String name, AdminCommand command) {}
+}
