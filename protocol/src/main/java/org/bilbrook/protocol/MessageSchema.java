@@ -38,8 +38,7 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
       createWireSchema(
           "log message", StatusRequestDecoder.SCHEMA_ID, StatusRequestDecoder.SCHEMA_VERSION);
   public static final MessageSchema TIME =
-      createWireSchema(
-          "time message", TimeProbeDecoder.SCHEMA_ID, TimeProbeDecoder.SCHEMA_VERSION);
+      createWireSchema("time message", TimeProbeDecoder.SCHEMA_ID, TimeProbeDecoder.SCHEMA_VERSION);
   public static final MessageSchema ADMIN =
       createWireSchema(
           "admin message", CommandRequestDecoder.SCHEMA_ID, CommandRequestDecoder.SCHEMA_VERSION);

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 final class ChronyReader implements BoundReader {
   private static final int FIELD_COUNT = 14;
   private static final int REFERENCE_ID_INDEX = 0;
+  private static final int REFERENCE_NAME_INDEX = 1;
   private static final int SYSTEM_OFFSET_INDEX = 4;
   private static final int RESIDUAL_FREQUENCY_INDEX = 8;
   private static final int SKEW_INDEX = 9;
@@ -48,7 +49,7 @@ final class ChronyReader implements BoundReader {
       if (process.exitValue() != 0) {
         throw new IOException(String.join(" ", command) + " failed: " + output);
       }
-      return parseTracking(output, nowNs);
+      return parseTracking(output, HardwareClocks.SYSTEM, nowNs);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for chronyc");
@@ -60,7 +61,8 @@ final class ChronyReader implements BoundReader {
   /**
    * The bound is |system offset| + root dispersion + root delay / 2, and grows as chronyd's does.
    */
-  static BoundReport parseTracking(String line, long nowNs) throws IOException {
+  static BoundReport parseTracking(String line, HardwareClocks hardwareClocks, long nowNs)
+      throws IOException {
     String[] fields = line.split(",", -1);
     if (fields.length < FIELD_COUNT) {
       throw new IOException(
@@ -75,6 +77,10 @@ final class ChronyReader implements BoundReader {
         || fields[REFERENCE_ID_INDEX].equals(LOCAL_REFERENCE_ID)) {
       return BoundReport.UNSYNCHRONIZED;
     }
+    // chronyd takes a reference clock for exact. Only an NTP source is named by an IP address.
+    String referenceName = fields[REFERENCE_NAME_INDEX];
+    boolean isNtpSource = referenceName.contains(".") || referenceName.contains(":");
+    long referenceBoundNs = isNtpSource ? 0 : hardwareClocks.readMaxBoundNs();
     try {
       double boundS =
           parseMagnitude(fields[SYSTEM_OFFSET_INDEX])
@@ -84,7 +90,13 @@ final class ChronyReader implements BoundReader {
           parseMagnitude(fields[SKEW_INDEX])
               + parseMagnitude(fields[RESIDUAL_FREQUENCY_INDEX])
               + MAX_CLOCK_ERROR_PPM;
-      return new BoundReport(Math.round(boundS * 1e9), driftPpm / 1e6, nowNs, nowNs + VALIDITY_NS);
+      return referenceBoundNs == ClockSource.NO_BOUND
+          ? BoundReport.UNSYNCHRONIZED
+          : new BoundReport(
+              Math.round(boundS * 1e9 + referenceBoundNs),
+              driftPpm / 1e6,
+              nowNs,
+              nowNs + VALIDITY_NS);
     } catch (NumberFormatException cause) {
       throw new IOException(
           "chronyc tracking printed a field that is not a number: " + line, cause);

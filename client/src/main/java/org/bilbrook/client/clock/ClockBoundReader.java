@@ -30,15 +30,19 @@ final class ClockBoundReader implements BoundReader {
   private static final int AS_OF_OFFSET = 16;
   private static final int VOID_AFTER_OFFSET = 32;
   private static final int BOUND_OFFSET = 48;
+  private static final int DISRUPTION_MARKER_OFFSET = 56;
   private static final int MAX_DRIFT_OFFSET = 64;
   private static final int STATUS_OFFSET = 68;
+  private static final int DISRUPTION_SUPPORT_OFFSET = 72;
   private static final int SYNCHRONIZED = 1;
   private static final int FREE_RUNNING = 2;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private final Path file;
+  private final VmClock vmClock;
 
-  ClockBoundReader(Path file) {
+  ClockBoundReader(Path file, VmClock vmClock) {
+    this.vmClock = vmClock;
     this.file = file;
   }
 
@@ -76,10 +80,11 @@ final class ClockBoundReader implements BoundReader {
     }
   }
 
-  private static BoundReport parseSegment(ByteBuffer segment) {
+  private BoundReport parseSegment(ByteBuffer segment) throws IOException {
     int status = segment.getInt(STATUS_OFFSET);
     if (segment.getShort(GENERATION_OFFSET) == 0
-        || (status != SYNCHRONIZED && status != FREE_RUNNING)) {
+        || (status != SYNCHRONIZED && status != FREE_RUNNING)
+        || isDisrupted(segment)) {
       return BoundReport.UNSYNCHRONIZED;
     }
     return new BoundReport(
@@ -87,6 +92,12 @@ final class ClockBoundReader implements BoundReader {
         Integer.toUnsignedLong(segment.getInt(MAX_DRIFT_OFFSET)) / 1e9,
         readTimespecNs(segment, AS_OF_OFFSET),
         readTimespecNs(segment, VOID_AFTER_OFFSET));
+  }
+
+  /** Returns whether the clock was disrupted after the daemon computed its bound. */
+  private boolean isDisrupted(ByteBuffer segment) throws IOException {
+    return segment.get(DISRUPTION_SUPPORT_OFFSET) != 0
+        && segment.getLong(DISRUPTION_MARKER_OFFSET) != vmClock.readDisruptionMarker();
   }
 
   private static long readTimespecNs(ByteBuffer segment, int offset) {

@@ -60,7 +60,7 @@ public final class DaemonClockSource implements ClockSource, AutoCloseable {
 
   /** Follows a ClockBound segment of protocol version 2; throws if the first read fails. */
   public static DaemonClockSource openClockBound(Path segmentFile) throws IOException {
-    return startPolling(new ClockBoundReader(segmentFile), CLOCK_BOUND_INTERVAL_MS);
+    return startPolling(new ClockBoundReader(segmentFile, VmClock.SYSTEM), CLOCK_BOUND_INTERVAL_MS);
   }
 
   @Override

@@ -4,61 +4,122 @@ package org.bilbrook.client.participant;
  * Bounds market time on the participant's monotonic clock, by causality alone: a relay's timestamp
  * precedes its receipt, and a probe's departure precedes its arrival. No stall or queue can make a
  * bound wrong, which is what the late mark needs; it only widens until a faster exchange.
+ *
+ * <p>A time daemon can slew that clock by up to 10%. An upper bound that always allowed for it
+ * would be milliseconds wide between two probes, so it does so only once a slew has shown itself.
  */
 final class MarketTimeBracket {
   /** Each bound widens by elapsed time over 2^11, which allows for 488 ppm of relative drift. */
   private static final int DRIFT_SHIFT = 11;
 
-  private boolean hasLowerBound;
-  private boolean hasUpperBound;
-  private long lowerOffsetNs;
-  private long upperOffsetNs;
-  private long updateTimeNs;
+  /** Allows for 12.5%. */
+  private static final int SLEW_SHIFT = 3;
+
+  /** How long a slew is assumed to continue after the last evidence of it. */
+  private static final long SLEW_TIMEOUT_NS = 1_000_000_000;
+
+  private final OffsetInterval driftInterval = new OffsetInterval(DRIFT_SHIFT);
+  private final OffsetInterval slewInterval = new OffsetInterval(SLEW_SHIFT);
+  private boolean isSlewing;
+  private long slewEndNs;
 
   /** Records a relay timestamp that was received at {@code receiveTimeNs}. */
   void addRelayTime(long marketTimeNs, long receiveTimeNs) {
-    widenTo(receiveTimeNs);
-    long offsetNs = marketTimeNs - receiveTimeNs;
-    lowerOffsetNs = hasLowerBound ? Math.max(lowerOffsetNs, offsetNs) : offsetNs;
-    hasLowerBound = true;
+    isSlewing &= receiveTimeNs - slewEndNs < 0;
+    driftInterval.raiseLowerBound(marketTimeNs, receiveTimeNs);
+    slewInterval.raiseLowerBound(marketTimeNs, receiveTimeNs);
     // Market time has stepped forward, as after a full restart, so the upper bound is void.
-    if (hasUpperBound && lowerOffsetNs > upperOffsetNs) {
-      hasUpperBound = false;
+    if (slewInterval.isEmpty()) {
+      slewInterval.hasUpperBound = false;
+      driftInterval.hasUpperBound = false;
     }
+    detectSlew();
   }
 
   /** Records that the probe sent at {@code sendTimeNs} reached the relay at a market time. */
   void addProbeArrival(long sendTimeNs, long marketTimeNs) {
-    long offsetNs = marketTimeNs - sendTimeNs + ((updateTimeNs - sendTimeNs) >> DRIFT_SHIFT);
-    if (offsetNs >= lowerOffsetNs) {
-      upperOffsetNs = hasUpperBound ? Math.min(upperOffsetNs, offsetNs) : offsetNs;
-      hasUpperBound = true;
+    if (slewInterval.computeUpperOffsetNs(sendTimeNs, marketTimeNs) >= slewInterval.lowerOffsetNs) {
+      slewInterval.lowerUpperBound(sendTimeNs, marketTimeNs);
+      driftInterval.lowerUpperBound(sendTimeNs, marketTimeNs);
+      detectSlew();
     }
   }
 
   /** Returns whether both bounds are known, as the upper bound and the estimate require. */
   boolean isKnown() {
-    return hasLowerBound && hasUpperBound;
+    return slewInterval.hasLowerBound && slewInterval.hasUpperBound;
   }
 
   /** Returns the lower bound, which is known from the first relay timestamp on. */
   long getLowerBoundNs(long nowNs) {
-    return nowNs + lowerOffsetNs - ((nowNs - updateTimeNs) >> DRIFT_SHIFT);
+    return getInterval().getLowerBoundNs(nowNs);
   }
 
   long getUpperBoundNs(long nowNs) {
-    return nowNs + upperOffsetNs + ((nowNs - updateTimeNs) >> DRIFT_SHIFT);
+    return getInterval().getUpperBoundNs(nowNs);
   }
 
   /** Returns the middle of the bracket, which is exact on a symmetric path. */
   long getEstimateNs(long nowNs) {
-    return nowNs + lowerOffsetNs + (upperOffsetNs - lowerOffsetNs) / 2;
+    long lowerBoundNs = getLowerBoundNs(nowNs);
+    return lowerBoundNs + (getUpperBoundNs(nowNs) - lowerBoundNs) / 2;
   }
 
-  private void widenTo(long nowNs) {
-    long driftNs = (nowNs - updateTimeNs) >> DRIFT_SHIFT;
-    lowerOffsetNs -= driftNs;
-    upperOffsetNs += driftNs;
-    updateTimeNs = nowNs;
+  private OffsetInterval getInterval() {
+    return isSlewing ? slewInterval : driftInterval;
+  }
+
+  private void detectSlew() {
+    if (driftInterval.isEmpty()) {
+      isSlewing = true;
+      slewEndNs = slewInterval.updateTimeNs + SLEW_TIMEOUT_NS;
+      driftInterval.lowerOffsetNs = slewInterval.lowerOffsetNs;
+      driftInterval.upperOffsetNs = slewInterval.upperOffsetNs;
+    }
+  }
+
+  /** Bounds on market time minus monotonic time, which widen by elapsed time over 2^shift. */
+  private static final class OffsetInterval {
+    private final int shift;
+    boolean hasLowerBound;
+    boolean hasUpperBound;
+    long lowerOffsetNs;
+    long upperOffsetNs;
+    long updateTimeNs;
+
+    OffsetInterval(int shift) {
+      this.shift = shift;
+    }
+
+    void raiseLowerBound(long marketTimeNs, long nowNs) {
+      long driftNs = (nowNs - updateTimeNs) >> shift;
+      long offsetNs = marketTimeNs - nowNs;
+      lowerOffsetNs = hasLowerBound ? Math.max(lowerOffsetNs - driftNs, offsetNs) : offsetNs;
+      upperOffsetNs += driftNs;
+      updateTimeNs = nowNs;
+      hasLowerBound = true;
+    }
+
+    void lowerUpperBound(long sendTimeNs, long marketTimeNs) {
+      long offsetNs = computeUpperOffsetNs(sendTimeNs, marketTimeNs);
+      upperOffsetNs = hasUpperBound ? Math.min(upperOffsetNs, offsetNs) : offsetNs;
+      hasUpperBound = true;
+    }
+
+    long computeUpperOffsetNs(long sendTimeNs, long marketTimeNs) {
+      return marketTimeNs - sendTimeNs + ((updateTimeNs - sendTimeNs) >> shift);
+    }
+
+    boolean isEmpty() {
+      return hasUpperBound && lowerOffsetNs > upperOffsetNs;
+    }
+
+    long getLowerBoundNs(long nowNs) {
+      return nowNs + lowerOffsetNs - ((nowNs - updateTimeNs) >> shift);
+    }
+
+    long getUpperBoundNs(long nowNs) {
+      return nowNs + upperOffsetNs + ((nowNs - updateTimeNs) >> shift);
+    }
   }
 }

@@ -41,7 +41,7 @@ class ChronyReaderTest {
 
   @Test
   void boundIsOffsetPlusDispersionPlusHalfDelay() throws IOException {
-    BoundReport report = ChronyReader.parseTracking(TRACKING_LINE, 0);
+    BoundReport report = parseTracking(TRACKING_LINE);
 
     assertEquals(30_000, report.getBoundNs(0));
     assertEquals(33_000, (double) report.getBoundNs(1_000_000_000), 1);
@@ -49,18 +49,27 @@ class ChronyReaderTest {
   }
 
   @Test
+  void addsBoundOfHardwareReferenceClock() throws IOException {
+    String line = TRACKING_LINE.replace("C0000201,192.0.2.1,4", "50484330,PHC0,1");
+    assertEquals(BoundReport.UNSYNCHRONIZED, parseTracking(line), "without a published bound");
+
+    Path device = Files.createDirectory(directory.resolve("0000:27:00.0"));
+    Files.writeString(device.resolve("phc_error_bound"), "17000\n");
+    assertEquals(47_000, parseTracking(line).getBoundNs(0));
+    assertEquals(30_000, parseTracking(TRACKING_LINE).getBoundNs(0), "with an NTP source");
+  }
+
+  @Test
   void rejectsOtherOutput() {
-    assertThrows(
-        IOException.class, () -> ChronyReader.parseTracking("506 Cannot talk to daemon", 0));
-    assertThrows(
-        IOException.class, () -> ChronyReader.parseTracking("a,b,c,d,e,f,g,h,i,j,k,l,m,n", 0));
+    assertThrows(IOException.class, () -> parseTracking("506 Cannot talk to daemon"));
+    assertThrows(IOException.class, () -> parseTracking("a,b,c,d,e,f,g,h,i,j,k,l,m,n"));
   }
 
   @Test
   void parsesMutatedOutput() {
     fuzzParser(
         TRACKING_LINE.getBytes(UTF_8),
-        bytes -> assertValidBound(ChronyReader.parseTracking(new String(bytes, UTF_8), 0)),
+        bytes -> assertValidBound(parseTracking(new String(bytes, UTF_8))),
         IOException.class);
   }
 
@@ -106,6 +115,10 @@ class ChronyReaderTest {
     }
     stopDaemons();
     assertThrows(IOException.class, () -> DaemonClockSource.openChrony(clientCommand));
+  }
+
+  private BoundReport parseTracking(String line) throws IOException {
+    return ChronyReader.parseTracking(line, new HardwareClocks(directory), 0);
   }
 
   /** Starts chronyd and returns the chronyc command that reaches it. */

@@ -56,6 +56,25 @@ class ClockBoundReaderTest {
   }
 
   @Test
+  void reportsNoBoundAfterDisruptionThatDaemonHasNotSeen() throws IOException {
+    Path file = writeSegment(2, 2, 1);
+    byte[] segment = Files.readAllBytes(file);
+    int disruptionSupportOffset = 72;
+    segment[disruptionSupportOffset] = 1;
+    Files.write(file, segment);
+    IOException failure = assertThrows(IOException.class, () -> openSource(file));
+    assertTrue(failure.getMessage().contains("vmclock0 is unreadable"), failure.getMessage());
+
+    writeDisruptionMarker(0);
+    try (DaemonClockSource source = openSource(file)) {
+      assertEquals(30_000, source.getBoundNs());
+      writeDisruptionMarker(1);
+      source.refreshReport();
+      assertEquals(ClockSource.NO_BOUND, source.getBoundNs());
+    }
+  }
+
+  @Test
   void namesUnsupportedVersion() throws IOException {
     Path file = writeSegment(1, 2, 1);
     IOException failure =
@@ -71,12 +90,21 @@ class ClockBoundReaderTest {
         Files.readAllBytes(file),
         bytes ->
             ChronyReaderTest.assertValidBound(
-                new ClockBoundReader(Files.write(file, bytes)).readReport(0)),
+                new ClockBoundReader(Files.write(file, bytes), getVmClock()).readReport(0)),
         IOException.class);
   }
 
   private DaemonClockSource openSource(Path file) throws IOException {
-    return new DaemonClockSource(host.clocks, new ClockBoundReader(file));
+    return new DaemonClockSource(host.clocks, new ClockBoundReader(file, getVmClock()));
+  }
+
+  private VmClock getVmClock() {
+    return new VmClock(directory.resolve("vmclock0"));
+  }
+
+  private void writeDisruptionMarker(long marker) throws IOException {
+    ByteBuffer page = ByteBuffer.allocate(104).order(ByteOrder.LITTLE_ENDIAN);
+    Files.write(getVmClock().device(), page.putInt(0x4B4C4356).putLong(16, marker).array());
   }
 
   /** Writes a bound of 30 µs as of 100 s, void at 110 s, with a drift limit of 50 ppm. */

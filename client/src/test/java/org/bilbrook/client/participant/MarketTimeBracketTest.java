@@ -5,13 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
+import java.util.function.LongUnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarketTimeBracketTest {
   private static final long EPOCH_NS = 1_800_000_000_000_000_000L;
+  private static final long SECOND_NS = 1_000_000_000;
 
   @Property(tries = 200, seed = "1")
   void containsMarketTimeUnderDriftAndStalls(
@@ -33,6 +37,33 @@ class MarketTimeBracketTest {
       assertTrue(bracket.isKnown());
       assertTrue(bracket.getLowerBoundNs(nowNs) <= EPOCH_NS + trueTimeNs);
       assertTrue(bracket.getUpperBoundNs(nowNs) >= EPOCH_NS + trueTimeNs);
+    }
+  }
+
+  /** A relay timestamp arrives every millisecond, and a probe is answered every 100 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {-83_333, -5_000, 5_000, 83_333})
+  void containsMarketTimeDuringSlewAndNarrowsAfterIt(int slewPpm) {
+    var bracket = new MarketTimeBracket();
+    LongUnaryOperator clock =
+        timeNs ->
+            timeNs + Math.min(Math.max(0, timeNs - SECOND_NS), 2 * SECOND_NS) * slewPpm / 1_000_000;
+    for (long timeMs = 0; timeMs < 6_000; timeMs++) {
+      long timeNs = timeMs * 1_000_000;
+      long nowNs = clock.applyAsLong(timeNs);
+      bracket.addRelayTime(EPOCH_NS + timeNs - 50_000, nowNs);
+      if (timeMs % 100 == 0) {
+        bracket.addProbeArrival(clock.applyAsLong(timeNs - 100_000), EPOCH_NS + timeNs - 50_000);
+      }
+      long stalledNs = timeNs + 10_000_000;
+      if (timeMs > 1_100) {
+        assertTrue(bracket.isKnown(), "timeMs " + timeMs);
+        assertTrue(bracket.getLowerBoundNs(clock.applyAsLong(stalledNs)) <= EPOCH_NS + stalledNs);
+        assertTrue(bracket.getUpperBoundNs(clock.applyAsLong(stalledNs)) >= EPOCH_NS + stalledNs);
+      }
+      if (timeMs > 4_200) {
+        assertTrue(bracket.getUpperBoundNs(nowNs) - bracket.getLowerBoundNs(nowNs) < 200_000);
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package org.bilbrook.local.node;
 
-import org.bilbrook.server.node.time.RawMonotonicClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.time.RawMonotonicClock;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 import org.slf4j.Logger;

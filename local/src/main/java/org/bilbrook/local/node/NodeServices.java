@@ -1,6 +1,5 @@
 package org.bilbrook.local.node;
 
-import org.bilbrook.server.node.affinity.DescriptorTable;
 import java.io.IOException;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
@@ -9,6 +8,7 @@ import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.affinity.DescriptorTable;
 import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.server.replica.ReplicaService;
 

@@ -1,6 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

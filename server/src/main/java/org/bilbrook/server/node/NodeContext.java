@@ -1,10 +1,10 @@
 package org.bilbrook.server.node;
 
-import java.util.concurrent.Executor;
-import java.util.random.RandomGenerator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.FirmRegistry;

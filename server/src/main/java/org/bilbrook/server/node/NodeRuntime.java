@@ -1,9 +1,8 @@
 package org.bilbrook.server.node;
 
-import java.security.SecureRandom;
-import java.security.NoSuchAlgorithmException;
-import java.util.random.RandomGenerator;
 import java.io.IOException;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.CertificateStore;

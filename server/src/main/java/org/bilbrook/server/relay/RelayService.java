@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
-import org.bilbrook.server.node.affinity.DescriptorTable;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.IdlePolicy;

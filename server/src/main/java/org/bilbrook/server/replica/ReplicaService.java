@@ -1,7 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.server.node.release.BatchDistributor;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -19,6 +17,7 @@ import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.ReleaseService;
 import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.transport.IdlePolicy;
@@ -42,7 +41,8 @@ public final class ReplicaService {
       // Not on the model thread, which must prepare the logged model meanwhile.
       Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
     }
-    BatchDistributor distributor = ReleaseService.start(context, new BatchArchive(log.openReader()));
+    BatchDistributor distributor =
+        ReleaseService.start(context, new BatchArchive(log.openReader()));
     return startSequencer(
         context, network, log, distributor, modelExecutor, startOrderingThread(context));
   }

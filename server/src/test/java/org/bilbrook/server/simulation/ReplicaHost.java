@@ -1,8 +1,5 @@
 package org.bilbrook.server.simulation;
 
-import org.bilbrook.server.node.release.BatchDistributor;
-import org.bilbrook.server.node.release.ReleaseService;
-import org.bilbrook.server.replica.ReplicaService;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.log.LogSettings;
@@ -13,11 +10,11 @@ import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.QueuedBatchDistributor;
-import org.bilbrook.server.node.release.ReplayServer;
+import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.release.ReleaseService;
+import org.bilbrook.server.replica.ReplicaService;
 import org.bilbrook.server.replica.Sequencer;
 import org.bilbrook.transport.MemoryDisk;
-import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /** A replica: the real log, sequencer, release thread and replay server. */

@@ -1,24 +1,10 @@
 package org.bilbrook.server.simulation;
 
 import org.bilbrook.server.ingress.IngressService;
-import org.bilbrook.server.relay.RelayService;
-import java.util.ArrayList;
-import java.util.List;
-import org.bilbrook.core.clock.ClockSettings;
-import org.bilbrook.server.ingress.IngressConfig;
-import org.bilbrook.server.ingress.IngressWorker;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.TreeNode;
-import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.server.node.time.TimeSynchronizer;
-import org.bilbrook.server.relay.DeliveryRecorder;
-import org.bilbrook.server.relay.RelayReplayAgent;
-import org.bilbrook.server.relay.RelayWorker;
-import org.bilbrook.server.relay.ReleasedWatermark;
-import org.bilbrook.transport.Security;
-import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.server.relay.RelayService;
 
 /** An ingress or a relay; also the base of a replica. */
 class ServiceHost extends SimulatedHost {
@@ -36,9 +22,9 @@ class ServiceHost extends SimulatedHost {
   void start() {
     context = new SimulatedNodeContext(this);
     if (config.role() == NodeRole.INGRESS) {
-IngressService.start(context);
+      IngressService.start(context);
     } else if (config.role() == NodeRole.RELAY) {
-RelayService.start(context);
+      RelayService.start(context);
     }
   }
 

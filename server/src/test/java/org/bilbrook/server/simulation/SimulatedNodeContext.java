@@ -1,6 +1,5 @@
 package org.bilbrook.server.simulation;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;

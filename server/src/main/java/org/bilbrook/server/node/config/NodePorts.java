@@ -3,8 +3,8 @@ package org.bilbrook.server.node.config;
 /**
  * Derives the TCP port of each service from a node's base port.
  *
- * <p>Every node has the admin, HTTP and time ports. A replica has six more. An ingress or a relay has
- * {@link #PORTS_PER_WORKER} more for each worker.
+ * <p>Every node has the admin, HTTP and time ports. A replica has six more. An ingress or a relay
+ * has {@link #PORTS_PER_WORKER} more for each worker.
  */
 public record NodePorts(int basePort) {
   /** Number of ports of a replica. */

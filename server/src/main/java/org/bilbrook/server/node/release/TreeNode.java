@@ -1,7 +1,5 @@
 package org.bilbrook.server.node.release;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -30,14 +28,14 @@ public record TreeNode(
 
   /** Creates the environment of a new thread, with its own network and secure random source. */
   public static TreeNode create(NodeContext context) {
-      return new TreeNode(
-          context.getCluster(),
-          context.getNode(),
-          context.getSettings(ReleaseSettings.DEFAULTS),
-          context.getTlsMaterial(),
-          context.getMarketClock(),
-          context.createNetwork(),
-          context.createRandom());
+    return new TreeNode(
+        context.getCluster(),
+        context.getNode(),
+        context.getSettings(ReleaseSettings.DEFAULTS),
+        context.getTlsMaterial(),
+        context.getMarketClock(),
+        context.createNetwork(),
+        context.createRandom());
   }
 
   public long getMonotonicTimeNs() {

@@ -15,7 +15,9 @@ import java.util.Arrays;
 final class OscillatorTracker {
   private static final long BLOCK_NS = 100_000_000;
 
-  /** A prediction that contradicts causality by this much beyond its bound shows a jump of a clock. */
+  /**
+   * A prediction that contradicts causality by this much beyond its bound shows a jump of a clock.
+   */
   private static final double MIN_JUMP_NS = 1e6;
 
   /** Until then the rate is too uncertain for a block's minima to give the round trip. */
@@ -72,7 +74,8 @@ final class OscillatorTracker {
   boolean addExchange(long sendNs, long remoteReceiveNs, long remoteSendNs, long receiveNs) {
     double outboundTransitNs = (double) (remoteReceiveNs - toRemoteTimeNs(sendNs));
     double inboundTransitNs = (double) (toRemoteTimeNs(receiveNs) - remoteSendNs);
-    if (blockCount > 0 && Math.min(outboundTransitNs, inboundTransitNs) < -MIN_JUMP_NS - getBoundNs()) {
+    if (blockCount > 0
+        && Math.min(outboundTransitNs, inboundTransitNs) < -MIN_JUMP_NS - getBoundNs()) {
       return false;
     }
     outboundNs = Math.min(outboundNs, outboundTransitNs);

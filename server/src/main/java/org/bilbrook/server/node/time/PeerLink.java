@@ -19,7 +19,8 @@ final class PeerLink implements ConnectionHandler {
   static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
   static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
-  private static final int PROBE_LENGTH = MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH;
+  private static final int PROBE_LENGTH =
+      MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH;
   private static final int MAX_MESSAGE_LENGTH = 256;
   private static final int MAX_QUEUED_BYTES = 16 * 1024;
   private static final ReferenceEstimate NO_REFERENCE = new ReferenceEstimate(0, 0, -1);
@@ -149,7 +150,8 @@ final class PeerLink implements ConnectionHandler {
     isKernelShared &=
         echoReceiveTimeNs - echoSendTimeNs >= 0 && receiveTimeNs - remoteSendTimeNs >= 0;
     if (tracker != null
-        && tracker.addExchange(echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
+        && tracker.addExchange(
+            echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
       hasClockJumped &= !tracker.isSettled();
     } else {
       // In a connection's first exchange, a new offset only shows that the peer has rebooted.

@@ -19,7 +19,9 @@ record PeerView(
     return monotonicNs + time.hostOffsetNs();
   }
 
-  /** Returns the rate of the peer's real-time clock against this node's monotonic clock, minus 1. */
+  /**
+   * Returns the rate of the peer's real-time clock against this node's monotonic clock, minus 1.
+   */
   double getHostSlew() {
     return time.hostSlew() + rate;
   }

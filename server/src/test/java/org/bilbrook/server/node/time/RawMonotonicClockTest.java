@@ -15,6 +15,7 @@ class RawMonotonicClockTest {
     long elapsedNs = clock.nanoTime() - startNs;
     long systemElapsedNs = System.nanoTime() - systemStartNs;
 
-    assertTrue(elapsedNs > 8_000_000 && elapsedNs < 1.2 * systemElapsedNs, "elapsedNs " + elapsedNs);
+    assertTrue(
+        elapsedNs > 8_000_000 && elapsedNs < 1.2 * systemElapsedNs, "elapsedNs " + elapsedNs);
   }
 }
