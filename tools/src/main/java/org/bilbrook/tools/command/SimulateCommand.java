@@ -23,7 +23,9 @@ import picocli.CommandLine.Parameters;
 final class SimulateCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-25s %8s %6s %8s %7s %8s %10s %10s %8s%n";
 
-  @Parameters(paramLabel = "SCENARIO", description = "A scenario file. Its faults are ignored.")
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description = "A scenario file. Only its delay faults apply.")
   private Path scenarioFile = Path.of("");
 
   @Option(names = "--seed", description = "Replaces the scenario's seed.")
@@ -87,6 +89,9 @@ final class SimulateCommand implements Callable<Integer> {
         model.outOfBoundCount(),
         model.reportedBoundInversionCount(),
         model.falseFlagCount());
+    System.out.printf(
+        "Race pairs published at 0.9 to 0.999: %,d, of which %,d are wrong%n",
+        model.confidentPairCount(), model.wrongConfidentPairCount());
     for (EventGateway gateway : model.eventGateways()) {
       System.out.printf(
           "Gateway %d: detection %s ms, win ratio %s; finally %s with penalty %.1f us%n",

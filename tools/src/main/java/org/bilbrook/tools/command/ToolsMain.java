@@ -14,6 +14,7 @@ public final class ToolsMain {
           BenchReleaseCommand.class,
           CompareCommand.class,
           SimulateCommand.class,
+          SweepCommand.class,
           AcceptanceCommand.class);
 
   private ToolsMain() {}

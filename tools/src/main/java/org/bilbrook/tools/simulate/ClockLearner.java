@@ -27,7 +27,7 @@ final class ClockLearner {
   private long nextBuildNs = Long.MIN_VALUE;
   private long maxBuildDurationNs;
 
-  ClockLearner(int gatewayCount, ClockSettings settings) {
+  ClockLearner(int gatewayCount, int ingressCount, ClockSettings settings) {
     estimators = new GatewayClockEstimator[gatewayCount];
     Arrays.setAll(estimators, gatewayId -> new GatewayClockEstimator(gatewayId, settings));
     Arrays.stream(estimators).forEach(GatewayClockEstimator::startSession);
@@ -37,10 +37,15 @@ final class ClockLearner {
 
   /** Learns from a frame that holds the orders of {@code window} from {@code firstIndex} on. */
   void observeFrame(
-      int gatewayId, Probe probe, long receiveTimeNs, OrderWindow window, int firstIndex) {
+      int gatewayId,
+      Probe probe,
+      VirtualIngress ingress,
+      long timeNs,
+      OrderWindow window,
+      int firstIndex) {
     GatewayClockEstimator estimator = estimators[gatewayId];
     estimator.setAsymmetryPrior(prior);
-    estimator.addProbe(probe, receiveTimeNs, 0);
+    estimator.addProbe(probe, ingress.toMarketTimeNs(timeNs), ingress.getBoundNs(timeNs));
     long minStampNs = Long.MAX_VALUE;
     long maxStampNs = Long.MIN_VALUE;
     int stampCount = 0;

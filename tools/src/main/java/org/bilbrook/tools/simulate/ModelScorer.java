@@ -1,5 +1,6 @@
 package org.bilbrook.tools.simulate;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -36,6 +37,8 @@ final class ModelScorer {
   private int modelCount;
   private double maxThreshold;
   private long outOfBoundCount;
+  private long confidentPairCount;
+  private long wrongConfidentPairCount;
 
   ModelScorer(
       ClockLearner learner, ServiceRule service, GatewayHealth health, RandomGenerator random) {
@@ -46,13 +49,14 @@ final class ModelScorer {
   }
 
   /** Scores the window that the service rule has just ordered. */
-  void scoreWindow(OrderWindow window, long windowDurationNs) {
+  void scoreWindow(OrderWindow window, List<int[]> races, long windowDurationNs) {
     Model model = learner.getModel().getModel();
     modelCount += lastModel != null && model.equals(lastModel) ? 0 : 1;
     lastModel = model;
     maxThreshold = Math.max(maxThreshold, model.getThreshold());
     scoreBounds(window);
     scoreReportedBounds(window);
+    scoreRaces(window, model, races);
     int count = window.getCount();
     int maxRankGap = (int) (2 * MAX_PAIR_GAP_NS * count / windowDurationNs) + 4;
     for (int i = 0; i < PAIRS_PER_WINDOW; i++) {
@@ -92,6 +96,8 @@ final class ModelScorer {
             .mapToDouble(bin -> Math.abs(errorSums[bin]) / pairCounts[bin])
             .max()
             .orElse(Double.NaN),
+        confidentPairCount,
+        wrongConfidentPairCount,
         boundRatios.getValueAtPercentile(50) / RATIO_SCALE,
         boundRatios.getValueAtPercentile(99) / RATIO_SCALE,
         outOfBoundCount,
@@ -112,8 +118,10 @@ final class ModelScorer {
             boundNs
                 + Math.abs(model.getShapeOffsetNs(gatewayId))
                 + model.getMovementBoundNs(gatewayId);
-        long reportedNs = Math.max(1, window.reportedBoundsNs.getLong(index));
-        boundRatios.recordValue(Math.round(RATIO_SCALE * declaredNs / reportedNs));
+        long reportedNs = window.reportedBoundsNs.getLong(index);
+        if (reportedNs > 0) {
+          boundRatios.recordValue(Math.round(RATIO_SCALE * declaredNs / reportedNs));
+        }
       }
     }
   }
@@ -121,7 +129,8 @@ final class ModelScorer {
   private void scoreReportedBounds(OrderWindow window) {
     for (int rank = 0; rank < window.getCount(); rank++) {
       int index = service.getIndex(rank);
-      if (health.isHealthy(window.gatewayIds.getInt(index))) {
+      if (health.isHealthy(window.gatewayIds.getInt(index))
+          && window.reportedBoundsNs.getLong(index) > 0) {
         long trueTimeNs = window.trueTimesNs.getLong(index);
         long boundNs = window.reportedBoundsNs.getLong(index);
         reportedBoundInversions.addInterval(trueTimeNs - boundNs, trueTimeNs + boundNs);
@@ -141,15 +150,39 @@ final class ModelScorer {
         || window.raceIds.getInt(indexB) != GatewaySchedule.NO_RACE) {
       return;
     }
-    double probability =
-        PairProbability.computeProbabilityFirst(
-            model.getEntry(gatewayIdA),
-            service.getKeyNs(rankA),
-            model.getEntry(gatewayIdB),
-            service.getKeyNs(rankB));
+    double probability = computeProbabilityFirst(window, model, rankA, rankB);
     int outcome = window.trueTimesNs.getLong(indexA) < window.trueTimesNs.getLong(indexB) ? 1 : 0;
     addOutcome(probability, outcome);
     addOutcome(1 - probability, 1 - outcome);
+  }
+
+  private void scoreRaces(OrderWindow window, Model model, List<int[]> races) {
+    int[] ranks = new int[window.getCount()];
+    for (int rank = 0; rank < ranks.length; rank++) {
+      ranks[service.getIndex(rank)] = rank;
+    }
+    for (int[] race : races) {
+      int[] indices =
+          Arrays.stream(race).filter(i -> health.isHealthy(window.gatewayIds.getInt(i))).toArray();
+      for (int first : indices) {
+        for (int second : indices) {
+          double probability = computeProbabilityFirst(window, model, ranks[first], ranks[second]);
+          long gapNs = window.trueTimesNs.getLong(second) - window.trueTimesNs.getLong(first);
+          if (probability >= 0.9 && probability <= 0.999 && gapNs != 0) {
+            confidentPairCount++;
+            wrongConfidentPairCount += gapNs < 0 ? 1 : 0;
+          }
+        }
+      }
+    }
+  }
+
+  private double computeProbabilityFirst(OrderWindow window, Model model, int rankA, int rankB) {
+    return PairProbability.computeProbabilityFirst(
+        model.getEntry(window.gatewayIds.getInt(service.getIndex(rankA))),
+        service.getKeyNs(rankA),
+        model.getEntry(window.gatewayIds.getInt(service.getIndex(rankB))),
+        service.getKeyNs(rankB));
   }
 
   private void addOutcome(double probability, int outcome) {

@@ -7,14 +7,15 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.GatewaySchedule;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 
 /**
- * Runs a scenario on one thread, in windows of true time. It has no sockets, faults or closing
- * windows, so it shows what the ordering can reach when only clocks and paths are imperfect. Every
- * figure except the timings depends on the scenario alone.
+ * Runs a scenario on one thread, in windows of true time. It has no sockets, closing windows or
+ * faults other than delays, so it shows what the ordering can reach when only clocks and paths are
+ * imperfect. Every figure except the timings depends on the scenario alone.
  */
 public final class ScenarioSimulation {
   public static final String SERVICE_RULE = "bilbrook";
@@ -29,11 +30,15 @@ public final class ScenarioSimulation {
   /** The 0.75 cut computes a probability for every order, so it is scored on fewer windows. */
   private static final int CUT_RULE_STRIDE = 10;
 
+  private static final int MIN_INGRESS_COUNT = 2;
+  private static final int GATEWAYS_PER_INGRESS = 120;
+
   private final Scenario scenario;
+  private final int ingressCount;
   private final Workload workload;
   private final List<VirtualGateway> gateways;
   private final ClockLearner learner;
-  private final ClockLearner strictLearner;
+  private final List<ClockLearner> learners = new ArrayList<>();
   private final GatewayHealth health;
   private final List<RuleScorer> scorers = new ArrayList<>();
   private final ModelScorer modelScorer;
@@ -44,14 +49,10 @@ public final class ScenarioSimulation {
     this.scenario = scenario;
     workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
-    gateways =
-        IntStream.range(0, gatewayCount).mapToObj(id -> new VirtualGateway(workload, id)).toList();
-    ClockSettings defaults = ClockSettings.DEFAULTS;
-    learner = new ClockLearner(gatewayCount, defaults);
-    strictLearner =
-        new ClockLearner(
-            gatewayCount,
-            new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true));
+    ingressCount = Math.max(MIN_INGRESS_COUNT, gatewayCount / GATEWAYS_PER_INGRESS);
+    gateways = createGateways(workload, ingressCount);
+    learner = new ClockLearner(gatewayCount, ingressCount, ClockSettings.DEFAULTS);
+    learners.add(learner);
     health = new GatewayHealth(gateways.stream().map(VirtualGateway::getClock).toList());
     ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 0));
     scorers.add(new RuleScorer(SERVICE_RULE, service, 1, health));
@@ -61,21 +62,60 @@ public final class ScenarioSimulation {
   /** Simulates the warm-up and the whole duration of {@code scenario}. */
   public static SimulationReport runScenario(Scenario scenario) {
     ScenarioSimulation simulation = new ScenarioSimulation(scenario);
+    simulation.addStampRules();
     simulation.addBaselines();
     return simulation.runWindows();
   }
 
+  /** Like {@link #runScenario}, but scores only the service, raw stamps and the reference. */
+  public static SimulationReport runWithoutBaselines(Scenario scenario) {
+    ScenarioSimulation simulation = new ScenarioSimulation(scenario);
+    simulation.addStampRules();
+    return simulation.runWindows();
+  }
+
+  private static List<VirtualGateway> createGateways(Workload workload, int ingressCount) {
+    int gatewayCount = workload.getScenario().load().gatewayCount();
+    List<String> ingressNames =
+        IntStream.range(0, gatewayCount)
+            .mapToObj(id -> VirtualIngress.getName(id % ingressCount))
+            .toList();
+    List<String> relayNames =
+        IntStream.range(0, workload.getScenario().participants().count())
+            .mapToObj(index -> "relay-" + (index + 1))
+            .toList();
+    FaultPlan faults = FaultPlan.drawPlan(workload, ingressNames, relayNames);
+    List<VirtualIngress> ingresses =
+        IntStream.range(0, ingressCount)
+            .mapToObj(
+                i ->
+                    new VirtualIngress(
+                        workload, i, faults.getNodeFaults(VirtualIngress.getName(i))))
+            .toList();
+    return IntStream.range(0, gatewayCount)
+        .mapToObj(id -> new VirtualGateway(workload, id, ingresses, faults))
+        .toList();
+  }
+
+  private void addStampRules() {
+    addKeyRule(
+        REFERENCE_RULE,
+        (orders, index) -> orders.stampsNs.getLong(index) - orders.meanErrorsNs.getLong(index));
+    addKeyRule(RAW_RULE, (orders, index) -> orders.stampsNs.getLong(index));
+  }
+
   private void addBaselines() {
     ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 1));
+    ClockSettings defaults = ClockSettings.DEFAULTS;
+    var strictSettings =
+        new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
+    var strictLearner = new ClockLearner(gateways.size(), ingressCount, strictSettings);
+    learners.add(strictLearner);
     addRule(
         "strict_reported_bounds",
         new ServiceRule(strictLearner, workload.createRandom("tie seeds", 2)),
         1);
     addKeyRule("learned offsets only", (orders, index) -> learner.getTimeNs(index));
-    addKeyRule(
-        REFERENCE_RULE,
-        (orders, index) -> orders.stampsNs.getLong(index) - orders.meanErrorsNs.getLong(index));
-    addKeyRule(RAW_RULE, (orders, index) -> orders.stampsNs.getLong(index));
     addKeyRule("arrival order", (orders, index) -> orders.arrivalTimesNs.getLong(index));
     addRule(
         "sampled times",
@@ -95,7 +135,6 @@ public final class ScenarioSimulation {
   }
 
   private SimulationReport runWindows() {
-    List<ClockLearner> learners = List.of(learner, strictLearner);
     long orderCount = 0;
     long startNs = -scenario.warmupNs();
     while (startNs < scenario.durationNs()) {
@@ -107,7 +146,7 @@ public final class ScenarioSimulation {
         List<int[]> races = findRaces();
         int[] block = findMiddleBlock();
         scorers.forEach(scorer -> scorer.scoreWindow(window, races, block));
-        modelScorer.scoreWindow(window, endNs - startNs);
+        modelScorer.scoreWindow(window, races, endNs - startNs);
         orderCount += window.getCount();
       }
       learners.forEach(each -> each.finishWindow(endNs));

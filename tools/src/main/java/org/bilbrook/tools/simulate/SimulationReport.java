@@ -45,6 +45,8 @@ public record SimulationReport(
   /**
    * How well the service's models describe the clocks, after warm-up.
    *
+   * @param confidentPairCount race pairs of healthy gateways that are published at 0.9 to 0.999
+   * @param wrongConfidentPairCount those of them whose likelier order is not the true one
    * @param outOfBoundCount healthy gateways' orders whose true time is outside the declared bound
    * @param reportedBoundInversionCount pairs of their orders that are placed against true time,
    *     although they are further apart than their two reported bounds
@@ -54,6 +56,8 @@ public record SimulationReport(
       double maxThreshold,
       double maxBuildMs,
       double calibrationError,
+      long confidentPairCount,
+      long wrongConfidentPairCount,
       double boundRatioP50,
       double boundRatioP99,
       long outOfBoundCount,

@@ -5,8 +5,10 @@ import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.GatewaySchedule;
 import org.bilbrook.tools.scenario.MonotonicOscillator;
+import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.SimulatedClock;
 import org.bilbrook.tools.scenario.SimulatedPath;
 import org.bilbrook.tools.scenario.Workload;
@@ -21,12 +23,14 @@ final class VirtualGateway implements ClockSource {
   private static final long IDLE_FRAME_INTERVAL_NS = 10_000_000;
 
   /** One-way time in the two hosts' network stacks, on top of the scenario's delays. */
-  private static final long HOST_DELAY_NS = 10_000;
+  static final long HOST_DELAY_NS = 10_000;
 
   private final int gatewayId;
   private final GatewaySchedule schedule;
   private final SimulatedClock clock;
   private final SimulatedPath path;
+  private final VirtualIngress ingress;
+  private final List<Fault> faults;
   private final MonotonicOscillator oscillator;
 
   /** A second copy of the clock, because each must be read at non-decreasing times. */
@@ -43,11 +47,15 @@ final class VirtualGateway implements ClockSource {
   private long orderArrivalNs = Long.MIN_VALUE;
   private long replyArrivalNs = Long.MIN_VALUE;
 
-  VirtualGateway(Workload workload, int gatewayId) {
+  VirtualGateway(
+      Workload workload, int gatewayId, List<VirtualIngress> ingresses, FaultPlan faultPlan) {
     this.gatewayId = gatewayId;
+    ingress = ingresses.get(gatewayId % ingresses.size());
+    faults = faultPlan.getClientFaults(Fault.Target.GATEWAY, gatewayId);
     schedule = workload.createSchedule(gatewayId);
     clock = workload.createGatewayClock(gatewayId);
-    path = workload.createGatewayPath(gatewayId);
+    SimulatedPath hostPath = workload.createGatewayPath(gatewayId);
+    path = hostPath.drawFlow();
     oscillator = workload.createGatewayOscillator(gatewayId);
     slewingClock =
         workload.getClockGroup(gatewayId).slewsMonotonicClock()
@@ -112,7 +120,7 @@ final class VirtualGateway implements ClockSource {
     long meanErrorNs = clock.getMeanErrorNs(timeNs);
     long stampNs = EPOCH_NS + timeNs + meanErrorNs + clock.drawStampDeviationNs(timeNs);
     // Arrival order is scored at its best: as if each order were sent at once, without a frame.
-    orderArrivalNs = Math.max(orderArrivalNs, timeNs + path.drawUplinkDelayNs());
+    orderArrivalNs = Math.max(orderArrivalNs, timeNs + drawUplinkDelayNs());
     for (int i = 0; i < schedule.getOrderCount(); i++) {
       window.gatewayIds.addInt(gatewayId);
       window.raceIds.addInt(schedule.getRaceId());
@@ -130,10 +138,9 @@ final class VirtualGateway implements ClockSource {
       sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(arrivalNs));
     }
     Probe probe = sampler.sampleProbe();
-    frameArrivalNs =
-        Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + path.drawUplinkDelayNs());
+    frameArrivalNs = Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + drawUplinkDelayNs());
     for (ClockLearner learner : learners) {
-      learner.observeFrame(gatewayId, probe, EPOCH_NS + frameArrivalNs, window, firstIndex);
+      learner.observeFrame(gatewayId, probe, ingress, frameArrivalNs, window, firstIndex);
     }
     if (learners.getFirst().getStatus(gatewayId).isBeyondWindow()) {
       window.truncate(firstIndex);
@@ -145,8 +152,22 @@ final class VirtualGateway implements ClockSource {
   }
 
   private void sendReply(long timeNs) {
-    replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + path.drawDownlinkDelayNs());
+    long delayNs = path.drawDownlinkDelayNs() + sumDelaysNs(ingress.getGatewayDelays(), timeNs);
+    replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + delayNs);
     replies.addLong(replyArrivalNs);
-    replies.addLong(EPOCH_NS + timeNs);
+    replies.addLong(ingress.toMarketTimeNs(timeNs));
+  }
+
+  private long drawUplinkDelayNs() {
+    return path.drawUplinkDelayNs() + sumDelaysNs(faults, frameTimeNs);
+  }
+
+  private static long sumDelaysNs(List<Fault> faults, long timeNs) {
+    double sumNs = 0;
+    for (Fault fault : faults) {
+      boolean isActive = fault.startNs() <= timeNs && timeNs < fault.getEndNs();
+      sumNs += isActive && fault.kind() == Fault.Kind.DELAY ? fault.magnitude() : 0;
+    }
+    return Math.round(sumNs);
   }
 }
