@@ -1,6 +1,7 @@
 package org.bilbrook.client;
 
 import java.net.InetSocketAddress;
+import org.bilbrook.transport.HostResolver;
 
 /**
  * The address at which one ingress or relay worker accepts firms.
@@ -18,8 +19,8 @@ public record Endpoint(String node, String zone, String host, int port) {
     }
   }
 
-  /** Resolves {@code host}, which blocks on DNS unless it is an IP address. */
+  /** Returns the address without a name lookup: unresolved unless {@code host} is an IP address. */
   public InetSocketAddress toSocketAddress() {
-    return new InetSocketAddress(host, port);
+    return HostResolver.createAddress(host, port);
   }
 }

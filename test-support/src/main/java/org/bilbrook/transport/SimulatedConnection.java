@@ -18,6 +18,7 @@ final class SimulatedConnection extends FramedConnection {
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable Acceptor pendingAcceptor;
+  private boolean isMutual;
   private long connectTimeNs = -1;
   private int unreadBytes;
   private boolean isStreamClosed;
@@ -45,7 +46,7 @@ final class SimulatedConnection extends FramedConnection {
     if (pendingAcceptor != null) {
       Acceptor acceptor = pendingAcceptor;
       pendingAcceptor = null;
-      establishConnection(peer.network.getCertificateName(), acceptor);
+      establishConnection(peer.network.getCertificateName(), isMutual, acceptor);
       workCount++;
     }
     while (hasReadableSegment(peer)) {
@@ -152,10 +153,13 @@ final class SimulatedConnection extends FramedConnection {
     }
     var localAddress = InetSocketAddress.createUnresolved(host, simulation.allocatePort());
     var accepted = new SimulatedConnection(simulation, listener.network(), localAddress);
+    isMutual =
+        network.getCertificateName() != null && listener.network().getCertificateName() != null;
+    accepted.isMutual = isMutual;
     accepted.peer = this;
     accepted.pendingAcceptor = listener.acceptor();
     peer = listener.network().addConnection(accepted);
-    establishConnection(listener.network().getCertificateName(), null);
+    establishConnection(listener.network().getCertificateName(), isMutual, null);
     return 1;
   }
 }

@@ -38,7 +38,7 @@ class FramingPropertiesTest {
           }
         };
     connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
-    connection.establishConnection(null, accepted -> handler);
+    connection.establishConnection(null, false, accepted -> handler);
 
     int offset = 0;
     while (!connection.isClosed()) {

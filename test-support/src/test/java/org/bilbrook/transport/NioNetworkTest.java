@@ -12,10 +12,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +27,7 @@ import javax.net.ssl.SSLSocket;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,12 +40,15 @@ class NioNetworkTest {
   private static final TlsMaterial SERVER_MATERIAL = CA.createMaterial("server");
   private static final Security SERVER = Security.forServer(SERVER_MATERIAL);
   private static final Security CLIENT = Security.forClient(CA.createAnonymousMaterial(), "server");
+  private static final Security NODE_SERVER = Security.forMutualServer(SERVER_MATERIAL);
+  private static final Security NODE_CLIENT =
+      Security.forClient(CA.createMaterial("node"), "server");
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final UnsafeBuffer MESSAGE = new UnsafeBuffer(new byte[] {1, 2, 3});
 
   private final CachedNanoClock clock = new CachedNanoClock();
-  private final NioNetwork network = new NioNetwork(clock);
+  private NioNetwork network = new NioNetwork(clock);
   private final RecordingHandler server = new RecordingHandler();
   private final RecordingHandler client = new RecordingHandler();
 
@@ -243,6 +250,109 @@ class NioNetworkTest {
   }
 
   @Test
+  void propagatesBrokenInvariantButNotMalformedInputBetweenNodes() {
+    var brokenInvariant = new IllegalStateException("the horizon decreased");
+    var errors =
+        new ArrayDeque<>(List.of(new FormatException("unknown template"), brokenInvariant));
+    ConnectionHandler thrower =
+        (source, buffer, offset, length, timeNs) -> {
+          throw errors.remove();
+        };
+    InetSocketAddress address =
+        network.listen(ANY_PORT, NODE_SERVER, connection -> thrower).getLocalAddress();
+
+    network.connect(address, NODE_CLIENT, client).send(MESSAGE, 0, 3);
+    waitUntil(() -> client.closeReasons.size() == 1);
+
+    network.connect(address, NODE_CLIENT, client).send(MESSAGE, 0, 3);
+    assertEquals(
+        brokenInvariant,
+        assertThrows(
+            RuntimeException.class, () -> waitUntil(() -> client.closeReasons.size() == 2)));
+  }
+
+  @Test
+  void completesNodeHandshakeWhileFirmHandshakesAreQueued() {
+    var firmSteps = new ArrayDeque<Runnable>();
+    replaceNetwork(
+        new NetworkExecutors(Runnable::run, firmSteps::add, NetworkExecutors.SHARED.resolver()));
+
+    Connection firm = network.connect(listen(SERVER), CLIENT, client);
+    Connection node = network.connect(listen(NODE_SERVER), NODE_CLIENT, client);
+    waitUntil(() -> !server.connections.isEmpty() || firmSteps.size() > 1);
+
+    assertTrue(node.isConnected());
+    assertFalse(firm.isConnected());
+  }
+
+  @Test
+  void connectsWhileLookupOfAnotherHostHangs() {
+    var hungLookup = new CompletableFuture<InetAddress>();
+    HostResolver.Lookup lookup =
+        host -> host.equals("dead") ? hungLookup.join() : ANY_PORT.getAddress();
+    var resolver = new HostResolver(lookup, task -> new Thread(task).start());
+    replaceNetwork(new NetworkExecutors(Runnable::run, Runnable::run, resolver));
+    int port = listen(SERVER).getPort();
+
+    Connection dead = network.connect(HostResolver.createAddress("dead", port), CLIENT, client);
+    Connection healthy =
+        network.connect(HostResolver.createAddress("healthy", port), CLIENT, client);
+    waitUntil(healthy::isConnected);
+
+    assertFalse(dead.isConnected());
+    hungLookup.complete(ANY_PORT.getAddress());
+    waitUntil(dead::isConnected);
+  }
+
+  @Test
+  void followsMovedHostAndKeepsLastAddressWhileLookupsFail() {
+    var answers = new ArrayDeque<>(List.of("127.0.0.2", "127.0.0.3"));
+    HostResolver.Lookup lookup =
+        host -> {
+          if (answers.isEmpty()) {
+            throw new UnknownHostException(host);
+          }
+          return InetAddress.ofLiteral(answers.remove());
+        };
+    var resolver = new HostResolver(lookup, Runnable::run);
+
+    for (String expected : List.of("127.0.0.2", "127.0.0.3", "127.0.0.3")) {
+      var address = resolver.resolveAddress(HostResolver.createAddress("replica", 1)).join();
+      assertEquals(expected, address.getAddress().getHostAddress());
+    }
+  }
+
+  @Test
+  void refusesNodeWithOtherMembershipClaims() {
+    var three = new MembershipClaims(Map.of("replica count", "3"), Map.of("replica count", "3"));
+    var five = new MembershipClaims(Map.of("replica count", "5"), Map.of("replica count", "5"));
+    InetSocketAddress address = listen(Security.forMutualServer(SERVER_MATERIAL.withClaims(three)));
+
+    network.connect(
+        address, Security.forClient(SERVER_MATERIAL.withClaims(five), "server"), client);
+    waitUntil(() -> !client.closeReasons.isEmpty() || !server.connections.isEmpty());
+    assertEquals(List.of(), server.connections);
+    assertClosedWith(client, "cluster file differs in one of: replica count=5");
+
+    network.connect(
+        address, Security.forClient(SERVER_MATERIAL.withClaims(three), "server"), client);
+    waitUntil(() -> server.connections.size() == 1);
+  }
+
+  @Test
+  void closesOldestIncompleteHandshakeAtLimit() {
+    InetSocketAddress address = listen(SERVER);
+    var oldest = new RecordingHandler();
+    network.connect(address, Security.PLAIN, oldest);
+    for (int index = 0; index < NioListener.MAX_HANDSHAKE_COUNT; index++) {
+      waitUntil(network.connect(address, Security.PLAIN, client)::isConnected);
+    }
+
+    assertClosedWith(oldest, "closed by peer");
+    assertEquals(List.of(), client.closeReasons);
+  }
+
+  @Test
   void reportsRefusedConnectAndBusyPort() {
     Listener listener = network.listen(ANY_PORT, Security.PLAIN, connection -> server);
     InetSocketAddress address = listener.getLocalAddress();
@@ -299,6 +409,11 @@ class NioNetworkTest {
     var buffer = new UnsafeBuffer(ByteBuffer.allocateDirect(message.length + 5), 5, message.length);
     buffer.putBytes(0, message);
     return buffer;
+  }
+
+  private void replaceNetwork(NetworkExecutors executors) {
+    network.close();
+    network = new NioNetwork(clock, executors);
   }
 
   private InetSocketAddress listen(Security security) {

@@ -3,8 +3,13 @@ package org.bilbrook.transport;
 import org.agrona.DirectBuffer;
 
 /**
- * Receives the events of a connection on its network's thread. A {@link RuntimeException} thrown by
- * a handler closes that connection only, with the exception as the reason.
+ * Receives the events of a connection on its network's thread.
+ *
+ * <p>A {@link org.bilbrook.protocol.FormatException} from a handler means malformed input, and a
+ * {@link SecurityException} an unauthorized peer; either closes that connection only. Between two
+ * nodes, any other exception is a broken invariant: it propagates from {@link Network#poll()},
+ * which stops the node. If either end is a firm, every {@link RuntimeException} only closes the
+ * connection, so that no firm's input can stop a node.
  */
 public interface ConnectionHandler {
   /** The connection is established and, with TLS, the peer is authenticated. */

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ abstract class FramedConnection implements Connection {
   private long lastReceiveTimeNs;
   private boolean isReadEnabled = true;
   private boolean isFlushScheduled;
+  private boolean isBetweenNodes;
 
   FramedConnection(ConnectionScheduler scheduler, InetSocketAddress remoteAddress) {
     this.scheduler = scheduler;
@@ -221,8 +223,15 @@ abstract class FramedConnection implements Connection {
     return isReadEnabled || state == State.DRAINING;
   }
 
-  /** Reports the established stream to the handler; {@code acceptor} is null if it is outbound. */
-  final void establishConnection(@Nullable String verifiedPeerName, @Nullable Acceptor acceptor) {
+  /**
+   * Reports the established stream to the handler.
+   *
+   * @param isMutual whether both ends have a certificate of the cluster
+   * @param acceptor null if the connection is outbound
+   */
+  final void establishConnection(
+      @Nullable String verifiedPeerName, boolean isMutual, @Nullable Acceptor acceptor) {
+    isBetweenNodes = isMutual;
     peerName = verifiedPeerName;
     state = State.CONNECTED;
     scheduleFlush();
@@ -277,7 +286,7 @@ abstract class FramedConnection implements Connection {
       try {
         closedHandler.onClosed(this, closeReason);
       } catch (RuntimeException e) {
-        scheduler.reportHandlerError(e);
+        reportHandlerError(e);
       }
     }
   }
@@ -356,6 +365,14 @@ abstract class FramedConnection implements Connection {
 
   private void closeOnHandlerError(RuntimeException error) {
     close("handler failed: " + error);
+    reportHandlerError(error);
+  }
+
+  private void reportHandlerError(RuntimeException error) {
+    if (isBetweenNodes
+        && !(error instanceof FormatException || error instanceof SecurityException)) {
+      throw error;
+    }
     scheduler.reportHandlerError(error);
   }
 }

@@ -105,7 +105,7 @@ final class NioConnection extends FramedConnection {
     if (!security.isTls()) {
       hasDeadline = false;
       updateInterest();
-      establishConnection(null, acceptor);
+      establishConnection(null, false, acceptor);
       return;
     }
     handshake = new TlsHandshake(security);
@@ -136,6 +136,10 @@ final class NioConnection extends FramedConnection {
     } catch (IOException e) {
       closeOnError(e);
     }
+  }
+
+  boolean isHandshaking() {
+    return handshake != null && !isClosed();
   }
 
   void checkDeadline(long nowNs) {
@@ -263,13 +267,17 @@ final class NioConnection extends FramedConnection {
 
   private void startHandshakeStep(TlsHandshake current) {
     isHandshakeStepRunning = true;
-    network.submitToExecutor(this, current::runStep, () -> finishHandshakeStep(current));
+    network.submitHandshakeStep(security, current::runStep, () -> finishHandshakeStep(current));
   }
 
   private void finishHandshakeStep(TlsHandshake current) {
     isHandshakeStepRunning = false;
     if (isClosed()) {
       return;
+    }
+    String claimDifference = current.getClaimDifference();
+    if (claimDifference != null) {
+      network.logRefusal(getRemoteAddress(), claimDifference);
     }
     String failure = current.getFailure();
     SSLEngine engine = current.getFinishedEngine();
@@ -285,7 +293,7 @@ final class NioConnection extends FramedConnection {
         var establishedCodec =
             new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
-        establishConnection(current.getPeerName(), acceptor);
+        establishConnection(current.getPeerName(), security.isMutual(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());
       }
       updateInterest();

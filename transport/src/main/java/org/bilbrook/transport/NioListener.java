@@ -6,6 +6,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,10 @@ final class NioListener implements Listener {
   /** Keeps a burst of connects from delaying established connections. */
   private static final int MAX_ACCEPTS_PER_POLL = 8;
 
+  /** Bounds the file descriptors that peers can hold without completing a TLS handshake. */
+  static final int MAX_HANDSHAKE_COUNT = 2048;
+
+  private final ArrayDeque<NioConnection> handshakingConnections = new ArrayDeque<>();
   private final NioNetwork network;
   private final ServerSocketChannel channel;
   private final SelectionKey key;
@@ -73,16 +78,33 @@ final class NioListener implements Listener {
     }
   }
 
-  void resumeAccepting() {
+  void runMaintenance() {
+    removeFinishedHandshakes();
     if (key.isValid()) {
       key.interestOps(SelectionKey.OP_ACCEPT);
     }
   }
 
+  /** Closes the oldest, so that idle connections cannot exclude a client that responds at once. */
+  private void limitHandshakes() {
+    if (handshakingConnections.size() >= MAX_HANDSHAKE_COUNT && !removeFinishedHandshakes()) {
+      handshakingConnections
+          .remove()
+          .close("more than " + MAX_HANDSHAKE_COUNT + " TLS handshakes are in progress");
+    }
+  }
+
+  private boolean removeFinishedHandshakes() {
+    return handshakingConnections.removeIf(connection -> !connection.isHandshaking());
+  }
+
   private void startConnection(SocketChannel accepted) {
     try {
       var remoteAddress = (InetSocketAddress) accepted.getRemoteAddress();
-      new NioConnection(network, accepted, remoteAddress, security, acceptor).startSession();
+      var connection = new NioConnection(network, accepted, remoteAddress, security, acceptor);
+      connection.startSession();
+      limitHandshakes();
+      handshakingConnections.add(connection);
     } catch (IOException e) {
       LOGGER.debug("a connection accepted on {} failed: {}", localAddress, e.getMessage());
       CloseHelper.quietClose(accepted);

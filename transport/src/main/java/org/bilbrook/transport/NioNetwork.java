@@ -11,11 +11,8 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -33,18 +30,8 @@ public final class NioNetwork implements Network {
   private static final int MAINTENANCE_PASSES_PER_TRIM = 20;
   private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Its queue is bounded by the number of connections, each of which has at most one task. */
-  private static final Executor SHARED_EXECUTOR =
-      Executors.newFixedThreadPool(
-          Math.max(2, Math.min(8, Processors.getCount() / 4)),
-          task -> {
-            var thread = new Thread(task, "tls-handshake");
-            thread.setDaemon(true);
-            return thread;
-          });
-
   private final NanoClock clock;
-  private final Executor executor;
+  private final NetworkExecutors executors;
   private final Selector selector;
   private final IoBuffers buffers = new IoBuffers();
   private final ConnectionScheduler scheduler = new ConnectionScheduler(this::logHandlerError);
@@ -54,6 +41,7 @@ public final class NioNetwork implements Network {
   private long nextMaintenanceTimeNs;
   private long maintenancePassCount;
   private boolean isHandlerErrorLogged;
+  private boolean isRefusalLogged;
   private volatile boolean isWakeupRequested;
   private volatile boolean isSelecting;
   private volatile @Nullable Thread parkedThread;
@@ -65,13 +53,17 @@ public final class NioNetwork implements Network {
 
   /** Uses a process-wide pool of daemon threads. */
   public NioNetwork(NanoClock clock) {
-    this(clock, SHARED_EXECUTOR);
+    this(clock, NetworkExecutors.SHARED);
   }
 
   /** {@code executor} runs TLS handshakes and name resolution, which would stall this thread. */
   public NioNetwork(NanoClock clock, Executor executor) {
+    this(clock, new NetworkExecutors(executor));
+  }
+
+  NioNetwork(NanoClock clock, NetworkExecutors executors) {
     this.clock = clock;
-    this.executor = executor;
+    this.executors = executors;
     this.nextMaintenanceTimeNs = clock.nanoTime();
     try {
       this.selector = Selector.open();
@@ -110,11 +102,11 @@ public final class NioNetwork implements Network {
       var connection = new NioConnection(this, channel, address, security, null);
       connection.setHandler(handler);
       if (address.isUnresolved()) {
-        var resolved = new CompletableFuture<InetSocketAddress>();
-        submitToExecutor(
-            connection,
-            () -> resolved.complete(resolveAddress(address)),
-            () -> connection.startConnect(resolved.join()));
+        var unused =
+            executors
+                .resolver()
+                .resolveAddress(address)
+                .thenAccept(resolved -> submitToPoll(() -> connection.startConnect(resolved)));
       } else {
         connection.startConnect(address);
       }
@@ -211,16 +203,24 @@ public final class NioNetwork implements Network {
     wakeup();
   }
 
-  /** Runs {@code task} on the executor, and then {@code completion} in a poll. */
-  void submitToExecutor(Connection connection, Runnable task, Runnable completion) {
-    try {
-      executor.execute(
-          () -> {
-            task.run();
-            submitToPoll(completion);
-          });
-    } catch (RejectedExecutionException e) {
-      connection.close("the handshake executor rejected a task: " + e.getMessage());
+  /**
+   * Runs {@code step} on the executor for {@code security}, and then {@code completion} in a poll.
+   */
+  void submitHandshakeStep(Security security, Runnable step, Runnable completion) {
+    Executor executor =
+        security.isMutual() ? executors.nodeHandshakes() : executors.firmHandshakes();
+    executor.execute(
+        () -> {
+          step.run();
+          submitToPoll(completion);
+        });
+  }
+
+  /** Logs at most one refusal in ten seconds, because the refused node retries continuously. */
+  void logRefusal(InetSocketAddress address, String reason) {
+    if (!isRefusalLogged) {
+      isRefusalLogged = true;
+      LOGGER.warn("refused the node at {}: {}", address, reason);
     }
   }
 
@@ -271,13 +271,13 @@ public final class NioNetwork implements Network {
     isHandlerErrorLogged = false;
     if (++maintenancePassCount % MAINTENANCE_PASSES_PER_TRIM == 0) {
       scheduler.getQueuePool().trim();
+      isRefusalLogged = false;
     }
     for (SelectionKey key : selector.keys()) {
       if (key.attachment() instanceof NioConnection connection) {
         connection.checkDeadline(nowNs);
-
       } else {
-        ((NioListener) key.attachment()).resumeAccepting();
+        ((NioListener) key.attachment()).runMaintenance();
       }
     }
   }

@@ -57,6 +57,16 @@ public final class Security {
     return material != null;
   }
 
+  /** Returns whether both ends have a certificate of the cluster, so that neither is a firm. */
+  boolean isMutual() {
+    return isClientCertificateRequired
+        || (expectedPeerName != null && material != null && material.getName() != null);
+  }
+
+  MembershipClaims getClaims() {
+    return material != null && isMutual() ? material.getClaims() : MembershipClaims.NONE;
+  }
+
   void requireMode(boolean isClient) {
     if (isTls() && isClient != (expectedPeerName != null)) {
       throw new IllegalArgumentException(

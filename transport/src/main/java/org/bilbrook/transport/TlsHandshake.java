@@ -6,6 +6,7 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class TlsHandshake {
   private @Nullable SSLEngine engine;
   private @Nullable String peerName;
   private @Nullable String failure;
+  private @Nullable String claimDifference;
   private boolean isFinished;
   private volatile boolean isCancelled;
 
@@ -49,6 +51,11 @@ final class TlsHandshake {
     return failure;
   }
 
+  /** Returns why this server refused the client's {@link MembershipClaims}, or null. */
+  @Nullable String getClaimDifference() {
+    return claimDifference;
+  }
+
   /** Skips a step that has not started, so that abandoned attempts do not delay live ones. */
   void cancelHandshake() {
     isCancelled = true;
@@ -63,6 +70,7 @@ final class TlsHandshake {
     try {
       if (engine == null) {
         engine = security.createEngine();
+        applyClaims(engine);
         engine.beginHandshake();
       }
       if (advanceHandshake(engine, scratch)) {
@@ -70,11 +78,38 @@ final class TlsHandshake {
         isFinished = true;
       }
     } catch (SSLException | CertificateException | RuntimeException e) {
-      failure = "TLS handshake failed: " + e.getMessage();
+      failure = "TLS handshake failed: " + describeError(e);
       if (engine != null) {
         writeAlert(engine, scratch);
       }
     }
+  }
+
+  /** The operator's client offers no claims, so the selector is not called for it. */
+  private void applyClaims(SSLEngine engine) {
+    MembershipClaims claims = security.getClaims();
+    if (claims.equals(MembershipClaims.NONE)) {
+      return;
+    }
+    if (engine.getUseClientMode()) {
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setApplicationProtocols(claims.encodeOffer());
+      engine.setSSLParameters(parameters);
+    } else {
+      engine.setHandshakeApplicationProtocolSelector(
+          (unused, offer) -> {
+            claimDifference = claims.findDifference(offer);
+            return claimDifference == null ? offer.get(0) : null;
+          });
+    }
+  }
+
+  private String describeError(Exception error) {
+    String message = String.valueOf(error.getMessage());
+    return message.contains("no_application_protocol")
+        ? "the peer's cluster file differs in one of: "
+            + String.join(", ", security.getClaims().encodeOffer())
+        : message;
   }
 
   private boolean advanceHandshake(SSLEngine engine, ByteBuffer scratch) throws SSLException {
@@ -119,7 +154,11 @@ final class TlsHandshake {
   private void writeAlert(SSLEngine engine, ByteBuffer scratch) {
     engine.closeOutbound();
     try {
-      wrapRecords(engine, scratch);
+      // Handshake records that were queued before the failure precede the alert.
+      int producedLength;
+      do {
+        producedLength = wrapRecords(engine, scratch).bytesProduced();
+      } while (producedLength > 0);
     } catch (SSLException e) {
       failure += " (no alert was sent: " + e.getMessage() + ")";
     }

@@ -38,16 +38,19 @@ public final class TlsMaterial {
 
   private final SSLContext context;
   private final @Nullable String name;
+  private final MembershipClaims claims;
 
-  private TlsMaterial(SSLContext context, @Nullable String name) {
+  private TlsMaterial(SSLContext context, @Nullable String name, MembershipClaims claims) {
     this.context = context;
     this.name = name;
+    this.claims = claims;
   }
 
   /** Creates material that verifies servers and has no identity, as a firm's client does. */
   public static TlsMaterial fromPem(String caCertificatePem) {
     try {
-      return new TlsMaterial(createContext(caCertificatePem, new KeyManager[0]), null);
+      return new TlsMaterial(
+          createContext(caCertificatePem, new KeyManager[0]), null, MembershipClaims.NONE);
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("invalid CA certificate: " + e.getMessage(), e);
     }
@@ -64,7 +67,9 @@ public final class TlsMaterial {
       var factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(keyStore, KEY_STORE_PASSWORD);
       return new TlsMaterial(
-          createContext(caCertificatePem, factory.getKeyManagers()), getCommonName(chain[0]));
+          createContext(caCertificatePem, factory.getKeyManagers()),
+          getCommonName(chain[0]),
+          MembershipClaims.NONE);
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("invalid TLS material: " + e.getMessage(), e);
     }
@@ -79,6 +84,11 @@ public final class TlsMaterial {
         Files.readString(privateKeyFile));
   }
 
+  /** Returns a copy whose handshakes with other nodes offer and check {@code newClaims}. */
+  public TlsMaterial withClaims(MembershipClaims newClaims) {
+    return new TlsMaterial(context, name, newClaims);
+  }
+
   /** Returns the common name of this process's certificate, or null without an identity. */
   public @Nullable String getName() {
     return name;
@@ -87,6 +97,10 @@ public final class TlsMaterial {
   /** Returns the context, for servers outside this transport such as an HTTPS endpoint. */
   public SSLContext getContext() {
     return context;
+  }
+
+  MembershipClaims getClaims() {
+    return claims;
   }
 
   static String getCommonName(X509Certificate certificate) throws CertificateException {

@@ -24,7 +24,16 @@ public final class SettingsTables {
           HostSettings.DEFAULTS,
           HttpSettings.DEFAULTS);
 
+  /** Keys of earlier releases, written {@code table.key}, which are accepted and have no effect. */
+  private static final List<String> REMOVED_KEYS =
+      List.of("release.backlog_bytes", "release.hedge_parents", "release.replay_cache_bytes");
+
   private SettingsTables() {}
+
+  /** Returns the keys that the file sets although this release has removed them. */
+  public static List<String> findRemovedKeys(ClusterConfig cluster) {
+    return REMOVED_KEYS.stream().filter(cluster::hasSetting).toList();
+  }
 
   /** Loads a cluster file and validates all of it, including the tables of other roles. */
   public static ClusterConfig loadCluster(Path file) {
@@ -33,6 +42,7 @@ public final class SettingsTables {
 
   static ClusterConfig validateCluster(ClusterConfig cluster) {
     DEFAULTS.forEach(cluster::getSettings);
+    REMOVED_KEYS.forEach(cluster::hasSetting);
     cluster.rejectUnknownKeys();
     return cluster;
   }

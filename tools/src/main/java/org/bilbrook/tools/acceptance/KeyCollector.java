@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -65,7 +66,7 @@ final class KeyCollector implements Runnable {
   private void runSession(Endpoint relay) throws IOException {
     try (Socket keySocket =
         credentials.createTlsMaterial().getContext().getSocketFactory().createSocket()) {
-      keySocket.connect(relay.toSocketAddress(), READ_TIMEOUT_MS);
+      keySocket.connect(new InetSocketAddress(relay.host(), relay.port()), READ_TIMEOUT_MS);
       keySocket.setSoTimeout(READ_TIMEOUT_MS);
       FeedMessages.writeMessage(createLogon(), keySocket.getOutputStream());
       InputStream input = new BufferedInputStream(keySocket.getInputStream());

@@ -113,6 +113,12 @@ public final class ClusterConfig {
     return SettingsBinder.bindTable(root.getTable(SettingsBinder.getTableName(defaults)), defaults);
   }
 
+  /** Returns whether the file sets {@code key}, written {@code table.key}, and accepts that key. */
+  public synchronized boolean hasSetting(String key) {
+    int dotIndex = key.indexOf('.');
+    return root.getTable(key.substring(0, dotIndex)).hasKey(key.substring(dotIndex + 1));
+  }
+
   /** Throws {@link ConfigException} for a key or table that nothing has read. */
   public synchronized void rejectUnknownKeys() {
     root.rejectUnknownKeys();

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.bilbrook.transport.HostResolver;
 
 /**
  * One {@code [[nodes]]} entry of the cluster file.
@@ -43,9 +44,9 @@ public record NodeConfig(
     return HOST.matcher(host).matches();
   }
 
-  /** Returns the address to which others connect for {@code port}, one of {@link #ports}. */
+  /** Returns the address to which others connect for {@code port}, without a name lookup. */
   public InetSocketAddress getAddress(int port) {
-    return new InetSocketAddress(host, port);
+    return HostResolver.createAddress(host, port);
   }
 
   /** Returns the address on which this node listens for {@code port}, one of {@link #ports}. */

@@ -1,0 +1,36 @@
+package org.bilbrook.transport;
+
+import java.net.InetAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Runs the work that would stall a network's thread. Each connection has at most one queued task.
+ *
+ * @param nodeHandshakes runs TLS handshakes between nodes, which never queue behind those of firms
+ * @param firmHandshakes runs TLS handshakes in which the client has no certificate
+ */
+record NetworkExecutors(Executor nodeHandshakes, Executor firmHandshakes, HostResolver resolver) {
+  private static final int THREAD_COUNT = Math.max(2, Math.min(8, Processors.getCount() / 4));
+
+  static final NetworkExecutors SHARED =
+      new NetworkExecutors(
+          Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("node-handshake")),
+          Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("firm-handshake")),
+          new HostResolver(
+              InetAddress::getByName,
+              Executors.newCachedThreadPool(createThreadFactory("name-lookup"))));
+
+  NetworkExecutors(Executor executor) {
+    this(executor, executor, new HostResolver(InetAddress::getByName, executor));
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return task -> {
+      var thread = new Thread(task, name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+}
