@@ -24,7 +24,8 @@ public final class JavaCommand {
   }
 
   /** Returns the command up to the main class; the option files are copied to {@code directory}. */
-  static List<String> createNodeCommand(Path directory, Class<?> mainClass) throws IOException {
+  public static List<String> createNodeCommand(Path directory, Class<?> mainClass)
+      throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     List<String> names = new ArrayList<>(List.of("common.options", "node.options"));

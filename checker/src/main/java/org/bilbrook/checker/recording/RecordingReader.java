@@ -3,8 +3,7 @@ package org.bilbrook.checker.recording;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.nio.channels.ReadableByteChannel;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.DeliveryEvent;
@@ -17,10 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays the file of one {@link RecordingWriter} into a recorder, a time mark at a time. */
 final class RecordingReader implements AutoCloseable {
-  private static final int MAX_EVENT_LENGTH = 128;
-
-  private final Path file;
-  private final FileChannel channel;
+  private final String name;
+  private final ReadableByteChannel channel;
   private final RunRecorder recorder;
   private final ByteBuffer input = ByteBuffer.allocate(2 * Limits.MAX_BATCH_LENGTH).flip();
   private final UnsafeBuffer inputView = new UnsafeBuffer(input.array());
@@ -31,20 +28,20 @@ final class RecordingReader implements AutoCloseable {
   private final DeliveryEvent delivery = new DeliveryEvent();
   private long timeMarkNs;
 
-  RecordingReader(Path file, RunRecorder recorder) throws IOException {
-    this.file = file;
+  RecordingReader(String name, ReadableByteChannel channel, RunRecorder recorder)
+      throws IOException {
+    this.name = name;
+    this.channel = channel;
     this.recorder = recorder;
-    String name = file.getFileName().toString();
     gateways = name.endsWith(RecordingSet.GATEWAY_SUFFIX) ? recorder.createGatewayRecorder() : null;
     deliveries =
         name.endsWith(RecordingSet.DELIVERY_SUFFIX) ? recorder.createDeliveryRecorder() : null;
-    channel = FileChannel.open(file);
     long version = fillInput(1) ? readVarLong() : 0;
     if (version != FieldHistory.FORMAT_VERSION) {
       channel.close();
       throw new IOException(
           "%s has format version %d, but this release reads version %d"
-              .formatted(file, version, FieldHistory.FORMAT_VERSION));
+              .formatted(name, version, FieldHistory.FORMAT_VERSION));
     }
   }
 
@@ -56,7 +53,7 @@ final class RecordingReader implements AutoCloseable {
   /** Replays the events up to the next time mark; returns false at the end of the file. */
   boolean replayUntilTimeMark() throws IOException {
     boolean hasMark = false;
-    while (!hasMark && (fillInput(MAX_EVENT_LENGTH) || input.hasRemaining())) {
+    while (!hasMark && fillInput(1)) {
       EventType type = EventType.fromCode((int) readVarLong());
       int clientIndex = (int) readVarLong();
       readFields(type, clientIndex);
@@ -126,7 +123,7 @@ final class RecordingReader implements AutoCloseable {
 
   private void replayBatch(long digest, int length) throws IOException {
     if (!fillInput(length)) {
-      throw new EOFException(file + " ends inside a batch");
+      throw new EOFException(name + " ends inside a batch");
     }
     recorder.getFeedRecorder().onBatch(inputView, input.position(), length, digest);
     input.position(input.position() + length);
@@ -148,14 +145,14 @@ final class RecordingReader implements AutoCloseable {
 
   private long readVarLong() throws IOException {
     long value = 0;
-    for (int shift = 0; input.hasRemaining(); shift += 7) {
+    for (int shift = 0; fillInput(1); shift += 7) {
       byte next = input.get();
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
       }
     }
-    throw new EOFException(file + " ends inside an event");
+    throw new EOFException(name + " ends inside an event");
   }
 
   /** Returns false if the file has fewer than {@code length} further bytes. */
@@ -163,7 +160,7 @@ final class RecordingReader implements AutoCloseable {
     if (input.remaining() < length) {
       input.compact();
       int readLength = 1;
-      while (readLength > 0) {
+      while (readLength > 0 && input.position() < length) {
         readLength = channel.read(input);
       }
       input.flip();

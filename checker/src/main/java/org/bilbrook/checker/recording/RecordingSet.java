@@ -1,7 +1,15 @@
 package org.bilbrook.checker.recording;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +29,8 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
   static final String DELIVERY_SUFFIX = ".deliveries";
   private static final String FEED_SUFFIX = ".feed";
 
-  private final Path directory;
+  private final Path target;
+  private final boolean isStreaming;
   private final NanoClock clock;
   private final ExecutorService fileExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("recording").daemon().factory());
@@ -31,9 +40,20 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
 
   /** Exactly one process of a run sets {@code recordsFeed}; the others record only digests. */
   public RecordingSet(Path directory, NanoClock clock, boolean recordsFeed) {
-    this.directory = directory;
+    this(directory, false, clock, recordsFeed);
+  }
+
+  private RecordingSet(Path target, boolean isStreaming, NanoClock clock, boolean recordsFeed) {
+    this.target = target;
+    this.isStreaming = isStreaming;
     this.clock = clock;
     feedRecorder = recordsFeed ? createWriter(FEED_SUFFIX) : (_, _, _, _) -> {};
+  }
+
+  /** Records to the {@link RecordingReceiver} at {@code socketFile} instead of to files. */
+  public static RecordingSet createStreaming(
+      Path socketFile, NanoClock clock, boolean recordsFeed) {
+    return new RecordingSet(socketFile, true, clock, recordsFeed);
   }
 
   /** Replays {@code files} into {@code recorder} in the order in which the events occurred. */
@@ -42,7 +62,7 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
     List<RecordingReader> readers = new ArrayList<>();
     try {
       for (Path file : files) {
-        readers.add(new RecordingReader(file, recorder));
+        readers.add(new RecordingReader(file.toString(), FileChannel.open(file), recorder));
       }
       var pending = new PriorityQueue<>(Comparator.comparingLong(RecordingReader::getTimeMarkNs));
       pending.addAll(readers);
@@ -89,9 +109,24 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
   }
 
   private RecordingWriter createWriter(String suffix) {
-    Path file = directory.resolve(files.size() + suffix);
-    files.add(file);
-    writers.add(new RecordingWriter(file, fileExecutor, clock));
+    try {
+      writers.add(
+          new RecordingWriter(
+              openChannel(writers.size() + suffix), isStreaming, fileExecutor, clock));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return writers.getLast();
+  }
+
+  private WritableByteChannel openChannel(String name) throws IOException {
+    if (isStreaming) {
+      SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(target));
+      new DataOutputStream(Channels.newOutputStream(channel)).writeUTF(name);
+      return channel;
+    }
+    files.add(target.resolve(name));
+    return FileChannel.open(
+        files.getLast(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
 }

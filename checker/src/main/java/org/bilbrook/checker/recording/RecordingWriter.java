@@ -1,13 +1,8 @@
 package org.bilbrook.checker.recording;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.nio.channels.WritableByteChannel;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -30,8 +25,10 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private static final int MAX_EVENT_LENGTH = 128;
   private static final int BLOCK_CAPACITY = 2 * Limits.MAX_BATCH_LENGTH;
   private static final long TIME_MARK_INTERVAL_NS = 500_000;
+  private static final long STREAMING_INTERVAL_NS = 10_000_000;
 
-  private final FileChannel channel;
+  private final WritableByteChannel channel;
+  private final boolean isStreaming;
   private final Executor fileExecutor;
   private final NanoClock clock;
   private final BlockingQueue<ByteBuffer> freeBlocks = new ArrayBlockingQueue<>(BLOCK_COUNT);
@@ -40,17 +37,21 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private long[] previousFields = new long[0];
   private int fieldIndex;
   private long lastMarkNs;
+  private long lastStreamedNs;
   private volatile @Nullable IOException writeFailure;
 
-  /** {@code fileExecutor} must run its tasks in order. */
-  RecordingWriter(Path file, Executor fileExecutor, NanoClock clock) {
+  /**
+   * Starts a recording.
+   *
+   * @param isStreaming whether blocks are written before they are full, for a concurrent reader
+   * @param fileExecutor must run its tasks in order
+   */
+  RecordingWriter(
+      WritableByteChannel channel, boolean isStreaming, Executor fileExecutor, NanoClock clock) {
+    this.channel = channel;
+    this.isStreaming = isStreaming;
     this.fileExecutor = fileExecutor;
     this.clock = clock;
-    try {
-      channel = FileChannel.open(file, CREATE_NEW, WRITE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     for (int count = 1; count < BLOCK_COUNT; count++) {
       freeBlocks.add(ByteBuffer.allocate(BLOCK_CAPACITY));
     }
@@ -157,6 +158,10 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
       lastMarkNs = nowNs;
       startEvent(EventType.TIME_MARK, 0);
       putField(nowNs);
+      if (isStreaming && nowNs - lastStreamedNs >= STREAMING_INTERVAL_NS && !freeBlocks.isEmpty()) {
+        lastStreamedNs = nowNs;
+        reserveSpace(BLOCK_CAPACITY);
+      }
     }
   }
 

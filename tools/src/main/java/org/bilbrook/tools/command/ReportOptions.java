@@ -50,7 +50,7 @@ final class ReportOptions {
           output.println(result.formatSummary());
           output.flush();
           if (reportFile != null) {
-            result.report().writeJson(reportFile);
+            result.report().writeJson(reportFile, result.extraKeys());
           }
           if (htmlFile != null) {
             HtmlReport.writeReport(result.report(), htmlFile);

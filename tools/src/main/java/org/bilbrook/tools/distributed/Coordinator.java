@@ -26,6 +26,7 @@ import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinatorServer.Upload;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.run.HarnessSettings;
 import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.tools.run.RunResult;
@@ -177,7 +178,11 @@ public final class Coordinator {
       List<String> lines = new ArrayList<>();
       uploads.forEach(upload -> describeUpload(upload, lines));
       lines.add("Market time is known to " + formatMicroseconds(marketUncertaintyNs));
-      return new RunResult(scenario, checker.finish(), lines);
+      return new RunResult(
+          scenario,
+          checker.finish(),
+          lines,
+          Map.of("harness", HarnessSettings.collectSettings(workload, cluster, null)));
     }
   }
 

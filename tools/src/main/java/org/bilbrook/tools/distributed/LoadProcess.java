@@ -24,13 +24,16 @@ import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
 import org.bilbrook.tools.fault.NodeFaults;
+import org.bilbrook.tools.fault.SimulatedHost;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.ThreadedClientGroup;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.run.LoadSession;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.tools.run.ScenarioFirms;
+import org.bilbrook.tools.run.ThreadedSelection;
 import org.bilbrook.tools.run.WorkDirectory;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
@@ -96,6 +99,9 @@ public final class LoadProcess {
         Security.forClient(
             new CertificateStore(cluster).loadMaterial(CertificateStore.ADMIN_NAME),
             CertificateStore.ADMIN_NAME);
+    for (String nodeName : assignment.hostedNodeNames()) {
+      SimulatedHost.writeFile(workload, cluster, cluster.getNode(nodeName).name());
+    }
     try (var directory = new WorkDirectory(null);
         LocalCluster hosted =
             LocalCluster.startSubset(
@@ -124,9 +130,17 @@ public final class LoadProcess {
         "Logging on %d gateways and %d participants%n",
         clients.gateways().size(), clients.participants().size());
     int threadCount = assignment.threadCount();
+    ThreadedSelection selection = ThreadedSelection.selectClients(workload);
     try (var recordings =
             new RecordingSet(directory, clock, clients.participants().containsKey(0));
-        var load = new LoadGenerator(workload, clock, clients, threadCount, threadCount)) {
+        var load =
+            new LoadGenerator(
+                workload,
+                clock,
+                selection.selectEmbedded(clients),
+                new ThreadedClientGroup(workload, clock, selection.selectThreaded(clients)),
+                threadCount,
+                threadCount)) {
       var session = new LoadSession(workload, clock, load, control, output);
       LoadStatus status = session.awaitLogons();
       load.startRecording(recordings);

@@ -3,6 +3,7 @@ package org.bilbrook.tools.fault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,15 @@ public final class FaultInjector implements AutoCloseable {
 
   /** Disk images are taken before a fault at time 0 looks up the leader. */
   private static final long IMAGE_TIME_NS = -2 * LEADER_LOOKUP_LEAD_NS;
+
+  private static final long SLOW_CPU_PERIOD_NS = 100_000_000;
+  private static final ActiveFault PAUSE = new ActiveFault(Fault.Kind.PAUSE, 0, Set.of());
+
+  /** The nodes or clients that one fault hits. */
+  @FunctionalInterface
+  private interface Victims {
+    void setFaultActive(ActiveFault fault, boolean isActive) throws IOException;
+  }
 
   /** Learns the true time at which a fault on nodes starts, before it has any effect. */
   @FunctionalInterface
@@ -122,14 +133,44 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private void runClientFault(FaultPlan.Entry entry) throws InterruptedException {
+  private void runClientFault(FaultPlan.Entry entry) throws IOException, InterruptedException {
     Fault fault = entry.fault();
+    Fault.Target peerTarget =
+        fault.target() == Fault.Target.GATEWAY
+            ? Fault.Target.ORDER_ENTRY_NODE
+            : Fault.Target.FANOUT_NODE;
+    if (fault.toward() != null && fault.toward() != peerTarget) {
+      eventLog.accept("fault without a link to affect: " + entry.getDescription());
+      return;
+    }
+    Victims victims =
+        (activeFault, isActive) ->
+            entry
+                .clientIndexes()
+                .forEach(
+                    index -> load.setFaultActive(fault.target(), index, activeFault, isActive));
+    var activeFault = new ActiveFault(fault.kind(), fault.magnitude(), Set.of());
     sleepUntil(fault.startNs());
-    entry.clientIndexes().forEach(index -> load.setFaultActive(fault, index, true));
+    victims.setFaultActive(activeFault, true);
     eventLog.accept("fault: " + entry.getDescription());
-    sleepUntil(fault.getEndNs());
-    entry.clientIndexes().forEach(index -> load.setFaultActive(fault, index, false));
+    maintainFault(victims, activeFault, fault.startNs(), fault.getEndNs());
     eventLog.accept("fault ends: " + entry.getDescription());
+  }
+
+  /** Keeps {@code fault} in force until {@code endNs}, and then ends it. */
+  private void maintainFault(Victims victims, ActiveFault fault, long startNs, long endNs)
+      throws IOException, InterruptedException {
+    if (fault.kind() == Fault.Kind.SLOW_CPU && fault.magnitude() < 1) {
+      long pauseNs = Math.round(SLOW_CPU_PERIOD_NS * (1 - fault.magnitude()));
+      for (long timeNs = startNs; timeNs < endNs; timeNs += SLOW_CPU_PERIOD_NS) {
+        sleepUntil(timeNs);
+        victims.setFaultActive(PAUSE, true);
+        sleepUntil(Math.min(endNs, timeNs + pauseNs));
+        victims.setFaultActive(PAUSE, false);
+      }
+    }
+    sleepUntil(endNs);
+    victims.setFaultActive(fault, false);
   }
 
   private void runNodeFault(FaultPlan.Entry entry, int faultIndex, NodeFaults faults)
@@ -137,29 +178,33 @@ public final class FaultInjector implements AutoCloseable {
     Fault fault = entry.fault();
     sleepUntil(fault.startNs() - LOOKUP_WARM_UP_LEAD_NS);
     faults.warmUpLookup(fault.target());
+    faults.warmUpLookup(fault.toward());
     sleepUntil(fault.startNs() - LEADER_LOOKUP_LEAD_NS);
     List<String> victimNames = faults.resolveVictims(entry, faultIndex);
-    List<FaultableNode> victims = faults.selectOwnNodes(victimNames);
-    if (victims.isEmpty()) {
+    List<FaultableNode> nodes = faults.selectOwnNodes(victimNames);
+    if (nodes.isEmpty()) {
       return;
     }
+    Victims victims =
+        (activeFault, isActive) -> {
+          for (FaultableNode node : nodes) {
+            node.setFaultActive(activeFault, isActive);
+          }
+        };
+    var activeFault =
+        new ActiveFault(fault.kind(), fault.magnitude(), faults.resolvePeers(fault.toward()));
     String description = entry.getDescription() + " (" + String.join(", ", victimNames) + ")";
     preparation.get();
     sleepUntil(fault.startNs());
     // After waiting for an election the fault starts late, and still lasts its full duration.
     long startNs = clock.nanoTime() - measurementStartNs;
     startListener.onFaultStart(faultIndex, measurementStartNs + startNs);
-    for (FaultableNode victim : victims) {
-      victim.startFault(fault.kind());
-    }
+    victims.setFaultActive(activeFault, true);
     eventLog.accept("fault: " + description);
-    for (FaultableNode victim : victims) {
-      victim.damageDisk(fault.kind());
+    for (FaultableNode node : nodes) {
+      node.damageDisk(fault.kind());
     }
-    sleepUntil(startNs + fault.durationNs());
-    for (FaultableNode victim : victims) {
-      victim.endFault(fault.kind());
-    }
+    maintainFault(victims, activeFault, startNs, startNs + fault.durationNs());
     eventLog.accept("fault ends: " + description);
   }
 

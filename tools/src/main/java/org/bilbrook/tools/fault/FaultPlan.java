@@ -30,7 +30,8 @@ public record FaultPlan(List<Entry> entries) {
     public String getDescription() {
       String count =
           fault.count() == 1 || fault.target() == Target.ALL_REPLICAS ? "" : " x" + fault.count();
-      return (fault.kind() + " " + fault.target() + count).toLowerCase(Locale.ROOT);
+      String toward = fault.toward() == null ? "" : " toward " + fault.toward();
+      return (fault.kind() + " " + fault.target() + count + toward).toLowerCase(Locale.ROOT);
     }
   }
 

@@ -4,27 +4,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.tools.network.Impairment;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 
 /** A node process on this machine and the faults that apply to it. Faults may overlap. */
 final class FaultableNode {
   private final LocalNode node;
-  private final ImpairmentFlag flag;
+  private final FaultFile faultFile;
   private final DiskImage diskImage;
   private final Path scratchDirectory;
-  private final List<Fault.Kind> activeFaults = new ArrayList<>();
+  private final List<ActiveFault> activeFaults = new ArrayList<>();
   private boolean isKilled;
   private boolean isPaused;
 
   FaultableNode(LocalNode node, Path clusterFile) throws IOException {
     this.node = node;
-    flag = new ImpairmentFlag(clusterFile, node.getName());
-    flag.setImpairment(Impairment.NONE);
+    faultFile = new FaultFile(clusterFile, node.getName());
+    faultFile.writeFaults(List.of());
     scratchDirectory = node.getDataDirectory().resolveSibling(node.getName() + ".faults");
     diskImage =
         new DiskImage(
@@ -41,9 +40,13 @@ final class FaultableNode {
     diskImage.captureImage(source);
   }
 
-  /** Starts a fault without waiting for its effect, so that several nodes fail together. */
-  synchronized void startFault(Fault.Kind kind) throws IOException {
-    activeFaults.add(kind);
+  /** A fault starts without waiting for its effect, so that several nodes fail together. */
+  synchronized void setFaultActive(ActiveFault fault, boolean isActive) throws IOException {
+    if (isActive) {
+      activeFaults.add(fault);
+    } else {
+      activeFaults.remove(fault);
+    }
     applyActiveFaults();
   }
 
@@ -67,22 +70,12 @@ final class FaultableNode {
     }
   }
 
-  synchronized void endFault(Fault.Kind kind) throws IOException {
-    activeFaults.remove(kind);
-    applyActiveFaults();
-  }
-
   private void applyActiveFaults() throws IOException {
-    flag.setImpairment(
-        activeFaults.stream()
-            .filter(kind -> kind != Fault.Kind.PAUSE)
-            .map(Impairment::forFault)
-            .max(Comparator.naturalOrder())
-            .orElse(Impairment.NONE));
-    if (activeFaults.stream().anyMatch(Fault.Kind::killsProcess)) {
-      if (activeFaults.stream()
-          .filter(Fault.Kind::killsProcess)
-          .allMatch(Fault.Kind.TERMINATE::equals)) {
+    faultFile.writeFaults(
+        activeFaults.stream().filter(fault -> fault.kind() != Fault.Kind.PAUSE).toList());
+    List<Fault.Kind> kinds = activeFaults.stream().map(ActiveFault::kind).toList();
+    if (kinds.stream().anyMatch(Fault.Kind::killsProcess)) {
+      if (kinds.stream().filter(Fault.Kind::killsProcess).allMatch(Fault.Kind.TERMINATE::equals)) {
         node.sendTerminate();
       } else {
         node.sendKill();
@@ -96,7 +89,7 @@ final class FaultableNode {
       node.start();
       isKilled = false;
     }
-    if (isPaused != activeFaults.contains(Fault.Kind.PAUSE)) {
+    if (isPaused != kinds.contains(Fault.Kind.PAUSE)) {
       isPaused = !isPaused;
       if (isPaused) {
         node.pause();

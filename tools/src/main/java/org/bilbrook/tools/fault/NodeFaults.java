@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.local.node.NodeMain;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -18,6 +20,7 @@ import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Scenario.Fault.Target;
 import org.bilbrook.tools.scenario.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the targets of faults to nodes, and applies faults to the nodes of this process. */
 public final class NodeFaults {
@@ -38,16 +41,16 @@ public final class NodeFaults {
     }
   }
 
-  /** Returns the main class that the nodes need for the faults of {@code scenario}. */
+  /** Returns the main class that the nodes need for {@code scenario}. */
   public static Class<?> selectMainClass(Scenario scenario) {
-    boolean impairsNetwork =
-        scenario.faults().stream()
-            .anyMatch(
-                fault ->
-                    !fault.target().isClient()
-                        && !fault.kind().killsProcess()
-                        && fault.kind() != Fault.Kind.PAUSE);
-    return impairsNetwork ? ImpairedNodeMain.class : NodeMain.class;
+    boolean isImpaired =
+        scenario.service().hasSeparateClocks()
+            || scenario.service().linkDelayNs().high() > 0
+            || scenario.faults().stream()
+                .filter(fault -> !fault.target().isClient())
+                .anyMatch(
+                    fault -> fault.kind().isNetworkFault() || fault.kind() == Fault.Kind.SLOW_DISK);
+    return isImpaired ? ImpairedNodeMain.class : NodeMain.class;
   }
 
   /** Returns the names of the nodes that {@code entry} hits now; waits for a leader if needed. */
@@ -65,6 +68,30 @@ public final class NodeFaults {
     };
   }
 
+  /** Returns the names, as {@link NodePeers} has them, of the peers in {@code toward} now. */
+  Set<String> resolvePeers(@Nullable Target toward) throws IOException {
+    if (toward == null) {
+      return Set.of();
+    }
+    Set<String> names = new HashSet<>(Set.of(toward.name()));
+    switch (toward) {
+      case LEADER -> names.add(findLeaderName());
+      case FOLLOWER -> {
+        names.addAll(getNodeNames(NodeRole.REPLICA));
+        names.remove(findLeaderName());
+      }
+      case ALL_REPLICAS -> names.addAll(getNodeNames(NodeRole.REPLICA));
+      case ORDER_ENTRY_NODE -> names.addAll(getNodeNames(NodeRole.INGRESS));
+      case FANOUT_NODE -> names.addAll(getNodeNames(NodeRole.RELAY));
+      case GATEWAY, PARTICIPANT -> {}
+    }
+    return names;
+  }
+
+  private List<String> getNodeNames(NodeRole role) {
+    return control.config().getNodes(role).stream().map(NodeConfig::name).toList();
+  }
+
   /** Returns those of {@code nodeNames} that this process has started. */
   List<FaultableNode> selectOwnNodes(List<String> nodeNames) {
     return nodeNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
@@ -76,7 +103,7 @@ public final class NodeFaults {
   }
 
   /** Makes the calls of {@link #resolveVictims}, which reconnects to restarted replicas. */
-  void warmUpLookup(Target target) throws IOException {
+  void warmUpLookup(@Nullable Target target) throws IOException {
     if (target == Target.LEADER || target == Target.FOLLOWER) {
       findLeaderName();
     }

@@ -9,6 +9,7 @@ package org.bilbrook.tools.load;
  * @param isScheduleComplete whether the client has no further order to submit
  * @param outstandingCount a gateway's orders without an outcome
  * @param lastSequence the highest sequence number acknowledged or delivered, or 0
+ * @param lastOrderTimeNs the corrected time of the last order that a participant has, or 0
  */
 public record ClientStatus(
     int index,
@@ -18,4 +19,5 @@ public record ClientStatus(
     long acknowledgedCount,
     long refusedCount,
     long outstandingCount,
-    long lastSequence) {}
+    long lastSequence,
+    long lastOrderTimeNs) {}

@@ -1,5 +1,6 @@
 package org.bilbrook.tools.load;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -27,6 +29,7 @@ import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.server.node.affinity.DescriptorTable;
 import org.bilbrook.server.node.affinity.ThreadPinner;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
 import org.bilbrook.transport.NioNetwork;
@@ -49,12 +52,29 @@ public final class LoadGenerator implements AutoCloseable {
       Map<Integer, Credentials> participants,
       Set<Integer> participantsNamedByFault,
       Set<String> faultyRelays,
-      long startSequence) {}
+      long startSequence) {
+
+    /** Returns the clients whose gateway identifier or participant index passes its filter. */
+    public Clients selectClients(IntPredicate gatewayFilter, IntPredicate participantFilter) {
+      Map<Integer, Credentials> selectedGateways = new HashMap<>(gateways);
+      selectedGateways.keySet().removeIf(gatewayId -> !gatewayFilter.test(gatewayId));
+      Map<Integer, Credentials> selectedParticipants = new HashMap<>(participants);
+      selectedParticipants.keySet().removeIf(index -> !participantFilter.test(index));
+      return new Clients(
+          selectedGateways,
+          selectedParticipants,
+          participantsNamedByFault,
+          faultyRelays,
+          startSequence);
+    }
+  }
 
   private record Placement(LoadThread<?> thread, SimulatedClient client) {}
 
   private final Workload workload;
   private final TrueClock trueClock;
+  private final ThreadedClients threadedClients;
+  private final boolean hasUnnamedParticipant;
   private final List<LoadThread<SimulatedGateway>> gatewayThreads = new ArrayList<>();
   private final List<LoadThread<SimulatedParticipant>> participantThreads = new ArrayList<>();
   private final Map<Integer, Placement> gatewayPlacements = new HashMap<>();
@@ -65,19 +85,22 @@ public final class LoadGenerator implements AutoCloseable {
   private final int pinnedParticipantThreadCount;
   private volatile AutoCloseable pinning = () -> {};
 
-  /** Starts the threads, on which all clients start to log on. */
+  /** Starts the threads on which {@code clients} log on, and takes over {@code threadedClients}. */
   public LoadGenerator(
       Workload workload,
       TrueClock trueClock,
       Clients clients,
+      ThreadedClients threadedClients,
       int gatewayThreadCount,
       int participantThreadCount) {
     this.workload = workload;
     this.trueClock = trueClock;
+    this.threadedClients = threadedClients;
     DescriptorTable.reserveCapacity();
     Map<Integer, Endpoint> workers = new HashMap<>();
     clients.participants().forEach((index, firm) -> workers.put(index, firm.relays().getFirst()));
     workers.keySet().removeAll(clients.participantsNamedByFault());
+    hasUnnamedParticipant = !workers.isEmpty();
     List<Integer> named =
         clients.participants().keySet().stream()
             .filter(clients.participantsNamedByFault()::contains)
@@ -99,25 +122,35 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Returns once every participant records its deliveries; no order may be sent before. */
-  public void startRecording(RunRecorder recorder) throws InterruptedException {
-    var feedTap = new FeedTap(recorder.getFeedRecorder());
+  public void startRecording(RunRecorder recorder) throws IOException, InterruptedException {
+    boolean recordsFeed =
+        hasUnnamedParticipant || threadedClients.getStatus().participants().isEmpty();
+    threadedClients.startRecording(recorder, !recordsFeed);
+    var feedTap = new FeedTap(recordsFeed ? recorder.getFeedRecorder() : (_, _, _, _) -> {});
     for (LoadThread<SimulatedParticipant> thread : participantThreads) {
       DeliveryRecorder deliveries = recorder.createDeliveryRecorder();
       thread.setRecorderFlusher(deliveries::flush);
       thread.executeTask(
-          () -> thread.getClients().forEach(client -> client.startRecording(deliveries, feedTap)));
+          () ->
+              thread
+                  .getClients()
+                  .forEach(client -> client.getApplication().startRecording(deliveries, feedTap)));
     }
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       GatewayRecorder orders = recorder.createGatewayRecorder();
       thread.setRecorderFlusher(orders::flush);
       thread.executeTask(
-          () -> thread.getClients().forEach(client -> client.startRecording(orders)));
+          () ->
+              thread
+                  .getClients()
+                  .forEach(client -> client.getApplication().startRecording(orders)));
     }
     getStatus();
   }
 
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
+    threadedClients.startLoad(measurementStartNs);
     // The further thread, of participants that a fault names, must not take a measured one's CPU.
     pinning =
         ThreadPinner.start(
@@ -130,19 +163,19 @@ public final class LoadGenerator implements AutoCloseable {
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);
-      thread.executeTask(() -> thread.getClients().forEach(SimulatedGateway::startLoad));
+      thread.executeTask(
+          () -> thread.getClients().forEach(client -> client.getApplication().startLoad()));
     }
   }
 
   /** Starts or ends {@code fault} on one client; does nothing if another process drives it. */
-  public void setFaultActive(Fault fault, int clientIndex, boolean isActive) {
+  public void setFaultActive(
+      Fault.Target target, int clientIndex, ActiveFault fault, boolean isActive) {
     Placement placement =
-        (fault.target() == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
+        (target == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
             .get(clientIndex);
     if (placement != null) {
-      placement
-          .thread()
-          .executeTask(() -> placement.client().setFaultActive(fault.kind(), isActive));
+      placement.thread().executeTask(() -> placement.client().setFaultActive(fault, isActive));
     }
   }
 
@@ -152,7 +185,10 @@ public final class LoadGenerator implements AutoCloseable {
    * @throws IllegalStateException if a load thread has failed
    */
   public LoadStatus getStatus() throws InterruptedException {
-    return new LoadStatus(collectStatuses(gatewayThreads), collectStatuses(participantThreads));
+    LoadStatus threaded = threadedClients.getStatus();
+    return new LoadStatus(
+        collectStatuses(gatewayThreads, threaded.gateways()),
+        collectStatuses(participantThreads, threaded.participants()));
   }
 
   /** Returns how long after they were due the gateways sent their frames, since warm-up. */
@@ -166,7 +202,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Returns the first messages about clients that have ended by themselves. */
   public List<String> getClientErrors() {
-    return List.copyOf(clientErrors);
+    return Stream.concat(clientErrors.stream(), threadedClients.getErrors().stream()).toList();
   }
 
   /** Stops all threads, after which no recorder is called. */
@@ -175,6 +211,7 @@ public final class LoadGenerator implements AutoCloseable {
     CloseHelper.close(pinning);
     CloseHelper.closeAll(gatewayThreads);
     CloseHelper.closeAll(participantThreads);
+    threadedClients.close();
   }
 
   private void startGatewayThread(Clients clients, List<Integer> gatewayIds) {
@@ -222,9 +259,10 @@ public final class LoadGenerator implements AutoCloseable {
     return new ThreadContext(workload, new NioNetwork(trueClock), clientErrors::offer);
   }
 
-  private List<ClientStatus> collectStatuses(List<? extends LoadThread<?>> threads)
+  private List<ClientStatus> collectStatuses(
+      List<? extends LoadThread<?>> threads, List<ClientStatus> otherStatuses)
       throws InterruptedException {
-    List<ClientStatus> statuses = new ArrayList<>();
+    List<ClientStatus> statuses = new ArrayList<>(otherStatuses);
     for (LoadThread<?> thread : threads) {
       statuses.addAll(awaitReply(thread::requestStatuses));
     }

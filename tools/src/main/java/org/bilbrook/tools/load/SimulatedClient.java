@@ -1,11 +1,10 @@
 package org.bilbrook.tools.load;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.network.ClientTimeline;
 import org.bilbrook.tools.network.ImpairedNetwork;
-import org.bilbrook.tools.network.Impairment;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +17,7 @@ abstract class SimulatedClient {
 
   final ThreadContext context;
   final ClientTimeline timeline;
-  private final List<Fault.Kind> activeFaults = new ArrayList<>();
+  private final List<ActiveFault> activeFaults = new ArrayList<>();
   private @Nullable ImpairedNetwork network;
   private Runnable wakeAction = () -> {};
   private boolean isRunning;
@@ -61,12 +60,12 @@ abstract class SimulatedClient {
     applyActiveFaults();
   }
 
-  final void setFaultActive(Fault.Kind kind, boolean isActive) {
+  final void setFaultActive(ActiveFault fault, boolean isActive) {
     beforeFaultChange();
     if (isActive) {
-      activeFaults.add(kind);
+      activeFaults.add(fault);
     } else {
-      activeFaults.remove(kind);
+      activeFaults.remove(fault);
     }
     applyActiveFaults();
     afterFaultChange();
@@ -83,7 +82,7 @@ abstract class SimulatedClient {
   }
 
   private void applyActiveFaults() {
-    if (activeFaults.stream().anyMatch(Fault.Kind::killsProcess)) {
+    if (activeFaults.stream().anyMatch(fault -> fault.kind().killsProcess())) {
       isRunning = false;
       if (network != null) {
         network.close();
@@ -92,16 +91,12 @@ abstract class SimulatedClient {
       }
       return;
     }
-    isRunning = !activeFaults.contains(Fault.Kind.PAUSE);
+    isRunning = activeFaults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.PAUSE);
     if (network == null) {
       network = context.createNetwork(timeline);
       network.setEventListener(wakeAction);
       startLibrary(network);
     }
-    network.setImpairment(
-        activeFaults.stream()
-            .map(Impairment::forFault)
-            .max(Comparator.naturalOrder())
-            .orElse(Impairment.NONE));
+    network.setFaults(List.copyOf(activeFaults));
   }
 }

@@ -5,12 +5,16 @@ import org.bilbrook.tools.network.ClientTimeline;
 import org.bilbrook.tools.scenario.SimulatedClock;
 
 /** Presents a {@link SimulatedClock} to the client library, which never sees true time. */
-final class SimulatedClockSource implements ClockSource {
+class SimulatedClockSource implements ClockSource {
   private final SimulatedClock clock;
   private final ClientTimeline timeline;
   private final ThreadContext context;
 
+  /** Also slews the monotonic clock of {@code timeline}, if {@code clock} does that. */
   SimulatedClockSource(SimulatedClock clock, ClientTimeline timeline, ThreadContext context) {
+    if (clock.slewsMonotonicClock()) {
+      timeline.setMonotonicSlew(timeNs -> clock.getSlewedErrorNs(context.toScenarioTimeNs(timeNs)));
+    }
     this.clock = clock;
     this.timeline = timeline;
     this.context = context;

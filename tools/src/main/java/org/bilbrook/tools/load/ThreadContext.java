@@ -1,10 +1,14 @@
 package org.bilbrook.tools.load;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.tools.network.ClientTimeline;
+import org.bilbrook.tools.network.DedicatedNetwork;
 import org.bilbrook.tools.network.ImpairedNetwork;
+import org.bilbrook.tools.network.Peers;
+import org.bilbrook.tools.network.SendThrottle;
 import org.bilbrook.tools.network.TimerQueue;
 import org.bilbrook.tools.scenario.Workload;
 import org.bilbrook.transport.Network;
@@ -19,7 +23,7 @@ final class ThreadContext {
   private final TimerQueue timerQueue;
   private final Consumer<String> clientErrorHandler;
   private final long warmupNs;
-  private long measurementStartNs = Long.MAX_VALUE;
+  private volatile long measurementStartNs = Long.MAX_VALUE;
   private boolean hasUnflushedEvents;
 
   /** The clock of {@code realNetwork} is the true clock. */
@@ -64,6 +68,11 @@ final class ThreadContext {
 
   ImpairedNetwork createNetwork(ClientTimeline timeline) {
     return new ImpairedNetwork(realNetwork, timerQueue, timeline);
+  }
+
+  /** Creates the network of a client that has this context and its thread to itself. */
+  Network createDedicatedNetwork(ClientTimeline timeline) {
+    return new DedicatedNetwork(realNetwork, timeline, Peers.UNKNOWN, new SendThrottle(), List::of);
   }
 
   void setMeasurementStartNs(long timeNs) {

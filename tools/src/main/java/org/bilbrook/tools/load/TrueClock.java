@@ -36,6 +36,11 @@ public final class TrueClock implements NanoClock {
     segment = best;
   }
 
+  /** Creates a clock that is {@code offsetNs} ahead of the host's monotonic clock. */
+  TrueClock(long offsetNs) {
+    segment = new Segment(0, offsetNs, 0);
+  }
+
   @Override
   public long nanoTime() {
     return segment.toTrueNs(System.nanoTime());

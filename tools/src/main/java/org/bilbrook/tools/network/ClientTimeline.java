@@ -91,9 +91,10 @@ public final class ClientTimeline implements NanoClock {
         + monotonicSlewNs.applyAsLong(clientTimeNs);
   }
 
-  /** Converts a reading of a monotonic clock without slew to true time, to within 3 ns. */
+  /** Converts a recent reading of the monotonic clock to true time. */
   public long toTrueTimeNs(long monotonicNs) {
-    return oscillatorStartNs + oscillator.toElapsedNs(monotonicNs);
+    return oscillatorStartNs
+        + oscillator.toElapsedNs(monotonicNs - monotonicSlewNs.applyAsLong(timeNs));
   }
 
   /** Returns the reading of the true clock at which the client reaches {@code clientTimeNs}. */
@@ -114,6 +115,10 @@ public final class ClientTimeline implements NanoClock {
   /** Returns whether a message can be written at the moment that the client sends it. */
   boolean isUplinkImmediate() {
     return isLagging || !path.hasUplinkDelay();
+  }
+
+  long drawFlowDelayNs() {
+    return path.drawFlowDelayNs();
   }
 
   long drawDownlinkDelayNs() {

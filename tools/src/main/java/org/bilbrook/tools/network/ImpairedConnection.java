@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class ImpairedConnection implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ImpairedConnection.class);
   private static final String DISCONNECT_REASON = "injected disconnect";
+  private static final String RESET_REASON = "reset after an injected partition";
 
   private final ImpairedNetwork network;
   private final ClientTimeline timeline;
@@ -29,6 +30,9 @@ final class ImpairedConnection implements Connection {
   private final MessageQueue heldMessages;
   private final MessageQueue.Consumer heldMessageConsumer = this::deliverHeldMessage;
 
+  private final String peerName;
+  private final long inboundDelayNs;
+  private Impairment impairment;
   private @Nullable ConnectionHandler handler;
   private @Nullable Acceptor acceptor;
   private @Nullable String closeReason;
@@ -41,11 +45,15 @@ final class ImpairedConnection implements Connection {
   private long throttledUntilNs = Long.MIN_VALUE;
   private long readResumeTimeNs = Long.MIN_VALUE;
 
-  ImpairedConnection(ImpairedNetwork network, InetSocketAddress remoteAddress) {
+  ImpairedConnection(
+      ImpairedNetwork network, InetSocketAddress remoteAddress, String peerName, long linkDelayNs) {
+    this.peerName = peerName;
     this.network = network;
     this.remoteAddress = remoteAddress;
     timeline = network.getTimeline();
-    outbound = new OutboundLine(network, realHandler);
+    inboundDelayNs = linkDelayNs + timeline.drawFlowDelayNs();
+    impairment = network.getImpairment(peerName);
+    outbound = new OutboundLine(network, realHandler, impairment);
     heldMessages = network.getTimerQueue().createMessageQueue();
     timer = network.getTimerQueue().new Timer(this::deliverDueEvents);
   }
@@ -54,7 +62,7 @@ final class ImpairedConnection implements Connection {
   void openConnection(
       ConnectionHandler newHandler, Function<ConnectionHandler, Connection> connector) {
     handler = newHandler;
-    if (network.getImpairment() == Impairment.DISCONNECTED) {
+    if (impairment.isDisconnected()) {
       close(DISCONNECT_REASON);
     } else {
       outbound.connect(connector);
@@ -65,19 +73,26 @@ final class ImpairedConnection implements Connection {
   ConnectionHandler adoptConnection(Connection accepted, Acceptor newAcceptor) {
     acceptor = newAcceptor;
     outbound.attach(accepted);
-    if (network.getImpairment() == Impairment.DISCONNECTED) {
+    if (impairment.isDisconnected()) {
       close(DISCONNECT_REASON);
     }
     return realHandler;
   }
 
-  void onImpairmentChanged() {
-    if (network.getImpairment() == Impairment.DISCONNECTED) {
+  void updateImpairment() {
+    Impairment previous = impairment;
+    impairment = network.getImpairment(peerName);
+    if (previous.isPartitioned()
+        && !impairment.isPartitioned()
+        && outbound.getRealConnection() != null) {
+      outbound.abort(RESET_REASON);
+      close(RESET_REASON);
+    } else if (impairment.isDisconnected()) {
       close(DISCONNECT_REASON);
     }
     throttledUntilNs = Long.MIN_VALUE;
     resumeDelivery();
-    outbound.releaseDue();
+    outbound.setImpairment(impairment);
   }
 
   /** Closes without an event to the handler. */
@@ -191,12 +206,12 @@ final class ImpairedConnection implements Connection {
   }
 
   private boolean canDeliver() {
-    return isReadEnabled && !isClosed && !network.isReadBlocked();
+    return isReadEnabled && !isClosed && !impairment.isReadBlocked();
   }
 
   private void deliverDueEvents() {
     try {
-      if (isConnectPending && !isClosed && !network.isReadBlocked()) {
+      if (isConnectPending && !isClosed && !impairment.isReadBlocked()) {
         deliverConnect();
       }
       deliverDueMessages();
@@ -205,8 +220,8 @@ final class ImpairedConnection implements Connection {
     }
     boolean canDeliverClose =
         isClosed
-            ? network.getImpairment() != Impairment.READ_PAUSED
-            : closeReason != null && heldMessages.isEmpty() && !network.isReadBlocked();
+            ? !impairment.isReadPaused()
+            : closeReason != null && heldMessages.isEmpty() && !impairment.isReadBlocked();
     if (canDeliverClose && !isCloseDelivered) {
       isClosed = true;
       isCloseDelivered = true;
@@ -279,13 +294,14 @@ final class ImpairedConnection implements Connection {
       if (isClosed) {
         return;
       }
-      long nextReadTimeNs = network.getReadThrottle().recordRead(length, readTimeNs);
+      long nextReadTimeNs =
+          network.getReadThrottle().recordRead(length, impairment.isReadSlow(), readTimeNs);
       if (nextReadTimeNs > readTimeNs) {
         throttledUntilNs = nextReadTimeNs;
         updateRealReadState();
         timer.schedule(throttledUntilNs);
       }
-      long dueTimeNs = readTimeNs + timeline.drawDownlinkDelayNs();
+      long dueTimeNs = readTimeNs + inboundDelayNs + timeline.drawDownlinkDelayNs();
       if (heldMessages.isEmpty()
           && isEstablished
           && canDeliver()

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -15,8 +16,8 @@ import org.bilbrook.transport.Security;
 
 /**
  * One client's or node's view of a real network, with its own monotonic clock, path delays and
- * {@link Impairment}. Many instances can share one real network and one {@link TimerQueue}; their
- * thread then polls those two directly.
+ * faults. Many instances can share one real network and one {@link TimerQueue}; their thread then
+ * polls those two directly.
  */
 public class ImpairedNetwork implements Network {
   private final Network realNetwork;
@@ -25,11 +26,25 @@ public class ImpairedNetwork implements Network {
   private final ReadThrottle readThrottle;
   private final Set<ImpairedConnection> connections = new LinkedHashSet<>();
   private final List<Listener> listeners = new ArrayList<>();
-  private Impairment impairment = Impairment.NONE;
+  private final Peers peers;
+  private final SendThrottle sendThrottle;
+  private List<ActiveFault> faults = List.of();
+  private boolean isIsolated;
   private Runnable eventListener = () -> {};
 
   /** The clock of {@code realNetwork} must be the true clock of the other two arguments. */
   public ImpairedNetwork(Network realNetwork, TimerQueue timerQueue, ClientTimeline timeline) {
+    this(realNetwork, timerQueue, timeline, Peers.UNKNOWN, new SendThrottle());
+  }
+
+  ImpairedNetwork(
+      Network realNetwork,
+      TimerQueue timerQueue,
+      ClientTimeline timeline,
+      Peers peers,
+      SendThrottle sendThrottle) {
+    this.peers = peers;
+    this.sendThrottle = sendThrottle;
     this.realNetwork = realNetwork;
     this.timerQueue = timerQueue;
     this.timeline = timeline;
@@ -41,22 +56,21 @@ public class ImpairedNetwork implements Network {
     eventListener = listener;
   }
 
-  public final Impairment getImpairment() {
-    return impairment;
-  }
-
-  /** Changes the impairment. Handlers see the effects when the timer queue next runs. */
-  public final void setImpairment(Impairment newImpairment) {
-    if (newImpairment == impairment) {
+  /** Replaces the active faults. Handlers see the effects when the timer queue next runs. */
+  public final void setFaults(List<ActiveFault> newFaults) {
+    if (newFaults.equals(faults)) {
       return;
     }
-    impairment = newImpairment;
-    if (impairment == Impairment.SLOW_READ) {
-      readThrottle.startThrottling(getTrueClockNs());
-    } else {
-      readThrottle.stopThrottling();
+    faults = newFaults;
+    isIsolated = getImpairment(Peers.UNKNOWN_NAME).isPartitioned();
+    boolean isReadSlow = false;
+    for (ActiveFault fault : faults) {
+      isReadSlow |= fault.kind() == Fault.Kind.SLOW_READ;
     }
-    List.copyOf(connections).forEach(ImpairedConnection::onImpairmentChanged);
+    readThrottle.setThrottling(isReadSlow, getTrueClockNs());
+    for (ImpairedConnection connection : List.copyOf(connections)) {
+      connection.updateImpairment();
+    }
   }
 
   @Override
@@ -66,7 +80,8 @@ public class ImpairedNetwork implements Network {
             address,
             security,
             accepted ->
-                addConnection(accepted.getRemoteAddress()).adoptConnection(accepted, acceptor));
+                addConnection(accepted.getRemoteAddress(), peers.findConnectorName(accepted))
+                    .adoptConnection(accepted, acceptor));
     listeners.add(listener);
     return listener;
   }
@@ -74,7 +89,7 @@ public class ImpairedNetwork implements Network {
   @Override
   public final Connection connect(
       InetSocketAddress address, Security security, ConnectionHandler handler) {
-    ImpairedConnection connection = addConnection(address);
+    ImpairedConnection connection = addConnection(address, peers.findListenerName(address));
     connection.openConnection(
         handler, realHandler -> realNetwork.connect(address, security, realHandler));
     return connection;
@@ -132,16 +147,26 @@ public class ImpairedNetwork implements Network {
     return realNetwork.getClock().nanoTime();
   }
 
-  final boolean isReadBlocked() {
-    return impairment == Impairment.READ_PAUSED || impairment == Impairment.PARTITIONED;
+  final SendThrottle getSendThrottle() {
+    return sendThrottle;
+  }
+
+  final Impairment getImpairment(String peerName) {
+    return Impairment.combineFaults(faults, peerName);
+  }
+
+  /** Returns whether a partition affects all links. */
+  final boolean isIsolated() {
+    return isIsolated;
   }
 
   final void removeConnection(ImpairedConnection connection) {
     connections.remove(connection);
   }
 
-  private ImpairedConnection addConnection(InetSocketAddress remoteAddress) {
-    var connection = new ImpairedConnection(this, remoteAddress);
+  private ImpairedConnection addConnection(InetSocketAddress remoteAddress, String peerName) {
+    var connection =
+        new ImpairedConnection(this, remoteAddress, peerName, peers.getInboundDelayNs(peerName));
     connections.add(connection);
     return connection;
   }

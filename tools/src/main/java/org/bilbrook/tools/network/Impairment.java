@@ -1,37 +1,61 @@
 package org.bilbrook.tools.network;
 
-import org.bilbrook.tools.scenario.Scenario.Fault;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.bilbrook.tools.scenario.Scenario.Fault.Kind;
 
-/** The state of an {@link ImpairedNetwork}, in order of increasing severity. */
-public enum Impairment {
-  /** Path delays only. */
-  NONE,
+/**
+ * The combined effect of the active faults on the link to one peer.
+ *
+ * @param isReadSlow reads at a tenth of the rate at which bytes arrived before
+ * @param isReadPaused reads nothing, like a stopped process; messages in flight still arrive
+ * @param isPartitioned no message, connect or close passes, and neither side is told. Dropped bytes
+ *     never arrive, so an established connection is reset when the partition ends
+ * @param isDisconnected every connection is closed, and each new one fails
+ * @param delayNs added to everything that is sent
+ * @param bytesPerSecond the limit on what the process sends over all throttled links, or infinity
+ * @param lossShare the share of datagrams that are dropped
+ */
+record Impairment(
+    boolean isReadSlow,
+    boolean isReadPaused,
+    boolean isPartitioned,
+    boolean isDisconnected,
+    long delayNs,
+    double bytesPerSecond,
+    double lossShare) {
 
-  /** Reads at a tenth of the rate at which bytes arrived before. */
-  SLOW_READ,
+  static Impairment combineFaults(List<ActiveFault> faults, String peerName) {
+    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+    long delayNs = 0;
+    double bytesPerSecond = Double.POSITIVE_INFINITY;
+    double deliveredShare = 1;
+    for (ActiveFault fault : faults) {
+      if (fault.affectsPeer(peerName)) {
+        switch (fault.kind()) {
+          case DELAY -> delayNs += Math.round(fault.magnitude());
+          case THROTTLE -> bytesPerSecond = Math.min(bytesPerSecond, fault.magnitude());
+          case PACKET_LOSS -> deliveredShare *= 1 - fault.magnitude();
+          default -> kinds.add(fault.kind());
+        }
+      }
+    }
+    return new Impairment(
+        kinds.contains(Kind.SLOW_READ),
+        kinds.contains(Kind.PAUSE),
+        kinds.contains(Kind.PARTITION),
+        kinds.contains(Kind.DISCONNECT),
+        delayNs,
+        bytesPerSecond,
+        1 - deliveredShare);
+  }
 
-  /** Reads nothing, like a stopped process. Messages in flight to the peer still arrive. */
-  READ_PAUSED,
+  boolean isReadBlocked() {
+    return isReadPaused || isPartitioned;
+  }
 
-  /**
-   * No message, connect or close passes in either direction, and neither side is told. As with TCP
-   * retransmission, a connection that both sides keep open loses nothing when the partition ends.
-   */
-  PARTITIONED,
-
-  /** Every connection is closed, and each new one fails. */
-  DISCONNECTED;
-
-  /** Returns what a fault of {@code kind} does to the network of a process that still exists. */
-  public static Impairment forFault(Fault.Kind kind) {
-    return switch (kind) {
-      case SLOW_READ -> SLOW_READ;
-      case PAUSE -> READ_PAUSED;
-      case PARTITION -> PARTITIONED;
-      case SLOW_CPU, SLOW_DISK, THROTTLE, DELAY, PACKET_LOSS ->
-          throw new IllegalArgumentException("cannot inject " + kind);
-      case DISCONNECT -> DISCONNECTED;
-      case KILL, TERMINATE, WIPE_DISK, RESTORE_OLD_DISK -> NONE;
-    };
+  boolean isThrottled() {
+    return Double.isFinite(bytesPerSecond);
   }
 }

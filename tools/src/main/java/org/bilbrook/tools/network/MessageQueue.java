@@ -33,6 +33,11 @@ final class MessageQueue {
     return messages.getFirst().dueTimeNs;
   }
 
+  /** Returns the length of the first message; the queue must not be empty. */
+  int getFirstLength() {
+    return messages.getFirst().length;
+  }
+
   /** Appends a message, due no earlier than its predecessor. */
   void append(DirectBuffer buffer, int offset, int length, long dueTimeNs) {
     lastDueTimeNs = Math.max(lastDueTimeNs, dueTimeNs);

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of an {@link ImpairedConnection}: the connect, the messages and the close, in
- * that order, each held while it is not due or the network is partitioned.
+ * that order, each held while it is not due, or the link is partitioned or at its limit.
  */
 final class OutboundLine {
+  /** Throttled connections take turns after this many bytes, as TCP flows share a link. */
+  private static final int QUANTUM_LENGTH = 16 << 10;
+
+  /** A socket accepts this many bytes before its sender can tell that the link is slow. */
+  private static final int SOCKET_BUFFER_LENGTH = 128 << 10;
+
   private final ImpairedNetwork network;
   private final ClientTimeline timeline;
   private final ConnectionHandler realHandler;
@@ -22,6 +28,10 @@ final class OutboundLine {
   private final ExpandableArrayBuffer claimBuffer = new ExpandableArrayBuffer();
   private final MessageQueue.Consumer messageWriter = this::writeMessage;
 
+  private final long flowDelayNs;
+  private Impairment impairment;
+  private long reservedByteCount;
+  private long reservedUntilNs;
   private @Nullable Function<ConnectionHandler, Connection> connector;
   private @Nullable Connection realConnection;
   private @Nullable String closeReason;
@@ -31,16 +41,25 @@ final class OutboundLine {
   private int maxQueuedBytes = Connection.DEFAULT_MAX_QUEUED_BYTES;
   private int maxMessageLength = Connection.DEFAULT_MAX_MESSAGE_LENGTH;
 
-  OutboundLine(ImpairedNetwork network, ConnectionHandler realHandler) {
+  OutboundLine(ImpairedNetwork network, ConnectionHandler realHandler, Impairment impairment) {
+    this.impairment = impairment;
     this.network = network;
     this.realHandler = realHandler;
     timeline = network.getTimeline();
+    flowDelayNs = timeline.drawFlowDelayNs();
     heldMessages = network.getTimerQueue().createMessageQueue();
     timer = network.getTimerQueue().new Timer(this::releaseDue);
   }
 
   @Nullable Connection getRealConnection() {
     return realConnection;
+  }
+
+  void setImpairment(Impairment newImpairment) {
+    impairment = newImpairment;
+    reservedByteCount = 0;
+    reservedUntilNs = 0;
+    releaseDue();
   }
 
   void connect(Function<ConnectionHandler, Connection> newConnector) {
@@ -66,7 +85,8 @@ final class OutboundLine {
         && !realConnection.isClosed()
         && heldMessages.isEmpty()
         && timeline.isUplinkImmediate()
-        && !isPartitioned()) {
+        && flowDelayNs + impairment.delayNs() == 0
+        && !isLinkLimited()) {
       isClaimDirect = true;
       return realConnection.claim(maxLength);
     }
@@ -76,13 +96,13 @@ final class OutboundLine {
   }
 
   void commit(int length) {
-    long holdNs = timeline.drawUplinkHoldNs();
+    long holdNs = timeline.drawUplinkHoldNs() + flowDelayNs + impairment.delayNs();
     if (isClaimDirect) {
       Objects.requireNonNull(realConnection).commit(length);
       return;
     }
     heldMessages.append(claimBuffer, 0, length, network.getTrueClockNs() + holdNs);
-    timer.schedule(heldMessages.getFirstDueTimeNs());
+    timer.schedule(getNextWriteTimeNs());
   }
 
   void flush() {
@@ -93,7 +113,8 @@ final class OutboundLine {
 
   /** Messages in flight on a working path have left the sender, so they do not count. */
   int getQueuedBytes() {
-    return getRealQueuedBytes() + (isPartitioned() ? heldMessages.getByteCount() : 0);
+    int blockedByteCount = isLinkLimited() ? heldMessages.getByteCount() : 0;
+    return getRealQueuedBytes() + Math.max(0, blockedByteCount - SOCKET_BUFFER_LENGTH);
   }
 
   void setMaxQueuedBytes(int newMaxQueuedBytes) {
@@ -147,15 +168,19 @@ final class OutboundLine {
     }
     long nowNs = network.getTrueClockNs();
     boolean hasWritten = false;
-    while (!heldMessages.isEmpty() && heldMessages.getFirstDueTimeNs() <= nowNs) {
-      heldMessages.consumeFirst(messageWriter);
-      hasWritten = true;
+    while (!heldMessages.isEmpty() && getNextWriteTimeNs() <= nowNs) {
+      if (impairment.isThrottled() && reservedByteCount < heldMessages.getFirstLength()) {
+        reserveQuantum(nowNs);
+      } else {
+        heldMessages.consumeFirst(messageWriter);
+        hasWritten = true;
+      }
     }
     if (hasWritten) {
       realConnection.flush();
     }
     if (!heldMessages.isEmpty()) {
-      timer.schedule(heldMessages.getFirstDueTimeNs());
+      timer.schedule(getNextWriteTimeNs());
     } else if (closeReason != null && flushesBeforeClose) {
       realConnection.closeAfterFlush(closeReason);
     } else if (closeReason != null) {
@@ -163,7 +188,19 @@ final class OutboundLine {
     }
   }
 
+  private long getNextWriteTimeNs() {
+    return Math.max(heldMessages.getFirstDueTimeNs(), reservedUntilNs);
+  }
+
+  private void reserveQuantum(long nowNs) {
+    int length = (int) Math.min(QUANTUM_LENGTH, heldMessages.getByteCount() - reservedByteCount);
+    reservedUntilNs =
+        network.getSendThrottle().reserveBytes(length, impairment.bytesPerSecond(), nowNs);
+    reservedByteCount += length;
+  }
+
   private void writeMessage(DirectBuffer buffer, int length, long dueTimeNs) {
+    reservedByteCount = Math.max(0, reservedByteCount - length);
     Objects.requireNonNull(realConnection).send(buffer, 0, length);
   }
 
@@ -172,6 +209,10 @@ final class OutboundLine {
   }
 
   private boolean isPartitioned() {
-    return network.getImpairment() == Impairment.PARTITIONED;
+    return impairment.isPartitioned();
+  }
+
+  private boolean isLinkLimited() {
+    return impairment.isPartitioned() || impairment.isThrottled();
   }
 }

@@ -18,22 +18,22 @@ final class ReadThrottle {
   }
 
   /** Limits reads to a tenth of the mean rate of the last one to two seconds. */
-  void startThrottling(long nowNs) {
-    long byteCount = Math.max(1, previousWindowByteCount + windowByteCount);
-    costPerByteNs = (double) SLOWDOWN_FACTOR * (nowNs - previousWindowStartNs) / byteCount;
-    nextReadTimeNs = nowNs;
-  }
-
-  void stopThrottling() {
-    costPerByteNs = 0;
+  void setThrottling(boolean isThrottling, long nowNs) {
+    if (!isThrottling) {
+      costPerByteNs = 0;
+    } else if (costPerByteNs == 0) {
+      long byteCount = Math.max(1, previousWindowByteCount + windowByteCount);
+      costPerByteNs = (double) SLOWDOWN_FACTOR * (nowNs - previousWindowStartNs) / byteCount;
+      nextReadTimeNs = nowNs;
+    }
   }
 
   /**
    * Accounts for one message and returns the time before which its connection must not be read
    * again. All connections draw on one budget, in turn.
    */
-  long recordRead(int length, long nowNs) {
-    if (costPerByteNs > 0) {
+  long recordRead(int length, boolean isReadSlow, long nowNs) {
+    if (isReadSlow) {
       nextReadTimeNs = Math.max(nextReadTimeNs, nowNs) + (long) (length * costPerByteNs);
       return nextReadTimeNs;
     }

@@ -44,6 +44,15 @@ public final class TimerQueue {
     return new MessageQueue(messagePool);
   }
 
+  /** Returns the time until the next timer is due, or {@code Long.MAX_VALUE} without one. */
+  long getDelayNs() {
+    if (timers.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long nowNs = clock.nanoTime();
+    return Math.max(nowNs, timers.peek().dueTimeNs) - nowNs;
+  }
+
   /** Runs the timers that are due and returns their count. Never call it from a handler. */
   public int runDueTimers() {
     if (timers.isEmpty()) {

@@ -13,12 +13,15 @@ import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
+import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
+import org.bilbrook.tools.fault.SimulatedHost;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.ThreadedClientProcess;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.misbehaviour.MisbehavingClients;
 import org.bilbrook.tools.scenario.Scenario;
@@ -58,6 +61,9 @@ public final class LocalRun {
   public RunResult run() throws IOException, InterruptedException {
     try (var directory = new WorkDirectory(options.keptDirectory());
         LocalCluster cluster = startCluster(directory.getPath())) {
+      for (LocalNode node : cluster.getNodes()) {
+        SimulatedHost.writeFile(workload, cluster.getConfig(), node.getName());
+      }
       if (Rehearsal.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
         printLine("Warming up the load generator on a separate cluster");
         RunResult rehearsal = Rehearsal.runRehearsal(scenario);
@@ -119,11 +125,17 @@ public final class LocalRun {
                 clients.participants().size(),
                 layout.participantThreadCount()));
     var clock = new TrueClock();
+    ThreadedSelection selection = ThreadedSelection.selectClients(workload);
     try (var load =
         new LoadGenerator(
             workload,
             clock,
-            clients,
+            selection.selectEmbedded(clients),
+            new ThreadedClientProcess(
+                scenario,
+                clock,
+                selection.selectThreaded(clients),
+                cluster.getConfig().getDirectory()),
             layout.gatewayThreadCount(),
             layout.participantThreadCount())) {
       var control =
@@ -151,7 +163,12 @@ public final class LocalRun {
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
         summaryLines.addAll(misbehavingClients.stopClients());
-        return new RunResult(scenario, checker.finish(), summaryLines);
+        return new RunResult(
+            scenario,
+            checker.finish(),
+            summaryLines,
+            Map.of(
+                "harness", HarnessSettings.collectSettings(workload, cluster.getConfig(), layout)));
       }
     }
   }

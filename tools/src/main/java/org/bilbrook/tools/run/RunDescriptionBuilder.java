@@ -31,12 +31,14 @@ public final class RunDescriptionBuilder {
   private final Workload workload;
   private final RunPlan runPlan;
   private final FaultPlan faultPlan;
+  private final ThreadedSelection threaded;
   private final long startNs;
 
   public RunDescriptionBuilder(Workload workload, RunPlan runPlan) {
     this.workload = workload;
     this.runPlan = runPlan;
     faultPlan = runPlan.drawFaultPlan(workload);
+    threaded = ThreadedSelection.selectClients(workload);
     startNs = runPlan.measurementStartNs();
   }
 
@@ -80,7 +82,10 @@ public final class RunDescriptionBuilder {
         !events.isEmpty(),
         findFirstStartNs(events, event -> !event.declared()),
         findFirstStartNs(events, event -> event.kind() == ClockEvent.Kind.BACKDATE),
-        events.isEmpty() ? List.of() : findDegradations(clock));
+        events.isEmpty() ? List.of() : findDegradations(clock),
+        threaded.gatewayIds().contains(gatewayId),
+        RunDescription.Gateway.Role.TRADER,
+        0);
   }
 
   private long findFirstStartNs(List<ClockEvent> events, Predicate<ClockEvent> filter) {
@@ -134,7 +139,8 @@ public final class RunDescriptionBuilder {
             .map(timeNs -> startNs + timeNs)
             .sorted()
             .toList();
-    return new RunDescription.Participant(returnTimesNs.isEmpty(), returnTimesNs);
+    return new RunDescription.Participant(
+        returnTimesNs.isEmpty(), returnTimesNs, threaded.participantIndexes().contains(index));
   }
 
   private RunDescription.Fault describeFault(FaultPlan.Entry entry) {

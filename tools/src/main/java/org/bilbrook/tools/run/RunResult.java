@@ -1,6 +1,7 @@
 package org.bilbrook.tools.run;
 
 import java.util.List;
+import java.util.Map;
 import org.bilbrook.checker.report.Report;
 import org.bilbrook.tools.scenario.Scenario;
 
@@ -8,8 +9,10 @@ import org.bilbrook.tools.scenario.Scenario;
  * The checker's report, and what the harness adds to it.
  *
  * @param summaryLines processor use and the service's stages
+ * @param extraKeys further top-level keys of report.json
  */
-public record RunResult(Scenario scenario, Report report, List<String> summaryLines) {
+public record RunResult(
+    Scenario scenario, Report report, List<String> summaryLines, Map<String, ?> extraKeys) {
   /**
    * Returns 1 if a promise was broken or a node or client failed by itself, otherwise 2 if the run
    * is void, otherwise 0.

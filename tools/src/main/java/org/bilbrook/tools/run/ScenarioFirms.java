@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -33,7 +34,7 @@ public final class ScenarioFirms {
             IntStream.range(0, scenario.load().gatewayCount())
                 .mapToObj(gatewayId -> createGatewaySpec(workload, gatewayId)),
             IntStream.range(0, scenario.participants().count())
-                .mapToObj(index -> FirmSpec.createParticipant(getParticipantName(index))))
+                .mapToObj(index -> createParticipantSpec(workload, index)))
         .toList();
   }
 
@@ -45,7 +46,26 @@ public final class ScenarioFirms {
                 1,
                 Math.round(workload.getOrdersPerSecond(gatewayId) / misbehaviour.overLimitFactor()))
             : Firm.NO_RATE_LIMIT;
-    return new FirmSpec(getGatewayName(gatewayId), Set.of(FirmRole.GATEWAY), 1, maxOrdersPerSecond);
+    return new FirmSpec(
+        getGatewayName(gatewayId),
+        Set.of(FirmRole.GATEWAY),
+        1,
+        getZone(workload.getClockGroup(gatewayId)),
+        FirmLimits.NONE.withMaxOrdersPerSecond(maxOrdersPerSecond));
+  }
+
+  private static FirmSpec createParticipantSpec(Workload workload, int index) {
+    String zone =
+        workload.findParticipantGroup(index).map(ScenarioFirms::getZone).orElse(Firm.NO_ZONE);
+    return new FirmSpec(
+        getParticipantName(index), Set.of(FirmRole.PARTICIPANT), 0, zone, FirmLimits.NONE);
+  }
+
+  /** Returns the group's name, or a name derived from it if it is not valid for a zone. */
+  private static String getZone(Scenario.ClockGroup group) {
+    return group.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+        ? group.name()
+        : "group-" + Integer.toHexString(group.name().hashCode());
   }
 
   /**

@@ -6,8 +6,8 @@ import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 
 /**
- * The busy threads of a run on one machine, sized from the load and the core count. The costs
- * behind the constants are in journal/load-threads.md.
+ * The busy threads of a run on one machine, sized from the highest load and the core count. The
+ * costs behind the constants are in journal/load-threads.md.
  */
 public record ThreadLayout(
     int gatewayThreadCount,
@@ -59,8 +59,9 @@ public record ThreadLayout(
    * spread grows with the participants per thread, and then to order entry. A relay worker and a
    * participant thread form a pair.
    */
-  public static ThreadLayout computeLayout(Workload workload, int coreCount) {
-    Scenario scenario = workload.getScenario();
+  public static ThreadLayout computeLayout(Workload offered, int coreCount) {
+    Scenario scenario = offered.getScenario().withPeakLoad();
+    var workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
     int participantCount = scenario.participants().count();
     double gatewayCores =

@@ -1,12 +1,9 @@
 package org.bilbrook.tools.run;
 
-import java.util.Arrays;
 import java.util.Locale;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.NodeFaults;
 import org.bilbrook.tools.scenario.Scenario;
-import org.bilbrook.tools.scenario.Scenario.Fault;
-import org.bilbrook.tools.scenario.Scenario.Fault.Target;
 
 /** Divides a layout's workers among nodes, and chooses retention, as an operator would. */
 final class TopologyPlanner {
@@ -16,7 +13,6 @@ final class TopologyPlanner {
   /** A relay's default heap and its one replay thread serve a few hundred participants. */
   private static final int MAX_RELAY_WORKERS_PER_NODE = 2;
 
-  private static final int REPLICA_COUNT = 3;
   private static final long MAX_RETENTION_BYTES = 6L << 30;
   private static final long MIN_RETENTION_BYTES = 1L << 30;
 
@@ -32,18 +28,15 @@ final class TopologyPlanner {
 
   TopologyPlanner(Scenario scenario, ThreadLayout layout, long freeDiskBytes) {
     this.scenario = scenario;
-    ingresses =
-        divideWorkers(
-            layout.ingressWorkerCount(), MAX_INGRESS_WORKERS_PER_NODE, Target.ORDER_ENTRY_NODE);
-    relays =
-        divideWorkers(layout.relayWorkerCount(), MAX_RELAY_WORKERS_PER_NODE, Target.FANOUT_NODE);
+    ingresses = divideWorkers(layout.ingressWorkerCount(), MAX_INGRESS_WORKERS_PER_NODE);
+    relays = divideWorkers(layout.relayWorkerCount(), MAX_RELAY_WORKERS_PER_NODE);
     long limitBytes =
         Math.clamp(
-            (long) (freeDiskBytes * MAX_DISK_SHARE / REPLICA_COUNT),
+            (long) (freeDiskBytes * MAX_DISK_SHARE / scenario.service().replicaCount()),
             MIN_RETENTION_BYTES,
             MAX_RETENTION_BYTES);
     double logBytes =
-        scenario.load().getFeedBytesPerSecond()
+        scenario.withPeakLoad().load().getFeedBytesPerSecond()
             * (scenario.warmupNs() + scenario.durationNs())
             / 1e9;
     retentionBytes = logBytes > limitBytes ? limitBytes : 0;
@@ -52,7 +45,7 @@ final class TopologyPlanner {
   LocalTopology createTopology() {
     LocalTopology topology =
         LocalTopology.createDefault()
-            .withReplicas(REPLICA_COUNT)
+            .withReplicas(scenario.service().replicaCount())
             .withIngresses(ingresses.nodeCount(), ingresses.threadCount())
             .withRelays(relays.nodeCount(), relays.threadCount())
             .withMainClass(NodeFaults.selectMainClass(scenario));
@@ -63,7 +56,7 @@ final class TopologyPlanner {
     return String.format(
         Locale.ROOT,
         "%d replicas, %d ingresses x %d threads, %d relays x %d threads%s",
-        REPLICA_COUNT,
+        scenario.service().replicaCount(),
         ingresses.nodeCount(),
         ingresses.threadCount(),
         relays.nodeCount(),
@@ -71,22 +64,9 @@ final class TopologyPlanner {
         retentionBytes == 0 ? "" : ", retention " + (retentionBytes >> 20) + " MiB");
   }
 
-  /**
-   * Uses the fewest equal nodes that give exactly {@code workerCount} workers. There is one node
-   * more than the faults on {@code target} hit, so that some clients stay healthy.
-   */
-  private Tier divideWorkers(int workerCount, int maxWorkersPerNode, Target target) {
-    int[] counts =
-        scenario.faults().stream()
-            .filter(fault -> fault.target() == target)
-            .mapToInt(Fault::count)
-            .toArray();
-    int victimCount = Arrays.stream(counts).sum();
-    int largestCount = Arrays.stream(counts).max().orElse(0);
-    int nodeCount =
-        Math.max(
-            Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, maxWorkersPerNode)),
-            1 + Math.max(largestCount, Math.min(victimCount, workerCount)));
+  /** Uses the fewest equal nodes that give exactly {@code workerCount} workers. */
+  private static Tier divideWorkers(int workerCount, int maxWorkersPerNode) {
+    int nodeCount = Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, maxWorkersPerNode));
     while (nodeCount < workerCount && workerCount % nodeCount != 0) {
       nodeCount++;
     }

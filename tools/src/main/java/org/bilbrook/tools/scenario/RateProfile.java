@@ -38,6 +38,25 @@ final class RateProfile {
     return multipliers[segmentIndex];
   }
 
+  /** Returns the highest mean multiplier of any period of {@code periodNs}, warm-up included. */
+  double computePeakMultiplier(long periodNs) {
+    return Arrays.stream(segmentEndsNs)
+        .flatMap(edgeNs -> LongStream.of(edgeNs - periodNs, edgeNs))
+        .mapToDouble(startNs -> integrateMultiplier(startNs, startNs + periodNs) / periodNs)
+        .reduce(1, Math::max);
+  }
+
+  private double integrateMultiplier(long startNs, long endNs) {
+    double sum = 0;
+    long timeNs = startNs;
+    for (int index = 0; index < multipliers.length; index++) {
+      long nextTimeNs = Math.clamp(segmentEndsNs[index], timeNs, endNs);
+      sum += multipliers[index] * (nextTimeNs - timeNs);
+      timeNs = nextTimeNs;
+    }
+    return sum;
+  }
+
   private static double computeMultiplier(List<Surge> surges, long timeNs) {
     return surges.stream()
         .filter(surge -> timeNs >= surge.startNs() && timeNs < surge.startNs() + surge.durationNs())

@@ -59,6 +59,33 @@ public record Scenario(
         misbehaviour);
   }
 
+  /** Returns this scenario at the constant rate of its busiest second, for sizing a cluster. */
+  public Scenario withPeakLoad() {
+    double multiplier =
+        new RateProfile(load.surges(), durationNs).computePeakMultiplier(1_000_000_000);
+    var peakLoad =
+        new Load(
+            load.ordersPerSecond() * multiplier,
+            load.gatewayCount(),
+            load.zipfExponent(),
+            load.payloadBytes(),
+            load.basketOrders(),
+            List.of(),
+            new Races(0, 0, 0, 0));
+    return new Scenario(
+        name,
+        seed,
+        warmupNs,
+        durationNs,
+        peakLoad,
+        clockGroups,
+        List.of(),
+        service,
+        participants,
+        List.of(),
+        Misbehaviour.NONE);
+  }
+
   /** Returns whether a fault destroys a majority of the disks, which halts the market. */
   public boolean destroysMajority() {
     return faults.stream()

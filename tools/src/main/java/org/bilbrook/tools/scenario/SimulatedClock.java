@@ -14,6 +14,7 @@ import org.bilbrook.tools.scenario.Scenario.ClockGroup;
 public final class SimulatedClock {
   private final List<ClockEvent> events;
   private final boolean hasEvents;
+  private final boolean slewsMonotonicClock;
   private final long[] declaredStepTimesNs;
   private final ErrorTerm offset;
   private final ErrorTerm jitterDeviation;
@@ -30,6 +31,7 @@ public final class SimulatedClock {
   /** Draws the parameters from {@code random}. {@code events} must be sorted by start time. */
   SimulatedClock(ClockGroup group, List<ClockEvent> events, long startNs, SeededRandom random) {
     this.events = events;
+    slewsMonotonicClock = group.slewsMonotonicClock();
     hasEvents = !events.isEmpty();
     declaredStepTimesNs =
         events.stream()
@@ -64,6 +66,10 @@ public final class SimulatedClock {
   public long getMeanErrorNs(long timeNs) {
     return Math.round(
         offset.getValue(timeNs) + drift.getErrorNs(timeNs) + wander.getErrorNs(timeNs));
+  }
+
+  public boolean slewsMonotonicClock() {
+    return slewsMonotonicClock;
   }
 
   /** Returns the continuous part of the mean error, which a slewed monotonic clock shares. */

@@ -50,10 +50,15 @@ public final class SimulatedPath {
       return this;
     }
     return new SimulatedPath(
-        uplinkDelayNs + Math.round(flowDelayNs.draw(random)),
-        downlinkDelayNs + Math.round(flowDelayNs.draw(random)),
+        uplinkDelayNs + drawFlowDelayNs(),
+        downlinkDelayNs + drawFlowDelayNs(),
         meanExtraDelayNs,
         random);
+  }
+
+  /** Draws the further delay of one direction of one connection or source port. */
+  public long drawFlowDelayNs() {
+    return flowDelayNs.high() == 0 ? 0 : Math.round(flowDelayNs.draw(random));
   }
 
   public boolean hasUplinkDelay() {

@@ -54,6 +54,12 @@ public final class Workload {
     return gatewayGroups.get(gatewayId);
   }
 
+  /** Returns the participant's group; empty without {@code use_clock_groups}. */
+  public Optional<ClockGroup> findParticipantGroup(int participantIndex) {
+    return Optional.of(participantGroups.get(participantIndex))
+        .filter(_ -> scenario.participants().useClockGroups());
+  }
+
   /** Creates the gateway's arrivals from the start of warm-up to the end of the run. */
   public GatewaySchedule createSchedule(int gatewayId) {
     return new GatewaySchedule(
@@ -110,8 +116,13 @@ public final class Workload {
   }
 
   public MonotonicOscillator createParticipantOscillator(int participantIndex) {
-    return MonotonicOscillator.drawOscillator(
-        createRandom("participant oscillator", participantIndex));
+    MonotonicOscillator free =
+        MonotonicOscillator.drawOscillator(
+            createRandom("participant oscillator", participantIndex));
+    return scenario.participants().useClockGroups()
+            && participantGroups.get(participantIndex).slewsMonotonicClock()
+        ? new MonotonicOscillator(free.originNs(), 0)
+        : free;
   }
 
   /** Returns the constant error of a node's wall clock; 0 without {@code separate_clocks}. */

@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.tools.scenario.MonotonicOscillator;
+import org.bilbrook.tools.scenario.Scenario.Fault.Kind;
 import org.bilbrook.tools.scenario.SeededRandom;
 import org.bilbrook.tools.scenario.SimulatedPath;
 import org.bilbrook.transport.Connection;
@@ -73,9 +76,9 @@ class ImpairedNetworkTest {
   }
 
   @Test
-  void passesNothingDuringAPartitionAndLosesNothing() {
+  void neverDeliversWhatAPartitionHasDropped() {
     connectClient(true, 0);
-    network.setImpairment(Impairment.PARTITIONED);
+    startFault(Kind.PARTITION, 0);
 
     client.send(1, 8);
     server.send(2, 8);
@@ -83,16 +86,67 @@ class ImpairedNetworkTest {
     assertEquals(List.of(), server.values);
     assertEquals(List.of(), client.values);
 
-    network.setImpairment(Impairment.NONE);
+    network.setFaults(List.of());
     runFor(MILLISECOND_NS);
+    assertEquals(List.of(), server.values);
+    assertEquals(List.of(), client.values);
+    assertEquals(List.of("connected", "closed"), server.events);
+    assertEquals(List.of("connected", "closed"), client.events);
+  }
+
+  @Test
+  void leavesLinksToOtherPeersIntact() {
+    connectClient(true, 0);
+    network.setFaults(List.of(new ActiveFault(Kind.PARTITION, 0, Set.of("replica-2"))));
+    client.send(1, 8);
+    runFor(MILLISECOND_NS);
+    network.setFaults(List.of());
+    runFor(MILLISECOND_NS);
+
     assertEquals(List.of(1), server.values);
+    assertEquals(List.of("connected"), client.events);
+  }
+
+  @Test
+  void delaysOnlyWhatTheVictimSends() {
+    connectClient(false, 0);
+    startFault(Kind.DELAY, 5e6);
+    long sendNs = simulation.getTimeNs();
+    client.send(1, 8);
+    server.send(2, 8);
+    runFor(MILLISECOND_NS);
     assertEquals(List.of(2), client.values);
+
+    runFor(5 * MILLISECOND_NS);
+    assertEquals(UPLINK_NS + 5e6, (double) (server.receiveTimesNs.getFirst() - sendNs), 5_000);
+  }
+
+  @Test
+  void sharesTheThrottledRateAmongConnections() {
+    connectClient(true, 0);
+    var second = new Peer();
+    network.connect(ADDRESS, Security.PLAIN, second);
+    runFor(MILLISECOND_NS);
+    startFault(Kind.THROTTLE, 10e6);
+    for (int index = 0; index < 100; index++) {
+      client.send(1, 20_000);
+      second.send(2, 20_000);
+    }
+
+    runFor(100 * MILLISECOND_NS);
+    assertEquals(50, server.values.size(), 2);
+    assertEquals(25, Collections.frequency(server.values, 1), 2);
+    assertTrue(client.connection.getQueuedBytes() > 1_000_000);
+
+    network.setFaults(List.of());
+    runFor(20 * MILLISECOND_NS);
+    assertEquals(200, server.values.size());
   }
 
   @Test
   void hidesACloseAndAConnectUntilThePartitionEnds() {
     connectClient(true, 0);
-    network.setImpairment(Impairment.PARTITIONED);
+    startFault(Kind.PARTITION, 0);
 
     client.connection.close("timeout");
     var retry = new Peer();
@@ -102,7 +156,7 @@ class ImpairedNetworkTest {
     assertEquals(List.of("connected"), server.events);
     assertEquals(List.of(), retry.events);
 
-    network.setImpairment(Impairment.NONE);
+    network.setFaults(List.of());
     runFor(MILLISECOND_NS);
     assertEquals(
         List.of("closed", "connected", "connected"), server.events.stream().sorted().toList());
@@ -127,7 +181,7 @@ class ImpairedNetworkTest {
   void failsEveryConnectionWhileDisconnected() {
     connectClient(false, 0);
 
-    network.setImpairment(Impairment.DISCONNECTED);
+    startFault(Kind.DISCONNECT, 0);
     var retry = new Peer();
     network.connect(ADDRESS, Security.PLAIN, retry);
     runFor(MILLISECOND_NS);
@@ -141,7 +195,7 @@ class ImpairedNetworkTest {
   void boundsTheQueueDuringAPartition() {
     connectClient(true, 0);
     client.connection.setMaxQueuedBytes(1_500);
-    network.setImpairment(Impairment.PARTITIONED);
+    startFault(Kind.PARTITION, 0);
 
     assertTrue(client.send(1, 1_000));
     assertFalse(client.send(2, 1_000));
@@ -152,13 +206,17 @@ class ImpairedNetworkTest {
     connectClient(false, 0);
     sendOnePerMillisecond(200);
 
-    network.setImpairment(Impairment.SLOW_READ);
+    startFault(Kind.SLOW_READ, 0);
     sendOnePerMillisecond(200);
     assertEquals(220, client.values.size(), 2);
 
-    network.setImpairment(Impairment.NONE);
+    network.setFaults(List.of());
     runFor(MILLISECOND_NS);
     assertEquals(400, client.values.size());
+  }
+
+  private void startFault(Kind kind, double magnitude) {
+    network.setFaults(List.of(new ActiveFault(kind, magnitude, Set.of())));
   }
 
   private void sendOnePerMillisecond(int count) {

@@ -50,6 +50,14 @@ class ThreadLayoutTest {
         expected, ThreadLayout.computeLayout(new Workload(DemoScenario.createScenario(2)), 2));
   }
 
+  @Test
+  void sizesForTheBusiestSecond() {
+    Workload surge = readWorkload("surge");
+
+    assertEquals(2_750_000, surge.getScenario().withPeakLoad().load().ordersPerSecond(), 1);
+    assertTrue(ThreadLayout.computeLayout(surge, 32).relayWorkerCount() >= 4);
+  }
+
   private static Workload readWorkload(String name) {
     return new Workload(ScenarioParser.readScenario(Path.of("..", "scenarios", name + ".toml")));
   }

@@ -1,0 +1,113 @@
+package org.bilbrook.tools.load;
+
+import org.bilbrook.checker.DeliveryEvent;
+import org.bilbrook.checker.DeliveryRecorder;
+import org.bilbrook.client.participant.Delivery;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.tools.network.ClientTimeline;
+import org.jspecify.annotations.Nullable;
+
+/** One participant's application, which checksums and records every batch. */
+class ParticipantApplication implements FeedListener {
+  private final int index;
+  private final ThreadContext context;
+  private final ClientTimeline timeline;
+  private final ParticipantSettings settings;
+  private final DeliveryConverter converter;
+
+  private @Nullable DeliveryRecorder recorder;
+  private @Nullable FeedTap feedTap;
+  private long nextSequence;
+  private long lastOrderTimeNs;
+  private boolean hasRestarted;
+
+  ParticipantApplication(
+      int index, long startSequence, ThreadContext context, ClientTimeline timeline) {
+    this.index = index;
+    this.context = context;
+    this.timeline = timeline;
+    converter = new DeliveryConverter(index);
+    nextSequence = startSequence;
+    ParticipantSettings defaults = ParticipantSettings.createDefault();
+    settings =
+        context
+            .getWorkload()
+            .createParticipantClock(index)
+            .map(
+                clock ->
+                    defaults.withClockSource(new SimulatedClockSource(clock, timeline, context)))
+            .orElse(defaults);
+  }
+
+  void startRecording(DeliveryRecorder newRecorder, FeedTap newFeedTap) {
+    recorder = newRecorder;
+    feedTap = newFeedTap;
+  }
+
+  static ClientTimeline createTimeline(int index, ThreadContext context) {
+    return ClientTimeline.createHolding(
+        context.getTrueClock(),
+        context.getWorkload().createParticipantPath(index),
+        context.getWorkload().createParticipantOscillator(index));
+  }
+
+  /** Returns the settings of a client that continues this application's feed. */
+  final ParticipantSettings getSettings() {
+    return settings.withStartSequence(nextSequence);
+  }
+
+  void onClientDropped(ParticipantClient client) {
+    nextSequence = client.getNextSequence();
+    hasRestarted = true;
+  }
+
+  ClientStatus createStatus(@Nullable ParticipantClient client) {
+    return new ClientStatus(
+        index,
+        client == null ? "" : client.getRelayName(),
+        client != null && client.getState() == FeedState.LIVE,
+        true,
+        0,
+        0,
+        0,
+        Math.max(0, nextSequence - 1),
+        lastOrderTimeNs);
+  }
+
+  /**
+   * The delivery time is the library's reading after decryption, immediately before this call. The
+   * late mark was decided on that reading, so a preemption in between is not a missing mark.
+   */
+  @Override
+  public void onBatch(Delivery delivery) {
+    BatchView batch = delivery.getBatch();
+    nextSequence = batch.getNextSequence();
+    if (batch.getRecordCount() > 0) {
+      lastOrderTimeNs = batch.getCorrectedTimeNs(batch.getRecordCount() - 1);
+    }
+    if (recorder == null || feedTap == null) {
+      context.reportClientError(
+          "participant " + index + " received a batch before the load: the cluster is in use");
+      return;
+    }
+    // Decoding every model in every participant would add to the measured latency.
+    DeliveryEvent event =
+        converter.convertDelivery(
+            delivery,
+            timeline.toTrueTimeNs(delivery.getDeliveryTimeNs()),
+            index == 0 || hasRestarted);
+    feedTap.offerBatch(batch, event.digest);
+    context.markUnflushedEvents();
+    recorder.onDelivered(event);
+  }
+
+  @Override
+  public void onError(FeedException error) {
+    context.reportClientError("participant " + index + " failed: " + error.getMessage());
+  }
+}
