@@ -1,6 +1,7 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -9,6 +10,7 @@ import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,6 +22,13 @@ final class CertificateCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", arity = "1..*", description = "A node's name, or admin.")
   private List<String> names = new ArrayList<>();
 
+  @Option(
+      names = "--validity",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long the certificate is valid (default: 730d).")
+  private Duration validity = CertificateAuthority.CERTIFICATE_VALIDITY;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = clusterOptions.loadCluster();
@@ -28,7 +37,7 @@ final class CertificateCommand implements Callable<Integer> {
         .forEach(cluster::getNode);
     var store = new CertificateStore(cluster);
     for (String name : names) {
-      new CertificateAuthority(store).issueCertificate(name);
+      new CertificateAuthority(store).issueCertificate(name, validity);
       System.out.println(
           "Wrote " + store.getCertificateFile(name) + " and " + store.getKeyFile(name));
     }

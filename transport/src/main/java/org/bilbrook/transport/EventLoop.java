@@ -75,6 +75,10 @@ public final class EventLoop implements Executor, AutoCloseable {
     network.wakeup();
   }
 
+  public String getName() {
+    return thread.getName();
+  }
+
   public boolean isRunning() {
     return isRunning;
   }

@@ -1,11 +1,16 @@
 package org.bilbrook.local.node;
 
 import java.io.IOException;
+import java.io.PrintStream;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import org.bilbrook.server.node.AsyncLogStream;
 import org.bilbrook.server.node.NodeRuntime;
+import org.bilbrook.server.node.SystemdNotifier;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -24,6 +29,10 @@ public final class NodeProcess {
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration READINESS_LOG_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration LIVENESS_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofMillis(500);
+  private static final AsyncLogStream LOG_STREAM = new AsyncLogStream(System.err);
+
   private NodeProcess() {}
 
   /**
@@ -40,6 +49,10 @@ public final class NodeProcess {
     if (isCreatingCluster && node.role() != NodeRole.REPLICA) {
       throw new ConfigException("--create-cluster applies only to a replica, not " + node.name());
     }
+    // The transport keeps the last address of each peer; the JVM's cache would hide a move for 30
+    // s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> haltProcess(node, thread.getName(), cause));
     var runtime =
@@ -51,6 +64,8 @@ public final class NodeProcess {
             (component, cause) -> haltProcess(node, component, cause));
     runtime.pinThreads();
     NodeServices.startServices(runtime);
+    System.setErr(new PrintStream(LOG_STREAM, true, System.err.charset()));
+    Thread.ofPlatform().name("liveness").daemon().start(() -> monitorLiveness(runtime));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
     LOG.info(
         "{} started as {} of cluster {} on {} ports {}-{}",
@@ -61,6 +76,23 @@ public final class NodeProcess {
         node.ports().basePort(),
         node.ports().basePort() + node.getPortCount() - 1);
     logReadiness(runtime);
+  }
+
+  /** A node with a stalled thread is not ready, and lets the watchdog of systemd expire. */
+  private static void monitorLiveness(NodeRuntime runtime) {
+    var notifier = new SystemdNotifier();
+    var isLive = new AtomicBoolean(true);
+    runtime.addReadinessCheck("no thread is stalled", isLive::get);
+    while (true) {
+      List<String> stalledThreads = runtime.findStalledThreads();
+      isLive.set(stalledThreads.isEmpty());
+      if (stalledThreads.isEmpty()) {
+        notifier.notifyLive();
+      } else {
+        LOG.warn("these threads are stalled or stopped: {}", stalledThreads);
+      }
+      LockSupport.parkNanos(LIVENESS_POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Logs each change of readiness, and periodically what a node that is not ready waits for. */
@@ -88,6 +120,7 @@ public final class NodeProcess {
       runtime.drainServices();
       boolean isClosed = Thread.ofPlatform().daemon().start(runtime::close).join(SHUTDOWN_TIMEOUT);
       LOG.info("{} stopped{}", runtime.getNode().name(), isClosed ? "" : " after a timeout");
+      LOG_STREAM.awaitWritten(LOG_FLUSH_TIMEOUT);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -97,6 +130,7 @@ public final class NodeProcess {
   private static void haltProcess(NodeConfig node, String component, Throwable cause) {
     try {
       LOG.error("{} exits because {} failed: {}", node.name(), component, cause.toString(), cause);
+      LOG_STREAM.awaitWritten(LOG_FLUSH_TIMEOUT);
     } finally {
       Runtime.getRuntime().halt(FAILURE_EXIT_STATUS);
     }

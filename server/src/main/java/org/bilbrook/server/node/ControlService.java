@@ -1,6 +1,7 @@
 package org.bilbrook.server.node;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,12 +39,14 @@ public final class ControlService {
     RegistryPublisher publisher = null;
     Agent registryAgent;
     if (store == null) {
-      registryAgent =
+      var subscriber =
           new RegistrySubscriber(
               network,
               runtime.getCluster().getNodes(NodeRole.REPLICA),
               replica -> Security.forClient(runtime.getTlsMaterial(), replica.name()),
               registry);
+      registryAgent = subscriber;
+      runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
       publisher = new RegistryPublisher(store, registry, network.getClock());
@@ -63,8 +66,11 @@ public final class ControlService {
     runtime.startEventLoop(
         "control", network, IdlePolicy.BLOCKING, List.of(runtime.getDispatcher(), registryAgent));
 
-    ProcessMetrics.addMetrics(
-        runtime, new CertificateStore(runtime.getCluster()).loadCertificate(node.name()));
+    Instant expiryTime = new CertificateStore(runtime.getCluster()).readExpiryTime(node.name());
+    runtime.addReadinessCheck(
+        "certificate is renewed (it expired at " + expiryTime + ")",
+        () -> Instant.now().isBefore(expiryTime));
+    ProcessMetrics.addMetrics(runtime, expiryTime);
     runtime.closeOnShutdown(new HttpEndpoints(runtime));
   }
 

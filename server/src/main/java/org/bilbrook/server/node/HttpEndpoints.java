@@ -18,6 +18,20 @@ import org.bilbrook.server.node.config.NodeConfig;
 final class HttpEndpoints implements AutoCloseable {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
+  /** Keeps HTTP clients from taking the file descriptors that the node's services need. */
+  static final int MAX_CONNECTION_COUNT = 64;
+
+  private static final int EXCHANGE_TIMEOUT_S = 10;
+
+  static {
+    // The JDK's server has no other way to set its limits, and reads them once.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
+    System.setProperty(
+        "sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTION_COUNT / 2));
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(EXCHANGE_TIMEOUT_S));
+    System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(EXCHANGE_TIMEOUT_S));
+  }
+
   private final HttpServer server;
 
   HttpEndpoints(NodeRuntime runtime) throws IOException {

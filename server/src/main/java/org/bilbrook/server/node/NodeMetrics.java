@@ -1,8 +1,10 @@
 package org.bilbrook.server.node;
 
 import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
+import org.bilbrook.transport.DurationHistogram;
 
 /**
  * The Prometheus metrics of a node, read from suppliers at scrape time so that hot threads only
@@ -28,7 +31,14 @@ public final class NodeMetrics implements MultiCollector {
 
   private record Family(boolean isCounter, String help, List<Series> series) {}
 
+  private record HistogramSeries(DurationHistogram histogram, List<String> labels) {}
+
+  private record HistogramFamily(String help, List<HistogramSeries> series) {}
+
+  private static final String NAME_PREFIX = "bilbrook_";
+
   private final Map<String, Family> families = new TreeMap<>();
+  private final Map<String, HistogramFamily> histogramFamilies = new TreeMap<>();
 
   /** Adds a monotonic counter; {@code labels} alternates names and values. */
   public void addCounter(String name, String help, DoubleSupplier value, String... labels) {
@@ -40,6 +50,15 @@ public final class NodeMetrics implements MultiCollector {
     addSeries(false, name, help, value, labels);
   }
 
+  /** Adds a histogram in seconds; {@code labels} alternates names and values. */
+  public synchronized void addHistogram(
+      String name, String help, DurationHistogram histogram, String... labels) {
+    histogramFamilies
+        .computeIfAbsent(NAME_PREFIX + name, _ -> new HistogramFamily(help, new ArrayList<>()))
+        .series()
+        .add(new HistogramSeries(histogram, List.of(labels)));
+  }
+
   @Override
   public synchronized MetricSnapshots collect() {
     List<MetricSnapshot> snapshots = new ArrayList<>();
@@ -47,13 +66,14 @@ public final class NodeMetrics implements MultiCollector {
         (name, family) ->
             snapshots.add(
                 family.isCounter() ? collectCounter(name, family) : collectGauge(name, family)));
+    histogramFamilies.forEach((name, family) -> snapshots.add(collectHistogram(name, family)));
     return new MetricSnapshots(snapshots);
   }
 
   private synchronized void addSeries(
       boolean isCounter, String name, String help, DoubleSupplier value, String[] labels) {
     families
-        .computeIfAbsent("bilbrook_" + name, _ -> new Family(isCounter, help, new ArrayList<>()))
+        .computeIfAbsent(NAME_PREFIX + name, _ -> new Family(isCounter, help, new ArrayList<>()))
         .series()
         .add(new Series(value, List.of(labels)));
   }
@@ -65,6 +85,25 @@ public final class NodeMetrics implements MultiCollector {
           CounterSnapshot.CounterDataPointSnapshot.builder()
               .labels(series.createLabels())
               .value(series.value().getAsDouble())
+              .build());
+    }
+    return builder.build();
+  }
+
+  private static MetricSnapshot collectHistogram(String name, HistogramFamily family) {
+    HistogramSnapshot.Builder builder = HistogramSnapshot.builder().name(name).help(family.help());
+    for (HistogramSeries series : family.series()) {
+      ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+      for (int index = 0; index < DurationHistogram.BUCKET_COUNT; index++) {
+        buckets.bucket(
+            DurationHistogram.getUpperBoundSeconds(index),
+            series.histogram().getBucketCount(index));
+      }
+      builder.dataPoint(
+          HistogramSnapshot.HistogramDataPointSnapshot.builder()
+              .labels(Labels.of(series.labels().toArray(String[]::new)))
+              .classicHistogramBuckets(buckets.build())
+              .sum(series.histogram().getSumNs() / 1e9)
               .build());
     }
     return builder.build();

@@ -10,10 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -29,6 +31,7 @@ import org.bilbrook.server.node.admin.CommandDispatcher;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.affinity.HostSettings;
 import org.bilbrook.server.node.affinity.ThreadPinner;
+import org.bilbrook.server.node.config.ClusterClaims;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
@@ -59,7 +62,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final CommandDispatcher dispatcher;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
-  private final List<Map.Entry<String, EventLoop>> eventLoops = new CopyOnWriteArrayList<>();
+  private final Set<EventLoop> eventLoops = new CopyOnWriteArraySet<>();
   private final List<EventLoop> pollingLoops = new CopyOnWriteArrayList<>();
   private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
@@ -86,7 +89,10 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     this.isCreatingCluster = isCreatingCluster;
     this.networkFactory = networkFactory;
     this.failureHandler = failureHandler;
-    this.tlsMaterial = new CertificateStore(cluster).loadMaterial(node.name());
+    this.tlsMaterial =
+        new CertificateStore(cluster)
+            .loadMaterial(node.name())
+            .withClaims(ClusterClaims.createClaims(cluster, node));
     var adminExecutor =
         new ThreadPoolExecutor(
             0,
@@ -152,7 +158,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
       String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents) {
     EventLoop loop =
         EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
-    eventLoops.add(Map.entry(name, loop));
+    eventLoops.add(loop);
     if (idlePolicy == IdlePolicy.LOW_LATENCY) {
       addPollingLoop(loop);
     }
@@ -162,6 +168,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
 
   @Override
   public void addPollingLoop(EventLoop loop) {
+    eventLoops.add(loop);
     pollingLoops.add(loop);
   }
 
@@ -264,13 +271,13 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   /** Returns the event loops that do not run a task in time. Costs them nothing between calls. */
-  List<String> findStalledThreads() {
+  public List<String> findStalledThreads() {
     List<CompletableFuture<Boolean>> probes = new ArrayList<>();
-    List<Map.Entry<String, EventLoop>> loops = List.copyOf(eventLoops);
-    for (Map.Entry<String, EventLoop> loop : loops) {
+    List<EventLoop> loops = List.copyOf(eventLoops);
+    for (EventLoop loop : loops) {
       try {
         probes.add(
-            CompletableFuture.supplyAsync(() -> true, loop.getValue())
+            CompletableFuture.supplyAsync(() -> true, loop)
                 .completeOnTimeout(false, LIVENESS_TIMEOUT_S, TimeUnit.SECONDS));
       } catch (RejectedExecutionException e) {
         probes.add(CompletableFuture.completedFuture(false));
@@ -279,7 +286,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     List<String> stalled = new ArrayList<>();
     for (int index = 0; index < loops.size(); index++) {
       if (!probes.get(index).join()) {
-        stalled.add(loops.get(index).getKey());
+        stalled.add(loops.get(index).getName());
       }
     }
     return stalled;

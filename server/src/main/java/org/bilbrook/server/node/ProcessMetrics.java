@@ -2,14 +2,14 @@ package org.bilbrook.server.node;
 
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 
 /** The metrics that every node has, whatever its role. */
 final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  static void addMetrics(NodeRuntime runtime, X509Certificate certificate) {
+  static void addMetrics(NodeRuntime runtime, Instant certificateExpiryTime) {
     NodeMetrics metrics = runtime.getMetrics();
     var node = runtime.getNode();
     metrics.addGauge(
@@ -30,11 +30,10 @@ final class ProcessMetrics {
         "registry_version",
         "Version of this node's firm registry",
         () -> runtime.getFirmRegistry().get().getVersion());
-    long expiryTimeS = certificate.getNotAfter().toInstant().getEpochSecond();
     metrics.addGauge(
         "certificate_expiry_timestamp_seconds",
-        "Time at which this node's certificate expires",
-        () -> expiryTimeS);
+        "Time at which this node's certificate or its CA expires",
+        certificateExpiryTime::getEpochSecond);
     metrics.addGauge(
         "heap_used_bytes",
         "Java heap in use",

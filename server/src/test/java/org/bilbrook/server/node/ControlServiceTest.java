@@ -8,10 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,8 +26,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmManager;
@@ -39,6 +44,7 @@ import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.Poller;
 import org.bilbrook.transport.TlsMaterial;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +247,48 @@ class ControlServiceTest {
   }
 
   @Test
+  void closesHttpConnectionsBeyondLimit() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index <= HttpEndpoints.MAX_CONNECTION_COUNT; index++) {
+        sockets.add(
+            new Socket(InetAddress.getLoopbackAddress(), ingress.getNode().ports().getHttpPort()));
+      }
+      assertFalse(isHttpRequestAnswered(sockets.getLast()));
+      assertTrue(isHttpRequestAnswered(sockets.getFirst()));
+    } finally {
+      CloseHelper.quietCloseAll(sockets);
+    }
+  }
+
+  @Test
+  void isNotReadyAfterCertificateExpires() throws Exception {
+    var authority = new CertificateAuthority(new CertificateStore(cluster));
+    NodeRuntime replica = createRuntime("replica-1");
+    authority.issueCertificate("replica-1", Duration.ZERO);
+    ControlService.start(replica, store);
+
+    String conditions = replica.findUnmetConditions().toString();
+    assertTrue(conditions.contains("certificate is renewed"), conditions);
+  }
+
+  @Test
+  void refusesIngressWhoseFileHasAnotherReplicaSet() throws Exception {
+    String text = Files.readString(cluster.getFile()).replace("replica-3", "replica-4");
+    cluster = ClusterConfig.parse(text, cluster.getFile());
+    NodeRuntime other = createRuntime("ingress-2");
+    ControlService.start(other, null);
+
+    assertTrue(
+        Poller.waitUntil(
+            () ->
+                other.getFirmRegistry().get().isLoaded()
+                    || other.collectStatus().toString().contains("replica 3=replica-4"),
+            TIMEOUT));
+    assertFalse(other.getFirmRegistry().get().isLoaded());
+  }
+
+  @Test
   void reportsStalledThreadAsNotLive() throws Exception {
     EventLoop loop =
         ingress.startEventLoop("worker", ingress.createNetwork(), IdlePolicy.BLOCKING, List.of());
@@ -289,6 +337,17 @@ class ControlServiceTest {
   private FirmRegistry awaitIngressRegistry() throws IOException {
     assertFalse(firms.awaitPropagation().contains("ingress-1"));
     return ingress.getFirmRegistry().get();
+  }
+
+  private static boolean isHttpRequestAnswered(Socket socket) {
+    try {
+      socket
+          .getOutputStream()
+          .write("GET /live HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private String fetchPage(String path) throws IOException, InterruptedException {

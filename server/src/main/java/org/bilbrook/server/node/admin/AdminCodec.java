@@ -49,7 +49,11 @@ final class AdminCodec {
   /** Copies a variable-length field, given the decoder's method that wraps it. */
   static byte[] readBytes(Consumer<DirectBuffer> fieldWrapper) {
     UnsafeBuffer field = new UnsafeBuffer();
-    fieldWrapper.accept(field);
+    try {
+      fieldWrapper.accept(field);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new FormatException("a field exceeds the admin message: " + e.getMessage());
+    }
     byte[] bytes = new byte[field.capacity()];
     field.getBytes(0, bytes);
     return bytes;

@@ -37,7 +37,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** Creates the cluster CA and issues its certificates, with ECDSA P-256 keys. */
 public final class CertificateAuthority {
   private static final Duration CA_VALIDITY = Duration.ofDays(20 * 365);
-  private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
+  public static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
   private static final int SERIAL_NUMBER_BIT_COUNT = 127;
 
@@ -70,13 +70,19 @@ public final class CertificateAuthority {
 
   /** Writes a new key and certificate, whose common name and DNS name are {@code name}. */
   public void issueCertificate(String name) throws IOException {
+    issueCertificate(name, CERTIFICATE_VALIDITY);
+  }
+
+  /**
+   * Like {@link #issueCertificate(String)}, for a certificate that expires after {@code validity}.
+   */
+  public void issueCertificate(String name, Duration validity) throws IOException {
     X509Certificate ca = store.loadCertificate(CertificateStore.CA_NAME);
     try {
       KeyPair keys = generateKeys();
       var subject = new X500Principal("CN=" + name);
       X509v3CertificateBuilder builder =
-          createBuilder(
-                  ca.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
+          createBuilder(ca.getSubjectX500Principal(), subject, keys.getPublic(), validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(

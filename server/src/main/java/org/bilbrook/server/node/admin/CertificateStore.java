@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.transport.TlsMaterial;
 
@@ -50,6 +53,14 @@ public final class CertificateStore {
       throw new IOException(file + " is the certificate of " + material.getName());
     }
     return material;
+  }
+
+  /** Returns the time from which peers refuse the identity {@code name}. */
+  public Instant readExpiryTime(String name) throws IOException {
+    return Collections.min(
+        List.of(
+            loadCertificate(name).getNotAfter().toInstant(),
+            loadCertificate(CA_NAME).getNotAfter().toInstant()));
   }
 
   public X509Certificate loadCertificate(String name) throws IOException {

@@ -1,7 +1,9 @@
 package org.bilbrook.server.node.admin;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the registry of an ingress or a relay current, through a link to every replica. */
 public final class RegistrySubscriber implements Agent, ConnectionHandler {
+  /** The status section that holds {@link #getUnreachableReplicas}. */
+  public static final String STATUS_SECTION = "unreachable_replicas";
+
   private static final Logger LOG = LoggerFactory.getLogger(RegistrySubscriber.class);
 
   // Names the cause, such as a wrong CA or key, after a few seconds and then once a minute.
@@ -28,7 +33,8 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   private final RegistryHolder holder;
   private final AdminCodec codec = new AdminCodec();
-  private final List<ReconnectingLink> links = new ArrayList<>();
+  private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
+  private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
 
   public RegistrySubscriber(
       Network network,
@@ -44,16 +50,26 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
               securityFactory.apply(replica),
               this);
       link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
-      links.add(link);
+      links.put(replica.name(), link);
     }
+  }
+
+  /** Returns the reason for each replica to which this node has no connection. Thread-safe. */
+  public Map<String, String> getUnreachableReplicas() {
+    return unreachableReplicas;
   }
 
   @Override
   public int doWork() {
     holder.expireTokens(System.currentTimeMillis());
     int workCount = 0;
-    for (int index = 0; index < links.size(); index++) {
-      ReconnectingLink link = links.get(index);
+    for (Map.Entry<String, ReconnectingLink> entry : links.entrySet()) {
+      ReconnectingLink link = entry.getValue();
+      if (link.isConnected()) {
+        unreachableReplicas.remove(entry.getKey());
+      } else {
+        unreachableReplicas.put(entry.getKey(), link.getLastCloseReason());
+      }
       int linkWorkCount = link.doWork();
       workCount += linkWorkCount;
       if (linkWorkCount > 0
