@@ -30,6 +30,14 @@ public final class DeliveryEvent {
   /** The true time of the delivery. */
   public long timeNs;
 
+  /** Sets the fields that identify {@code batch}. */
+  public void setBatch(BatchView batch, BatchDigest algorithm) {
+    batchNumber = batch.getBatchNumber();
+    firstSequence = batch.getFirstSequence();
+    recordCount = batch.getRecordCount();
+    digest = algorithm.computeDigest(batch);
+  }
+
   /** Returns whether {@code batch} starts with orders of two different gateways. */
   public static boolean hasFirstPair(BatchView batch) {
     return batch.getOrderCount() > 1 && batch.getGatewayId(0) != batch.getGatewayId(1);

@@ -41,6 +41,9 @@ final class ExactFeedChecks {
     if (flagCheck != null && model != null) {
       flagCheck.checkOrder(order.trueTimeNs, model.getEntry(order.gatewayId));
     }
+    if (order.isExemptFromTrueTime) {
+      return;
+    }
     allOrders.addOrder(order);
     // A reported bound is around the gateways' time source, which need not be market time.
     if (order.reportedBoundNs == 0) {

@@ -17,6 +17,7 @@ final class FeedAudit {
   private final @Nullable SampleWriter sample;
   private final TrueTimeCheck trueTime;
   private final WindowCheck windows;
+  private final HashChainCheck hashChain;
 
   private final @Nullable ExactFeedChecks exactChecks;
   private final RaceStatistics races;
@@ -51,6 +52,7 @@ final class FeedAudit {
     this.sample = sample;
     trueTime = new TrueTimeCheck(run, violations);
     windows = new WindowCheck(run, violations);
+    hashChain = new HashChainCheck(violations);
 
     exactChecks =
         run.exactChecks() == null
@@ -80,6 +82,7 @@ final class FeedAudit {
     long batchNumber = batch.getBatchNumber();
     if (deliveries.compareCopy(batchNumber, batch.getRecordCount(), digest)) {
       checkContinuity(batch);
+      hashChain.checkBatch(batch);
 
       if (exactChecks != null) {
         exactChecks.checkPayloads(batch);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.report.Report;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Limits;
@@ -41,6 +42,7 @@ public final class CheckerBenchmark {
   private final int[] sortedOrders;
 
   private final long[] gatewaySequences;
+  private long previousHash;
 
   private CheckerBenchmark(int ordersPerBatch, int gatewayCount, int participantCount) {
     this.participantCount = participantCount;
@@ -122,6 +124,8 @@ public final class CheckerBenchmark {
       event.timeNs = releaseNs + random.nextLong(MS);
       deliveries.onDelivered(event);
     }
+    BatchWriter.writeHistoryFields(batch, 0, 1, previousHash);
+    previousHash = new BatchView().wrap(batch, 0, writer.getLength()).computeHash();
     gateways.flush();
     deliveries.flush();
     feed.onBatch(batch, 0, writer.getLength(), 0);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.report.Report;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
@@ -75,6 +76,8 @@ final class History {
     final Delivery[] deliveries = new Delivery[PARTICIPANT_COUNT];
     long releaseTimeNs;
     int resultCount;
+    long epoch = 7;
+    long previousHashError;
 
     long sequenceError;
     long modelVersionError;
@@ -230,6 +233,7 @@ final class History {
     orders.forEach(order -> order.sequence = 0);
     long sequence = 1;
     long modelVersion = 0;
+    long previousHash = 0;
 
     for (int number = 1; number <= batches.size(); number++) {
       Batch batch = batches.get(number - 1);
@@ -266,6 +270,9 @@ final class History {
             0,
             order.payloadLength);
       }
+      BatchWriter.writeHistoryFields(
+          buffer, 0, batch.epoch, previousHash + batch.previousHashError);
+      previousHash = new BatchView().wrap(buffer, 0, writer.getLength()).computeHash();
       feed.onBatch(buffer, 0, writer.getLength(), number);
       recordDeliveries(recorder, batch, number, firstSequence);
     }

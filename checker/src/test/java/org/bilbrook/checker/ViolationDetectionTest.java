@@ -109,6 +109,20 @@ class ViolationDetectionTest {
   }
 
   @Test
+  void countsBatchThatItsSuccessorDoesNotName() {
+    batch.previousHashError = 1;
+
+    assertEquals(Map.of("divergent", 1L, "early_release", 1L), history.findViolations());
+  }
+
+  @Test
+  void countsChangeOfEpoch() {
+    history.batches.getLast().epoch++;
+
+    assertViolation("divergent", 1);
+  }
+
+  @Test
   void countsGapInSequenceNumbers() {
     batch.sequenceError = 1;
 

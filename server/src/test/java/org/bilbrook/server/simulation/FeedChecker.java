@@ -1,54 +1,53 @@
 package org.bilbrook.server.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.BatchDigest;
+import org.bilbrook.checker.DeliveryEvent;
+import org.bilbrook.checker.ExactChecks;
+import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.PromiseChecker;
+import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.RefusalReason;
 
 /**
- * Checks what the clients receive against each other and against the commits of the real log.
- * Violations are collected instead of thrown, since the transport catches a handler's exceptions.
+ * Records the clients' events and the log's commits for the {@link PromiseChecker}. It compares
+ * each event with the commits so far itself, since no client observes those. Violations are
+ * collected instead of thrown, since the transport catches a handler's exceptions.
  */
 final class FeedChecker {
-  /** A committed batch and the times at which firms learned of it. */
-  private static final class Batch {
-    final byte[] content;
-    long releaseTimeNs;
-    long firstDeliveryTrueTimeNs = Long.MAX_VALUE;
-
-    /** The earliest market time of a disclosure, plus the allowance of that disclosure. */
-    long firstDisclosureTimeNs = Long.MAX_VALUE;
-
-    String firstDisclosure;
-
-    Batch(byte[] content) {
-      this.content = content;
-    }
-  }
-
-  private record FeedRecord(OrderLedger.Order order, Batch batch, boolean isResult, int boundNs) {}
-
-  private final OrderLedger ledger;
   private final LongSupplier trueClock;
   private final LongSupplier marketClock;
-  private final long spreadTargetNs;
-  private final List<Batch> batches = new ArrayList<>();
-  private final List<FeedRecord> records = new ArrayList<>();
-  private final Map<Integer, OrderLedger.Order> lastOrderByGatewayId = new HashMap<>();
+  private final RunDescription.Settings settings;
+  private final BatchDigest digest = new BatchDigest();
+  private final List<byte[]> committedBatches = new ArrayList<>();
+  private final List<Consumer<GatewayRecorder>> gatewayEvents = new ArrayList<>();
+  private final Map<String, List<DeliveryEvent>> deliveriesByHost = new TreeMap<>();
+  private final Map<Integer, RunDescription.Gateway> gatewaysById = new TreeMap<>();
+
+  /** The first epoch time at which a client's event saw each market time. */
+  private final TreeMap<Long, Long> epochTimesByMarketTimeNs = new TreeMap<>();
+
   private final List<Violation> violations = new ArrayList<>();
+  private long lastSequence;
   private long lastDegradationTimeNs;
 
-  FeedChecker(
-      OrderLedger ledger, LongSupplier trueClock, LongSupplier marketClock, long spreadTargetNs) {
-    this.ledger = ledger;
+  FeedChecker(LongSupplier trueClock, LongSupplier marketClock, RunDescription.Settings settings) {
     this.trueClock = trueClock;
     this.marketClock = marketClock;
-    this.spreadTargetNs = spreadTargetNs;
+    this.settings = settings;
   }
 
   List<Violation> getViolations() {
@@ -56,7 +55,7 @@ final class FeedChecker {
   }
 
   long getLastSequence() {
-    return records.size();
+    return lastSequence;
   }
 
   /** Returns the true time of the last refusal or late delivery. */
@@ -64,166 +63,140 @@ final class FeedChecker {
     return lastDegradationTimeNs;
   }
 
+  /** Returns true time in epoch nanoseconds, in which events are recorded. */
+  long getEpochTimeNs() {
+    return SimulatedHost.EPOCH_NS + trueClock.getAsLong();
+  }
+
   /** Returns a hash of all committed batches. */
   int computeFeedHash() {
-    return batches.stream().map(batch -> Arrays.hashCode(batch.content)).toList().hashCode();
+    return committedBatches.stream().map(Arrays::hashCode).toList().hashCode();
   }
 
   void reportViolation(Violation.Kind kind, String detail) {
-    violations.add(new Violation(kind, detail + " at " + trueClock.getAsLong() + " ns"));
+    violations.add(
+        new Violation(
+            kind.name().toLowerCase(Locale.ROOT), detail + " at " + trueClock.getAsLong() + " ns"));
+  }
+
+  /** Sets or replaces a description; every identifier from 0 on needs one. */
+  void describeGateway(int gatewayId, RunDescription.Gateway description) {
+    gatewaysById.put(gatewayId, description);
   }
 
   /** Records a batch that the log of any replica has delivered as committed. */
   void recordCommit(BatchView view) {
     long batchNumber = view.getBatchNumber();
-    byte[] content = copyBytes(view, view.getOffset(), view.getLength());
-    if (batchNumber <= batches.size()) {
-      if (!Arrays.equals(content, getBatch(batchNumber).content)) {
-        reportViolation(Violation.Kind.COMMITTED_ENTRY_CHANGED, "batch " + batchNumber);
-      }
-    } else if (batchNumber != batches.size() + 1 || view.getFirstSequence() != records.size() + 1) {
-      reportViolation(Violation.Kind.WRONG_FEED, "gap before committed batch " + batchNumber);
-    } else {
-      batches.add(new Batch(content));
-      int payloadOffset = view.getFirstPayloadOffset();
-      for (int index = 0; index < view.getRecordCount(); index++) {
-        addRecord(view, index, copyBytes(view, payloadOffset, view.getPayloadLength(index)));
-        payloadOffset += view.getPayloadLength(index);
-      }
+    byte[] content = new byte[view.getLength()];
+    view.getBuffer().getBytes(view.getOffset(), content);
+    if (batchNumber > committedBatches.size()) {
+      committedBatches.add(content);
+      lastSequence = view.getNextSequence() - 1;
+    } else if (!Arrays.equals(content, committedBatches.get((int) batchNumber - 1))) {
+      reportViolation(Violation.Kind.COMMITTED_ENTRY_CHANGED, "batch " + batchNumber);
     }
   }
 
-  void recordAcknowledgement(OrderLedger.Order order, long sequence, long declaredBoundNs) {
-    if (order.refusal != null || (order.hasOutcome() && order.acknowledgedSequence != sequence)) {
-      reportViolation(Violation.Kind.WRONG_OUTCOME, "second outcome " + sequence + " for " + order);
-    }
-    order.acknowledgedSequence = sequence;
-    order.acknowledgedBoundNs = declaredBoundNs;
-    if (sequence > records.size()) {
-      reportViolation(Violation.Kind.ACKNOWLEDGED_BEFORE_COMMIT, order.toString());
-    } else if (sequence != order.committedSequence) {
-      reportViolation(Violation.Kind.WRONG_OUTCOME, "wrong sequence number for " + order);
-    } else {
-      recordDisclosure(records.get((int) sequence - 1).batch(), 0, "acknowledgement");
+  void recordGatewayEvent(Consumer<GatewayRecorder> event) {
+    gatewayEvents.add(event);
+  }
+
+  void recordAcknowledgement(int gatewayId, long gatewaySequence, long sequence, long boundNs) {
+    long nowNs = getEpochTimeNs();
+    sampleMarketTime();
+    gatewayEvents.add(
+        it -> it.onAcknowledged(gatewayId, gatewaySequence, sequence, boundNs, nowNs));
+    if (sequence > lastSequence) {
+      reportViolation(Violation.Kind.ACKNOWLEDGED_BEFORE_COMMIT, "sequence " + sequence);
     }
   }
 
-  void recordRefusal(OrderLedger.Order order, RefusalReason reason) {
-    if (order.hasOutcome() && order.refusal != reason) {
-      reportViolation(Violation.Kind.WRONG_OUTCOME, "second outcome " + reason + " for " + order);
-    }
-    order.refusal = reason;
+  void recordRefusal(int gatewayId, long gatewaySequence, RefusalReason reason) {
+    long nowNs = getEpochTimeNs();
+    gatewayEvents.add(it -> it.onRefused(gatewayId, gatewaySequence, reason.name(), nowNs));
     lastDegradationTimeNs = trueClock.getAsLong();
   }
 
   void recordDelivery(String host, Delivery delivery) {
     BatchView view = delivery.getBatch();
-    String description = "batch " + view.getBatchNumber() + " at " + host;
-    if (view.getBatchNumber() > batches.size()) {
-      reportViolation(Violation.Kind.DELIVERED_BEFORE_COMMIT, description);
-      return;
-    }
-    Batch batch = getBatch(view.getBatchNumber());
-    if (!Arrays.equals(batch.content, copyBytes(view, view.getOffset(), view.getLength()))) {
-      reportViolation(Violation.Kind.WRONG_FEED, description + " differs from the log");
+    if (view.getBatchNumber() > committedBatches.size()) {
+      reportViolation(
+          Violation.Kind.DELIVERED_BEFORE_COMMIT, "batch " + view.getBatchNumber() + " at " + host);
     }
     if (!delivery.hasModel()) {
-      reportViolation(Violation.Kind.WRONG_FEED, description + " has no model");
-    }
-    long nowNs = trueClock.getAsLong();
-    batch.firstDeliveryTrueTimeNs = Math.min(batch.firstDeliveryTrueTimeNs, nowNs);
-    long lagNs = nowNs - batch.firstDeliveryTrueTimeNs;
-    if (delivery.isLate()) {
-      lastDegradationTimeNs = nowNs;
-    } else if (lagNs > 2 * spreadTargetNs) {
-      reportViolation(Violation.Kind.UNMARKED_LATE, description + " lags by " + lagNs + " ns");
-    }
-    batch.releaseTimeNs = Math.max(batch.releaseTimeNs, delivery.getReleaseTimeNs());
-    long allowanceNs = (long) delivery.getPathCompensationNs() + delivery.getRelayClockBoundNs();
-    recordDisclosure(batch, allowanceNs, description);
-  }
-
-  /** Checks the promises that need the complete history. All orders must have been resolved. */
-  void verifyHistory() {
-    for (OrderLedger.Order order : ledger.getOrders()) {
-      if (order.hasOutcome() == order.isDiscarded
-          || order.acknowledgedSequence != order.committedSequence) {
-        reportViolation(Violation.Kind.WRONG_OUTCOME, order.toString());
-      }
-    }
-    verifyTrueTimeOrder();
-  }
-
-  /**
-   * Uses the smaller of the bounds in the feed and in the acknowledgement, since both must hold.
-   */
-  private void verifyTrueTimeOrder() {
-    FeedRecord latest = null;
-    long latestLowerLimitNs = Long.MIN_VALUE;
-    for (FeedRecord current : records) {
-      if (current.isResult() || !current.order().hasHonestStamp) {
-        continue;
-      }
-      OrderLedger.Order order = current.order();
-      long boundNs = Math.min(current.boundNs(), order.acknowledgedBoundNs);
-      if (order.trueTimeNs + boundNs < latestLowerLimitNs) {
-        reportViolation(
-            Violation.Kind.TRUE_TIME_ORDER,
-            "%s with bound %d ns precedes %s with bound %d ns"
-                .formatted(
-                    latest.order(),
-                    latest.order().trueTimeNs - latestLowerLimitNs,
-                    order,
-                    boundNs));
-        return;
-      }
-      if (order.trueTimeNs - boundNs > latestLowerLimitNs) {
-        latestLowerLimitNs = order.trueTimeNs - boundNs;
-        latest = current;
-      }
-    }
-  }
-
-  private void addRecord(BatchView view, int index, byte[] payload) {
-    OrderLedger.Order order = ledger.findOrder(payload);
-    boolean isResult = index >= view.getOrderCount();
-    records.add(new FeedRecord(order, batches.getLast(), isResult, view.getDeclaredBoundNs(index)));
-    if (order == null || order.gatewayId != view.getGatewayId(index)) {
-      reportViolation(Violation.Kind.WRONG_FEED, "nobody submitted record " + records.size());
-      return;
-    }
-    if (order.committedSequence != 0) {
-      reportViolation(Violation.Kind.DUPLICATE_ORDER, order + " again at " + records.size());
-    }
-    order.committedSequence = records.size();
-    OrderLedger.Order previous = lastOrderByGatewayId.put(order.gatewayId, order);
-    if (previous != null && previous.gatewaySequence >= order.gatewaySequence) {
-      reportViolation(Violation.Kind.GATEWAY_SEQUENCE, order + " follows " + previous);
-    }
-  }
-
-  /** The release time may become known only with a later delivery, so each call checks again. */
-  private void recordDisclosure(Batch batch, long allowanceNs, String description) {
-    long timeNs = marketClock.getAsLong() + allowanceNs;
-    if (timeNs < batch.firstDisclosureTimeNs) {
-      batch.firstDisclosureTimeNs = timeNs;
-      batch.firstDisclosure = description;
-    }
-    long leadNs = batch.releaseTimeNs - batch.firstDisclosureTimeNs;
-    if (leadNs > 0) {
       reportViolation(
-          Violation.Kind.REVEALED_BEFORE_RELEASE,
-          batch.firstDisclosure + " is early by " + leadNs + " ns");
+          Violation.Kind.WRONG_FEED,
+          "batch " + view.getBatchNumber() + " at " + host + " has no model");
+    }
+    if (delivery.isLate()) {
+      lastDegradationTimeNs = trueClock.getAsLong();
+    }
+    long marketTimeNs = sampleMarketTime();
+    var event = new DeliveryEvent();
+    event.setBatch(view, digest);
+    event.isLate = delivery.isLate();
+    if (delivery.getReleaseTimeNs() != 0) {
+      event.releaseTimeNs = convertToEpochTimeNs(delivery.getReleaseTimeNs(), marketTimeNs);
+    }
+    event.pathCompensationNs = delivery.getPathCompensationNs();
+    event.relayClockBoundNs = delivery.getRelayClockBoundNs();
+    event.timeNs = getEpochTimeNs();
+    deliveriesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(event);
+  }
+
+  /** Checks the recorded history. A run that ended early also shows gaps. */
+  void verifyHistory() {
+    try (var checker = PromiseChecker.createForReplay(describeRun())) {
+      GatewayRecorder gateways = checker.createGatewayRecorder();
+      gatewayEvents.forEach(event -> event.accept(gateways));
+      int participantIndex = 0;
+      for (List<DeliveryEvent> events : deliveriesByHost.values()) {
+        var deliveries = checker.createDeliveryRecorder();
+        for (DeliveryEvent event : events) {
+          event.participantIndex = participantIndex;
+          deliveries.onDelivered(event);
+        }
+        participantIndex++;
+      }
+      for (byte[] content : committedBatches) {
+        BatchView view = new BatchView().wrap(new UnsafeBuffer(content), 0, content.length);
+        checker
+            .getFeedRecorder()
+            .onBatch(view.getBuffer(), 0, content.length, digest.computeDigest(view));
+      }
+      new TreeMap<>(checker.finish().details().violationExamples())
+          .forEach((key, examples) -> violations.add(new Violation(key, examples.getFirst())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private Batch getBatch(long batchNumber) {
-    return batches.get((int) batchNumber - 1);
+  private RunDescription describeRun() {
+    return new RunDescription(
+        "simulation",
+        SimulatedHost.EPOCH_NS,
+        SimulatedHost.EPOCH_NS,
+        SimulatedHost.EPOCH_NS + 1,
+        List.copyOf(gatewaysById.values()),
+        Collections.nCopies(
+            deliveriesByHost.size(), new RunDescription.Participant(false, List.of())),
+        List.of(),
+        settings,
+        0,
+        0,
+        new ExactChecks(false, Map.of(), null));
   }
 
-  private static byte[] copyBytes(BatchView view, int offset, int length) {
-    byte[] bytes = new byte[length];
-    view.getBuffer().getBytes(offset, bytes);
-    return bytes;
+  private long sampleMarketTime() {
+    long marketTimeNs = marketClock.getAsLong();
+    epochTimesByMarketTimeNs.putIfAbsent(marketTimeNs, getEpochTimeNs());
+    return marketTimeNs;
+  }
+
+  /** Market time can step or stand still, so a past release time uses the offset of that moment. */
+  private long convertToEpochTimeNs(long releaseTimeNs, long marketTimeNs) {
+    Map.Entry<Long, Long> sample =
+        epochTimesByMarketTimeNs.ceilingEntry(Math.min(releaseTimeNs, marketTimeNs));
+    return sample.getValue() + releaseTimeNs - sample.getKey();
   }
 }

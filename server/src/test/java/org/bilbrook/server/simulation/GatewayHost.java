@@ -6,6 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.OrderPayloads;
+import org.bilbrook.checker.RunDescription;
+import org.bilbrook.checker.RunDescription.Gateway.Role;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
 import org.bilbrook.client.gateway.GatewayListener;
@@ -22,6 +26,8 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private static final int MAX_OUTSTANDING_COUNT = 80;
 
   private static final int MAX_BURST_COUNT = 8;
+  private static final int MIN_PAYLOAD_LENGTH = 6;
+  private static final int MAX_PAYLOAD_LENGTH = 27;
   private static final long[] BOUNDS_NS = {20_000, 100_000, 500_000};
 
   private final int gatewayId;
@@ -30,13 +36,15 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private final long jitterNs;
   private final long meanOrderIntervalNs;
 
-  /** The order with gateway sequence number n is at index n - 1. */
-  private final List<OrderLedger.Order> orders = new ArrayList<>();
+  /** The true time of the order with gateway sequence number n is at index n - 1. */
+  private final List<Long> trueTimesNs = new ArrayList<>();
 
   private ClientProcess newestProcess;
   private ClientProcess sessionOwner;
   private long misreportedErrorNs;
   private boolean hasMisreported;
+  private long nextOrderIndex;
+  private RefusalReason lastRefusalReason;
   private boolean isSubmitting = true;
   private long lastAcknowledgedTrueTimeNs;
 
@@ -49,6 +57,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     GatewaySettings base =
         GatewaySettings.create(cluster.createCredentials(gatewayId)).withClockSource(this);
     settings = isPublisher ? base.asPublisher() : base;
+    describeGateway(RunDescription.NEVER);
   }
 
   @Override
@@ -77,6 +86,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   void misreportClock() {
     long maxErrorNs = random.nextBoolean() ? 3_000_000 : 40_000_000_000L;
     misreportedErrorNs = random.nextLong(-maxErrorNs, maxErrorNs);
+    if (!hasMisreported) {
+      describeGateway(cluster.checker.getEpochTimeNs());
+    }
     hasMisreported = true;
   }
 
@@ -96,13 +108,13 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   String describeState() {
     EmbeddedGatewayClient client = newestProcess.client;
-    return "%s: %s, last failure: %s, %d outstanding, last outcome: %s"
+    return "%s: %s, last failure: %s, %d outstanding, last refusal: %s"
         .formatted(
             name,
             client.getState(),
             client.getLastFailure(),
             client.getOutstandingCount(),
-            orders.reversed().stream().filter(OrderLedger.Order::hasOutcome).findFirst());
+            lastRefusalReason);
   }
 
   @Override
@@ -118,6 +130,14 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   @Override
   public long getBoundNs() {
     return boundNs;
+  }
+
+  private void describeGateway(long misreportStartNs) {
+    Role role = settings.isPublisher() ? Role.PUBLISHER : Role.TRADER;
+    cluster.checker.describeGateway(
+        gatewayId,
+        new RunDescription.Gateway(
+            false, true, misreportStartNs, misreportStartNs, List.of(), false, role, 0));
   }
 
   private final class ClientProcess implements Agent, GatewayListener {
@@ -157,29 +177,27 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     public void onLoggedOn(long nextGatewaySequence) {
       hasLoggedOn = true;
       sessionOwner = this;
-      if (nextGatewaySequence > orders.size() + 1) {
-        cluster.checker.reportViolation(
-            Violation.Kind.GATEWAY_SEQUENCE, name + " continues at " + nextGatewaySequence);
-      }
-      while (orders.size() >= nextGatewaySequence) {
-        orders.removeLast().isDiscarded = true;
+      long nowNs = cluster.checker.getEpochTimeNs();
+      cluster.checker.recordGatewayEvent(
+          it -> it.onRestarted(gatewayId, nextGatewaySequence, nowNs));
+      while (trueTimesNs.size() >= nextGatewaySequence) {
+        trueTimesNs.removeLast();
       }
     }
 
     @Override
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
-      OrderLedger.Order order = resolveOrder(gatewaySequence);
-      cluster.checker.recordAcknowledgement(order, sequence, declaredBoundNs);
-      lastAcknowledgedTrueTimeNs = Math.max(lastAcknowledgedTrueTimeNs, order.trueTimeNs);
+      checkOutcomeSequence(gatewaySequence);
+      cluster.checker.recordAcknowledgement(gatewayId, gatewaySequence, sequence, declaredBoundNs);
+      lastAcknowledgedTrueTimeNs =
+          Math.max(lastAcknowledgedTrueTimeNs, trueTimesNs.get((int) gatewaySequence - 1));
     }
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
-      OrderLedger.Order order = resolveOrder(gatewaySequence);
-      cluster.checker.recordRefusal(order, reason);
-      if (settings.isPublisher()) {
-        cluster.checker.reportViolation(Violation.Kind.WRONG_OUTCOME, "refused result: " + order);
-      }
+      checkOutcomeSequence(gatewaySequence);
+      lastRefusalReason = reason;
+      cluster.checker.recordRefusal(gatewayId, gatewaySequence, reason);
     }
 
     @Override
@@ -191,27 +209,39 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     }
 
     private void submitOrder(long nowNs) {
-      OrderLedger.Order order =
-          cluster.ledger.createOrder(gatewayId, client.getNextGatewaySequence(), nowNs);
-      order.hasHonestStamp = !hasMisreported;
-      assertEquals(
-          order.gatewaySequence,
-          client.submit(new UnsafeBuffer(order.payload), 0, order.payload.length));
+      long orderIndex = nextOrderIndex++;
+      int length = random.nextInt(MIN_PAYLOAD_LENGTH, MAX_PAYLOAD_LENGTH + 1);
+      var payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH + Long.BYTES]);
+      OrderPayloads.writePayload(gatewayId, orderIndex, payload, length);
+      long gatewaySequence = client.getNextGatewaySequence();
+      assertEquals(gatewaySequence, client.submit(payload, 0, length));
+      // The order of a fenced process is not recorded, so it is a violation if it is in the feed.
       if (equals(sessionOwner)) {
-        orders.add(order);
-      } else {
-        order.isDiscarded = true;
+        trueTimesNs.add(nowNs);
+        long timeNs = EPOCH_NS + nowNs;
+        cluster.checker.recordGatewayEvent(
+            it ->
+                it.onSubmitted(
+                    gatewayId,
+                    gatewaySequence,
+                    orderIndex,
+                    length,
+                    timeNs,
+                    timeNs,
+                    0,
+                    boundNs,
+                    GatewayRecorder.NO_RACE));
       }
     }
 
-    private OrderLedger.Order resolveOrder(long gatewaySequence) {
+    /** Covers the outcomes that a restart repeats, which the checker accepts in any order. */
+    private void checkOutcomeSequence(long gatewaySequence) {
       if (lastOutcomeSequence != 0 && gatewaySequence != lastOutcomeSequence + 1) {
         cluster.checker.reportViolation(
             Violation.Kind.GATEWAY_SEQUENCE,
             name + " received outcome " + gatewaySequence + " after " + lastOutcomeSequence);
       }
       lastOutcomeSequence = gatewaySequence;
-      return orders.get((int) gatewaySequence - 1);
     }
   }
 }

@@ -12,5 +12,7 @@ enum PlantedBug {
   /** A new leader ignores the outcomes of inherited entries, so it accepts their orders again. */
   NO_DEDUPLICATION,
   /** A replica whose disk was replaced votes and confirms at once. */
-  NO_RECOVERY_GATE
+  NO_RECOVERY_GATE,
+  /** A replica's writes return before they are durable. */
+  NO_FSYNC
 }

@@ -6,7 +6,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -38,7 +40,6 @@ final class SimulatedCluster {
   final SequencerSettings sequencerSettings;
   final ReleaseSettings releaseSettings;
   final FirmRegistry registry;
-  final OrderLedger ledger;
   final FeedChecker checker;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<ServiceHost> services = new ArrayList<>();
@@ -60,10 +61,12 @@ final class SimulatedCluster {
     registry =
         new FirmRegistry(
             1, IntStream.range(0, GATEWAY_COUNT).mapToObj(SimulatedCluster::createFirm).toList());
-    ledger = new OrderLedger(random);
     checker =
         new FeedChecker(
-            ledger, simulation::getTimeNs, this::getMarketTimeNs, releaseSettings.spreadTargetNs());
+            simulation::getTimeNs,
+            this::getMarketTimeNs,
+            new RunDescription.Settings(
+                releaseSettings.spreadTargetNs(), ClockSettings.DEFAULTS.maxWindowNs()));
     createServices(random);
     for (int id = 0; id < GATEWAY_COUNT; id++) {
       gateways.add(new GatewayHost(this, id, id == PUBLISHER_ID));
@@ -128,6 +131,7 @@ final class SimulatedCluster {
             Math.floorMod(replicas.size() - firstBadIndex, replicaCount) < replicaCount / 2;
         replicas.add(new ReplicaHost(this, node, isBad ? badErrorNs : GOOD_CLOCK_ERROR_NS));
         replicas.getLast().setClockOffsetNs(marketWideOffsetNs);
+        replicas.getLast().log.getDisk().setSyncSkipped(bug == PlantedBug.NO_FSYNC);
         services.add(replicas.getLast());
       } else {
         services.add(new ServiceHost(this, node, badErrorNs));

@@ -57,6 +57,7 @@ final class SystemRun {
       e.printStackTrace(new PrintWriter(writer));
       stackTrace = writer.toString();
     }
+    checker.verifyHistory();
     return new Result(
         checker.getViolations(),
         checker.computeFeedHash(),
@@ -95,9 +96,6 @@ final class SystemRun {
     // This participant reads the whole history from the replicas' disks.
     cluster.addParticipant();
     waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
-    if (checker.getViolations().isEmpty()) {
-      checker.verifyHistory();
-    }
   }
 
   private void awaitTrading() {

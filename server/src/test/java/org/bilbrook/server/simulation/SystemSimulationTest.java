@@ -67,19 +67,20 @@ class SystemSimulationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ACKNOWLEDGE_BEFORE_COMMIT, ACKNOWLEDGED_BEFORE_COMMIT",
-    "ACKNOWLEDGE_BEFORE_RELEASE, REVEALED_BEFORE_RELEASE",
-    "KEY_BEFORE_COMMIT, DELIVERED_BEFORE_COMMIT",
-    "NO_DEDUPLICATION, DUPLICATE_ORDER",
-    "NO_RECOVERY_GATE, COMMITTED_ENTRY_CHANGED"
+    "ACKNOWLEDGE_BEFORE_COMMIT, acknowledged_before_commit",
+    "ACKNOWLEDGE_BEFORE_RELEASE, early_release",
+    "KEY_BEFORE_COMMIT, delivered_before_commit",
+    "NO_DEDUPLICATION, duplicated",
+    "NO_FSYNC, committed_entry_changed",
+    "NO_RECOVERY_GATE, committed_entry_changed"
   })
-  void catchesPlantedBug(PlantedBug bug, Violation.Kind expectedKind) {
+  void catchesPlantedBug(PlantedBug bug, String expectedKey) {
     assertTrue(
         LongStream.range(0, MAX_SEEDS_TO_CATCH_BUG)
             .anyMatch(
                 seed ->
                     runSeed(seed, bug).violations().stream()
-                        .anyMatch(it -> it.kind() == expectedKind)));
+                        .anyMatch(it -> it.key().equals(expectedKey))));
   }
 
   private static SystemRun.Result runSeed(long seed, PlantedBug bug) {

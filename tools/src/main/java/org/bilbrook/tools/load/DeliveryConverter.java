@@ -17,10 +17,7 @@ public final class DeliveryConverter {
   /** Returns an event that is valid until the next call. */
   public DeliveryEvent convertDelivery(Delivery delivery, long trueTimeNs, boolean hasProbability) {
     BatchView batch = delivery.getBatch();
-    event.batchNumber = batch.getBatchNumber();
-    event.firstSequence = batch.getFirstSequence();
-    event.recordCount = batch.getRecordCount();
-    event.digest = digest.computeDigest(batch);
+    event.setBatch(batch, digest);
     event.isLate = delivery.isLate();
     event.releaseTimeNs = delivery.getReleaseTimeNs();
     event.pathCompensationNs = delivery.getPathCompensationNs();
