@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import org.bilbrook.local.node.NodeHost;
 import org.bilbrook.local.node.NodeProcess;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -34,7 +34,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterConfig cluster = clusterOptions.loadCluster();
     NodeConfig node = name == null ? findLocalNode(cluster) : cluster.getNode(name);
-    NodeProcess.runNode(cluster, node, isCreatingCluster, UnaryOperator.identity());
+    NodeProcess.runNode(cluster, node, isCreatingCluster, NodeHost.createSystem());
     return 0;
   }
 

@@ -5,11 +5,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.setup.SettingsTables;
-import org.bilbrook.transport.Network;
 
 /**
  * The main class of a {@link LocalCluster}'s nodes. The arguments are the cluster file, the node's
@@ -23,17 +21,16 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    runNode(arguments, UnaryOperator.identity());
+    runNode(arguments, NodeHost.createSystem());
   }
 
-  /** Runs the node with {@code networkDecorator} applied to each of its networks. */
-  public static void runNode(String[] arguments, UnaryOperator<Network> networkDecorator) {
+  /** Runs the node on {@code host}. */
+  public static void runNode(String[] arguments, NodeHost host) {
     Thread.ofPlatform().name("parent-monitor").daemon().start(NodeMain::haltAtEndOfInput);
     try {
       ClusterConfig cluster = SettingsTables.loadCluster(Path.of(arguments[0]));
       boolean isCreatingCluster = List.of(arguments).contains(CREATE_CLUSTER_OPTION);
-      NodeProcess.runNode(
-          cluster, cluster.getNode(arguments[1]), isCreatingCluster, networkDecorator);
+      NodeProcess.runNode(cluster, cluster.getNode(arguments[1]), isCreatingCluster, host);
     } catch (IOException | UncheckedIOException | ConfigException e) {
       System.err.println("bilbrook: " + e.getMessage());
       Runtime.getRuntime().halt(ERROR_EXIT_STATUS);

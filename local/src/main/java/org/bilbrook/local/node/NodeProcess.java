@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.UnaryOperator;
 import org.bilbrook.server.node.AsyncLogStream;
 import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.SystemdNotifier;
@@ -15,9 +14,6 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.time.RawMonotonicClock;
-import org.bilbrook.transport.Network;
-import org.bilbrook.transport.NioNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +33,9 @@ public final class NodeProcess {
 
   /**
    * Starts the node, and never returns normally. If it throws, the caller must exit the process.
-   *
-   * @param networkDecorator applied to every network that the node creates
    */
   public static void runNode(
-      ClusterConfig cluster,
-      NodeConfig node,
-      boolean isCreatingCluster,
-      UnaryOperator<Network> networkDecorator)
+      ClusterConfig cluster, NodeConfig node, boolean isCreatingCluster, NodeHost host)
       throws IOException {
     if (isCreatingCluster && node.role() != NodeRole.REPLICA) {
       throw new ConfigException("--create-cluster applies only to a replica, not " + node.name());
@@ -60,10 +51,11 @@ public final class NodeProcess {
             cluster,
             node,
             isCreatingCluster,
-            () -> networkDecorator.apply(new NioNetwork(RawMonotonicClock.create())),
+            host::createNetwork,
             (component, cause) -> haltProcess(node, component, cause));
+    runtime.setDiskDecorator(host.diskDecorator());
     runtime.pinThreads();
-    NodeServices.startServices(runtime);
+    NodeServices.startServices(runtime, host.clock());
     System.setErr(new PrintStream(LOG_STREAM, true, System.err.charset()));
     Thread.ofPlatform().name("liveness").daemon().start(() -> monitorLiveness(runtime));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));

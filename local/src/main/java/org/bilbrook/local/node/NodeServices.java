@@ -9,6 +9,7 @@ import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.affinity.DescriptorTable;
+import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.server.replica.ReplicaService;
 
@@ -16,8 +17,8 @@ import org.bilbrook.server.replica.ReplicaService;
 final class NodeServices {
   private NodeServices() {}
 
-  static void startServices(NodeRuntime runtime) throws IOException {
-    runtime.setMarketClock(TimeService.start(runtime));
+  static void startServices(NodeRuntime runtime, HostClock clock) throws IOException {
+    runtime.setMarketClock(TimeService.start(runtime, clock.realTimeClock(), clock.kernelId()));
     ConfigurationStore store = null;
     switch (runtime.getNode().role()) {
       case REPLICA -> store = ReplicaService.start(runtime);

@@ -1,16 +1,19 @@
 package org.bilbrook.server.node;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -54,6 +57,11 @@ public interface NodeContext {
    * in use fails the start of the node.
    */
   Network createNetwork();
+
+  /** Opens {@code directory}, and creates it if it is absent. */
+  default Disk openDisk(Path directory) {
+    return FileDisk.createDirectory(directory);
+  }
 
   /** Creates a cryptographically secure random source for one thread. */
   RandomGenerator createRandom();

@@ -1,6 +1,7 @@
 package org.bilbrook.server.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminCommand;
@@ -35,6 +37,7 @@ import org.bilbrook.server.node.config.ClusterClaims;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -70,6 +73,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private volatile Runnable drainStart = () -> {};
   private volatile BooleanSupplier drainCondition = () -> true;
   private volatile BooleanSupplier pinningSuspension = () -> false;
+  private volatile UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
   private volatile boolean isClosing;
 
   /**
@@ -103,6 +107,15 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
             Thread.ofPlatform().name("admin-", 0).daemon().factory());
     this.dispatcher = new CommandDispatcher(adminExecutor);
     resources.push(adminExecutor::shutdown);
+  }
+
+  public void setDiskDecorator(UnaryOperator<Disk> decorator) {
+    diskDecorator = decorator;
+  }
+
+  @Override
+  public Disk openDisk(Path directory) {
+    return diskDecorator.apply(NodeContext.super.openDisk(directory));
   }
 
   public void setMarketClock(MarketClock marketClock) {

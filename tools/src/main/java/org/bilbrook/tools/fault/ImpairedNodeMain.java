@@ -3,11 +3,15 @@ package org.bilbrook.tools.fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
+import org.bilbrook.local.node.NodeHost;
 import org.bilbrook.local.node.NodeMain;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.tools.network.ClientTimeline;
 import org.bilbrook.tools.network.DedicatedNetwork;
 import org.bilbrook.tools.network.SendThrottle;
+import org.bilbrook.tools.scenario.MonotonicOscillator;
+import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
 
 /**
@@ -33,6 +37,22 @@ public final class ImpairedNodeMain {
                 peers,
                 throttle,
                 faults::readFaults);
-    NodeMain.runNode(arguments, networkDecorator);
+    UnaryOperator<Disk> diskDecorator =
+        host.hasDiskFault()
+            ? new SlowDisk(faults::readFaults)::decorateDisk
+            : UnaryOperator.identity();
+    NodeMain.runNode(arguments, new NodeHost(createClock(host), networkDecorator, diskDecorator));
+  }
+
+  private static HostClock createClock(SimulatedHost host) {
+    HostClock system = NodeHost.createSystem().clock();
+    MonotonicOscillator oscillator = host.oscillator();
+    if (oscillator == null) {
+      return system;
+    }
+    return new HostClock(
+        () -> oscillator.toReadingNs(system.monotonicClock().nanoTime()),
+        () -> system.realTimeClock().nanoTime() + host.offsetNs(),
+        HostClock.UNKNOWN_KERNEL);
   }
 }

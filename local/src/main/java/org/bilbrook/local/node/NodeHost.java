@@ -1,0 +1,30 @@
+package org.bilbrook.local.node;
+
+import java.util.function.UnaryOperator;
+import org.agrona.concurrent.SystemEpochNanoClock;
+import org.bilbrook.server.node.time.HostClock;
+import org.bilbrook.server.node.time.RawMonotonicClock;
+import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+
+/**
+ * The clocks, network and disk on which a node runs.
+ *
+ * @param networkDecorator applied to every network that the node creates
+ * @param diskDecorator applied to the disk of a replica's log
+ */
+public record NodeHost(
+    HostClock clock, UnaryOperator<Network> networkDecorator, UnaryOperator<Disk> diskDecorator) {
+  /** Returns this machine as it is. */
+  public static NodeHost createSystem() {
+    var clock =
+        new HostClock(
+            RawMonotonicClock.create(), new SystemEpochNanoClock(), HostClock.readKernelId());
+    return new NodeHost(clock, UnaryOperator.identity(), UnaryOperator.identity());
+  }
+
+  Network createNetwork() {
+    return networkDecorator.apply(new NioNetwork(clock.monotonicClock()));
+  }
+}
