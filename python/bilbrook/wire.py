@@ -19,6 +19,7 @@ _LENGTH = struct.Struct("<I")
 _HEADER = struct.Struct("<HHHH")
 _TEXT_LENGTH = struct.Struct("<H")
 _MAX_MESSAGE_LENGTH = 4 << 20
+_MIN_STEP_NS = 20_000
 
 
 class ServiceError(Exception):
@@ -83,6 +84,10 @@ class Prober:
         self._reported_bound_ns = -1 if reported_bound_ns is None else reported_bound_ns
         self._echo_ns = NO_ECHO
         self._echo_receive_time_ns = 0
+        self._step_count = 0
+        # Bounds on real time minus monotonic time, which only a step changes.
+        self._min_offset_ns = -(2**63)
+        self._max_offset_ns = 2**63
 
     def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
         self._echo_ns = market_time_ns
@@ -92,8 +97,18 @@ class Prober:
         """Returns the fields of PROBE_FORMAT; the first is the clock reading."""
         monotonic_ns = time.monotonic_ns()
         reading_ns = time.time_ns()
+        self._detect_step(reading_ns - time.monotonic_ns(), reading_ns - monotonic_ns)
         held_ns = 0 if self._echo_ns == NO_ECHO else monotonic_ns - self._echo_receive_time_ns
-        return reading_ns, monotonic_ns, self._echo_ns, held_ns, self._reported_bound_ns, 0
+        bound_ns = self._reported_bound_ns
+        return reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, self._step_count
+
+    def _detect_step(self, min_offset_ns: int, max_offset_ns: int) -> None:
+        """Counts a step if the bounds contradict the earlier ones. A stall only widens them."""
+        self._min_offset_ns = max(self._min_offset_ns, min_offset_ns)
+        self._max_offset_ns = min(self._max_offset_ns, max_offset_ns)
+        if self._min_offset_ns - self._max_offset_ns > _MIN_STEP_NS:
+            self._step_count += 1
+            self._min_offset_ns, self._max_offset_ns = min_offset_ns, max_offset_ns
 
 
 class Connection:
