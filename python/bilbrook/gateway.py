@@ -65,6 +65,7 @@ class Gateway:
         self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
         self._next_sequence = 0
         self._confirmed_sequence = 0
+        self._epoch = 0
         self._link: IngressLink | None = None
         self._sender: asyncio.Task[None] | None = None
         self._first_unsent_sequence = 0
@@ -77,6 +78,11 @@ class Gateway:
     def clock_status(self) -> int:
         """The service's latest verdict on this clock, as numbered in the gateway protocol."""
         return self._link.clock_status if self._link else 0
+
+    @property
+    def epoch(self) -> int:
+        """Identifies the history that sequence numbers refer to. A restore changes it."""
+        return self._epoch
 
     async def __aenter__(self) -> Self:
         self._error = None
@@ -111,10 +117,14 @@ class Gateway:
         self._next_sequence += 1
         self._has_unsent_orders.set()
         # A caller that submits in a loop does not yield to the sending task.
-        is_frame_due = time.monotonic_ns() - self._frame_time_ns > _MIN_FRAME_INTERVAL_NS
-        if self._sender and self._link and is_frame_due:
-            self._send_frame(self._link)
+        if time.monotonic_ns() - self._frame_time_ns > _MIN_FRAME_INTERVAL_NS:
+            self.flush()
         return future
+
+    def flush(self) -> None:
+        """Sends the queued orders now. Call it before code that blocks the event loop."""
+        if self._sender and self._link and self._has_unsent_orders.is_set():
+            self._send_frame(self._link)
 
     async def _run_connector(self) -> None:
         try:
@@ -129,7 +139,7 @@ class Gateway:
             self._gateway_id,
             self._instance_id,
             next(self._logon_attempts),
-            is_reconnect=self._next_sequence > 0,
+            epoch=self._epoch,
             is_publisher=self._is_publisher,
         )
 
@@ -143,16 +153,19 @@ class Gateway:
         )
 
     def _start_session(self, link: IngressLink, message: Message) -> None:
-        self._first_unsent_sequence = self._accept_logon(*message.unpack_fields("qq"))
+        self._first_unsent_sequence = self._accept_logon(*message.unpack_fields("qqq"))
         self._link = link
         self._sender = asyncio.create_task(self._send_frames(link))
 
-    def _accept_logon(self, next_sequence: int, first_unconfirmed_sequence: int) -> int:
+    def _accept_logon(self, next_sequence: int, first_unconfirmed_sequence: int, epoch: int) -> int:
         """Returns the first order to send."""
         if self._next_sequence == 0:
             self._next_sequence = next_sequence
             self._confirmed_sequence = first_unconfirmed_sequence - 1
+            self._epoch = epoch
             self._has_logged_on.set()
+        elif epoch != self._epoch:
+            raise ServiceError(f"the log was restored: its epoch is {epoch}, expected {self._epoch}")
         elif not (
             first_unconfirmed_sequence - 1 <= self._confirmed_sequence
             and self._confirmed_sequence < next_sequence <= self._next_sequence

@@ -9,9 +9,10 @@ from typing import NamedTuple
 from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_text, unpack_checked
 
 SCHEMA_ID = 2
+SCHEMA_VERSION = 2
 LOGON, FRAME, STANDBY = 1, 2, 3
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
-LAST_FATAL_DISCONNECT_CODE = 4
+FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
 MAX_PAYLOAD_LENGTH = 1024
 
@@ -58,6 +59,10 @@ class Order(NamedTuple):
     payload: bytes
 
 
+def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
+    return encode_message(SCHEMA_ID, template_id, block, data, SCHEMA_VERSION)
+
+
 def encode_logon(
     firm: str,
     token: str,
@@ -65,18 +70,18 @@ def encode_logon(
     instance_id: int,
     attempt: int,
     *,
-    is_reconnect: bool,
+    epoch: int,
     is_publisher: bool,
 ) -> bytes:
-    block = struct.pack("<qqH??", instance_id, attempt, gateway_id, is_reconnect, is_publisher)
-    return encode_message(SCHEMA_ID, LOGON, block, encode_text(firm) + encode_text(token))
+    block = struct.pack("<qqH??q", instance_id, attempt, gateway_id, epoch != 0, is_publisher, epoch)
+    return _encode_message( LOGON, block, encode_text(firm) + encode_text(token))
 
 
 def encode_standby(
     firm: str, token: str, gateway_id: int, *, is_publisher: bool, is_preferred: bool
 ) -> bytes:
     block = struct.pack("<H??", gateway_id, is_publisher, is_preferred)
-    return encode_message(SCHEMA_ID, STANDBY, block, encode_text(firm) + encode_text(token))
+    return _encode_message(STANDBY, block, encode_text(firm) + encode_text(token))
 
 
 def encode_frames(
@@ -95,7 +100,7 @@ def encode_frames(
         block = _FRAME.pack(
             first_sequence, confirmed_sequence, base_time_ns, *probe, count, is_watermark
         )
-        return encode_message(SCHEMA_ID, FRAME, block, bytes(records))
+        return _encode_message(FRAME, block, bytes(records))
 
     for order in orders:
         if (

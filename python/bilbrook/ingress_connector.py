@@ -99,7 +99,8 @@ class IngressConnector:
                 is_preferred = link.endpoint_index == _PREFERRED_INDEX
                 link.connection.send(self._callbacks.encode_standby(is_preferred))
             while True:
-                self._process_message(link, await link.connection.receive(link.silence_timeout_s))
+                message = await link.connection.receive(link.silence_timeout_s, messages.SCHEMA_VERSION)
+                self._process_message(link, message)
         except CONNECTION_ERRORS as error:
             if link is self._active:
                 self.last_failure = f"{endpoint.node}: {error!r}"
@@ -132,7 +133,7 @@ class IngressConnector:
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
                 link.is_evicted = code == messages.EVICTED_DISCONNECT_CODE
-                is_fatal = link.is_logon_sent and code <= messages.LAST_FATAL_DISCONNECT_CODE
+                is_fatal = link.is_logon_sent and code in messages.FATAL_DISCONNECT_CODES
                 raise (ServiceError if is_fatal else ConnectionError)(message.decode_text())
 
     def _send_logon(self, link: IngressLink) -> None:

@@ -27,9 +27,9 @@ class ScriptedConnection:
         self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
 
     def send(self, framed_message: bytes) -> None:
-        self._requests.put_nowait(decode_message(messages.SCHEMA_ID, framed_message[4:]))
+        self._requests.put_nowait(decode_message(messages.SCHEMA_ID, framed_message[4:], messages.SCHEMA_VERSION))
 
-    async def receive(self, _timeout_s: float) -> Message:
+    async def receive(self, _timeout_s: float, _version: int) -> Message:
         if isinstance(reply := await self._replies.get(), Exception):
             raise reply
         return reply
@@ -68,7 +68,7 @@ class ScriptedConnection:
         _, attempt, _, is_reconnect = (await self.read_request(messages.LOGON)).unpack_fields(
             "qqH?"
         )
-        self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qq", 1, 1))
+        self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
         return attempt, is_reconnect
 
     async def accept_standby(self) -> bool:
@@ -154,7 +154,7 @@ def test_trades_on_old_connection_until_move_is_accepted() -> None:
 
         outcome = cluster.gateway.submit(b"order")
         expected_order = await cluster.active.read_order()
-        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qq", 1, 1))
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
 
         assert await standby.read_order() == expected_order
         await cluster.active.is_closed.wait()
@@ -232,5 +232,32 @@ def test_rejects_outcome_that_skips_an_order() -> None:
         for outcome in outcomes:
             with pytest.raises(ServiceError, match=r"order 2 does not continue .* \[1, 3\)"):
                 await outcome
+
+    run_script(script)
+
+
+def test_fails_outstanding_orders_when_epoch_changes() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        outcome = cluster.gateway.submit(b"order")
+        cluster.active.raise_error(EOFError())
+        await standby.read_request(messages.LOGON)
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 2))
+
+        with pytest.raises(ServiceError, match="restored"):
+            await outcome
+
+    run_script(script)
+
+
+def test_flush_sends_without_event_loop() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        await cluster.active.read_request(messages.FRAME)
+        with mock.patch.object(cluster.active, "send") as send:
+            with mock.patch("time.monotonic_ns", return_value=0):
+                cluster.gateway.submit(b"order").cancel()
+            send.assert_not_called()
+            cluster.gateway.flush()
+            assert send.call_args.args[0].endswith(b"order")
 
     run_script(script)

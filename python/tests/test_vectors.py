@@ -25,7 +25,7 @@ def read_key_vector() -> tuple[int, relay_session.Key]:
 
 
 def test_encodes_logons() -> None:
-    logon = messages.encode_logon("acme", "t0", 7, 258, 1, is_reconnect=False, is_publisher=False)
+    logon = messages.encode_logon("acme", "t0", 7, 258, 1, epoch=0, is_publisher=False)
 
     assert logon == read_vector("gateway", "Logon")
     assert relay_session.encode_logon("acme", "t0") == read_vector("feed", "Logon")
@@ -46,7 +46,7 @@ def test_encodes_frame() -> None:
 
 
 def test_decodes_outcomes() -> None:
-    message = decode_message(messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:])
+    message = decode_message(messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:], messages.SCHEMA_VERSION)
 
     assert list(messages.decode_outcomes(message.data)) == [
         Acknowledgement(1, 100, 40_000),

@@ -28,4 +28,8 @@
     <field name="modelVersion" id="1" type="int64"/>
     <data name="model" id="2" type="bytes"/>
   </sbe:message>
+<sbe:message name="TradingDecisionRecord" id="44" description="An operator's halt or resume, which holds only in its epoch">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="isHalted" id="2" type="uint8"/>
+  </sbe:message>
 </sbe:messageSchema>

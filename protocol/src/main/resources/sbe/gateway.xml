@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between a gateway and an ingress worker. docs/protocol-gateway.md gives the rules. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.gateway" id="2" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.gateway" id="2" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <type name="probe" primitiveType="uint8" length="44" description="The encoding of core.clock.Probe"/>
@@ -15,6 +15,7 @@
     <field name="gatewayId" id="4" type="uint16"/>
     <field name="isReconnect" id="5" type="uint8" description="1 if a logon of this client instance was accepted before"/>
     <field name="isPublisher" id="6" type="uint8" description="1 to publish results, 0 to submit orders"/>
+    <field name="epoch" id="9" type="int64" description="From the client instance's LogonAccepted, or 0 before the first"/>
     <data name="firm" id="7" type="text"/>
     <data name="token" id="8" type="text"/>
   </sbe:message>
@@ -41,6 +42,7 @@
   <sbe:message name="LogonAccepted" id="10" description="A Status precedes it, and any unconfirmed outcomes follow">
     <field name="nextGatewaySequence" id="1" type="int64" description="The log has no order from this number on"/>
     <field name="firstUnconfirmedGatewaySequence" id="2" type="int64" description="Outcomes are sent from this number on"/>
+    <field name="epoch" id="3" type="int64" description="Identifies the history that sequence numbers refer to; never 0"/>
   </sbe:message>
 
   <sbe:message name="Status" id="11" description="A timestamp to echo, and the current sending parameters">

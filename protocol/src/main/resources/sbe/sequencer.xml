@@ -8,7 +8,7 @@
   returns through new logons, each with a logged time floor.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="RunKind" encodingType="uint8">
@@ -38,10 +38,11 @@
     <field name="sourceId" id="1" type="int32" description="Unique per worker and stable across restarts"/>
     <field name="observedCommitIndex" id="2" type="int64" description="The highest commitIndex of any Outcomes received, or 0"/>
     <field name="isDraining" id="3" type="Flag" description="The source is about to stop, and asks its gateways to move"/>
+    <field name="epoch" id="4" type="int64" description="Of the history that observedCommitIndex refers to"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
-    <field name="incarnation" id="2" type="int64" description="Random per process start; sessions of other incarnations are closed"/>
+    <field name="incarnation" id="2" type="int64" description="Random per process start and epoch; sessions of other incarnations are closed"/>
   </sbe:message>
   <sbe:message name="Fragment" id="3" description="At each slot boundary and at least every 10 ms, even if closedThroughNs is unchanged. Runs follow, to the end of the message. Fragments with runs are retained until resolved. The leader may stop reading, so a source sends only while its connection's queue is short">
     <field name="fragmentNumber" id="1" type="int64" description="Increasing, from 1"/>
@@ -82,6 +83,7 @@
   <!-- Replica to source -->
   <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">
     <field name="leaderTerm" id="1" type="int64" description="The term in which the sender leads, or 0"/>
+    <field name="epoch" id="2" type="int64" description="Valid from a leader. When it changes, the source discards its sessions and fragments before it resumes"/>
   </sbe:message>
   <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, and resends its retained fragments in order. The leader resends all unconfirmed outcomes">
     <field name="term" id="1" type="int64"/>

@@ -14,6 +14,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.HaltCause;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether a replica leads and every node is ready
  * @param leader name of the leading replica with the highest term
  * @param committedSequence sequence number of the last committed order or result, on the leader
- * @param halted whether orders are refused for lack of disk space
+ * @param halted whether orders are refused as {@code HALTED}
+ * @param haltCause null unless {@code halted}
  * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
  * @param lateParticipants firms that are replaying, silent or beyond the spread target
  */
@@ -32,6 +34,7 @@ record ClusterStatus(
     @Nullable String leader,
     @Nullable Long committedSequence,
     boolean halted,
+    @Nullable HaltCause haltCause,
     List<JsonNode> degradedGateways,
     Set<String> lateParticipants,
     List<Node> nodes) {
@@ -90,6 +93,10 @@ record ClusterStatus(
         leader.map(entry -> entry.getKey().name()).orElse(null),
         sequencer.map(status -> status.path("committed_sequence").asLong()).orElse(null),
         sequencer.map(status -> status.path("halted").asBoolean()).orElse(false),
+        sequencer
+            .map(status -> status.path("halt_cause").textValue())
+            .map(HaltCause::valueOf)
+            .orElse(null),
         degradedGateways,
         lateParticipants,
         nodes);
@@ -108,8 +115,8 @@ record ClusterStatus(
     if (committedSequence != null) {
       text.append(" Last sequence number: ").append(committedSequence).append('.');
     }
-    if (halted) {
-      text.append("\nTrading is halted, because free disk space is below reserved_space_bytes.");
+    if (haltCause != null) {
+      text.append("\nTrading is halted, because ").append(haltCause.getDescription()).append('.');
     }
     text.append("\n\n").append(table).append("\nDegraded gateways: ");
     if (degradedGateways.isEmpty()) {

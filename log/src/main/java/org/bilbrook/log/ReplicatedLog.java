@@ -32,6 +32,11 @@ public interface ReplicatedLog {
    */
   long getEpoch();
 
+  /** Returns whether the history has had no restore and no forced recovery. */
+  default boolean isFirstEpoch() {
+    return true;
+  }
+
   /**
    * Returns whether free disk space is below the reserve on so many replicas that no majority has
    * room, or on this one. The sequencer then logs a halt, for which the reserve leaves room.

@@ -17,7 +17,9 @@ public enum DisconnectCode {
   /** The gateway logs on, or sends frames, too often. */
   THROTTLED(7, true),
   /** The log closed the session while this ingress was stalled; the ingress is available again. */
-  EVICTED(8, true);
+  EVICTED(8, true),
+  /** The log was restored or recovered by force since the client's first logon. */
+  HISTORY_CHANGED(9, false);
 
   private final int code;
   private final boolean isRetryable;

@@ -10,7 +10,7 @@ public enum RefusalReason {
   RATE_LIMITED(3),
   /** The service's queues are full. */
   OVERLOADED(4),
-  /** Trading is halted because the log is short of disk space. */
+  /** Trading is halted: by an operator, after a restore, or for lack of disk space. */
   HALTED(5);
 
   private static final RefusalReason[] VALUES = values();

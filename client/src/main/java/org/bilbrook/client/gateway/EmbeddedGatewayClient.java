@@ -152,6 +152,13 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return orders.getNextSequence();
   }
 
+  /**
+   * Returns the identifier of the history that sequence numbers refer to; 0 before the first logon.
+   */
+  public long getEpoch() {
+    return connector.getEpoch();
+  }
+
   /** Returns the number of orders whose outcome has not been delivered. */
   public long getOutstandingCount() {
     return orders.getNextSequence() - nextOutcomeSequence;

@@ -60,6 +60,7 @@ public final class GatewayClient implements AutoCloseable {
   private String stateReason = "no connection attempt has ended";
   private long nextSequence;
   private long nextOutcomeSequence;
+  private long epoch;
   private int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
 
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
@@ -157,6 +158,13 @@ public final class GatewayClient implements AutoCloseable {
   public long getNextGatewaySequence() {
     synchronized (lock) {
       return nextSequence;
+    }
+  }
+
+  /** Returns the identifier of the history that sequence numbers refer to. A restore changes it. */
+  public long getEpoch() {
+    synchronized (lock) {
+      return epoch;
     }
   }
 
@@ -301,6 +309,7 @@ public final class GatewayClient implements AutoCloseable {
     public void onLoggedOn(long nextGatewaySequence) {
       synchronized (lock) {
         nextSequence = nextGatewaySequence;
+        epoch = client.getEpoch();
       }
       listener.onLoggedOn(nextGatewaySequence);
     }

@@ -8,7 +8,10 @@ public enum GatewayState {
   LOGGED_ON,
   /** Final: another client logged on as this gateway, and receives the outstanding outcomes. */
   FENCED,
-  /** Final: the service rejected the credentials, the gateway identifier or the protocol. */
+  /**
+   * Final: the service rejected the credentials, the gateway identifier or the protocol, or its log
+   * was restored.
+   */
   REJECTED,
   /** Final: closed by the application. */
   CLOSED;

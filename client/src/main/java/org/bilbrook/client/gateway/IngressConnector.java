@@ -59,6 +59,7 @@ final class IngressConnector {
   private IngressLink active;
   private IngressLink standby;
   private long logonAttempt;
+  private long epoch;
   private boolean hasLoggedOn;
   private boolean isLoggedOn;
   private boolean isKeepingIngress;
@@ -98,6 +99,10 @@ final class IngressConnector {
 
   String getIngressName() {
     return active.getEndpoint().node();
+  }
+
+  long getEpoch() {
+    return epoch;
   }
 
   String getLastFailure() {
@@ -210,7 +215,7 @@ final class IngressConnector {
   }
 
   private void sendLogon(IngressLink link) {
-    link.sendLogon(instanceId, ++logonAttempt, hasLoggedOn);
+    link.sendLogon(instanceId, ++logonAttempt, epoch);
   }
 
   private void startMove() {
@@ -263,6 +268,13 @@ final class IngressConnector {
     @Override
     public void onLogonAccepted(
         IngressLink link, LogonAcceptedDecoder message, long receiveTimeNs) {
+      if (hasLoggedOn && message.epoch() != epoch) {
+        listener.onRejected(
+            DisconnectCode.HISTORY_CHANGED,
+            "the log has epoch %x, expected %x".formatted(message.epoch(), epoch));
+        return;
+      }
+      epoch = message.epoch();
       if (link.equals(standby)) {
         active.disconnect("the session moved to another ingress");
         swapLinks();

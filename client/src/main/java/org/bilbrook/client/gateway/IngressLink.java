@@ -137,7 +137,8 @@ final class IngressLink implements ConnectionHandler {
     link.setConnectTimeoutNs(RECONNECT_TIMEOUT_NS);
   }
 
-  void sendLogon(long instanceId, long attempt, boolean isReconnect) {
+  void sendLogon(long instanceId, long attempt, long epoch) {
+    boolean isReconnect = epoch != 0;
     var buffer = new ExpandableArrayBuffer();
     LogonEncoder logon =
         new LogonEncoder()
@@ -146,6 +147,7 @@ final class IngressLink implements ConnectionHandler {
             .attempt(attempt)
             .gatewayId(settings.gatewayId())
             .isReconnect(encodeFlag(isReconnect))
+            .epoch(epoch)
             .isPublisher(encodeFlag(settings.isPublisher()))
             .firm(settings.firm())
             .token(settings.token());

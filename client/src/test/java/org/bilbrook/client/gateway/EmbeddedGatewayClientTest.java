@@ -37,6 +37,7 @@ class EmbeddedGatewayClientTest implements GatewayListener, ConnectionHandler {
   private final EmbeddedGatewayClient client;
   private Connection ingress;
   private long loggedNextSequence = 1;
+  private long epoch = 1;
 
   EmbeddedGatewayClientTest() {
     simulation
@@ -87,6 +88,15 @@ class EmbeddedGatewayClientTest implements GatewayListener, ConnectionHandler {
   }
 
   @Test
+  void stopsIfLogHasAnotherEpoch() {
+    awaitLogon();
+    epoch++;
+    ingress.close("the log was restored");
+    simulation.runUntil(() -> client.getState() == GatewayState.REJECTED, TIMEOUT_NS);
+    assertEquals(1, client.getEpoch());
+  }
+
+  @Test
   void stopsIfLogLacksOrdersWithOutcomes() {
     submitOrders(2);
     ingress.send(message, 0, encodeRefusals(1, 2));
@@ -134,7 +144,8 @@ class EmbeddedGatewayClientTest implements GatewayListener, ConnectionHandler {
           new LogonAcceptedEncoder()
               .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
               .nextGatewaySequence(loggedNextSequence)
-              .firstUnconfirmedGatewaySequence(loggedNextSequence);
+              .firstUnconfirmedGatewaySequence(loggedNextSequence)
+              .epoch(epoch);
       connection.send(message, 0, reply.limit());
     }
   }

@@ -133,6 +133,12 @@ final class FragmentQueue {
     }
   }
 
+  /** Discards every fragment, including the open one. */
+  void discardFragments() {
+    resolveThrough(Long.MAX_VALUE);
+    writer.startFragment(open.buffer, 0);
+  }
+
   /** Releases the fragments up to and including {@code number}; returns whether there were any. */
   boolean resolveThrough(long number) {
     long previousBytes = retainedBytes;

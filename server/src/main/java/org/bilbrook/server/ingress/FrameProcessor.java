@@ -94,6 +94,9 @@ final class FrameProcessor {
           "firstGatewaySequence is %d, expected %d"
               .formatted(frame.firstGatewaySequence, session.nextGatewaySequence));
     }
+    if (session.deferredRefusalCount > Integer.MAX_VALUE - frame.orderCount) {
+      throw new FormatException("more than " + Integer.MAX_VALUE + " orders await their refusal");
+    }
     if (frame.confirmedGatewaySequence
         >= Math.max(session.nextOutcomeSequence, session.logonGatewaySequence)) {
       throw new FormatException(

@@ -201,6 +201,7 @@ public final class IngressWorker implements Agent {
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
+    sessions.limitQueuedBytes();
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
     shedder.startPeriod(openSessions, nowNs);
@@ -281,6 +282,12 @@ public final class IngressWorker implements Agent {
   private final class LeaderListener implements LeaderLink.Listener {
     private final OutcomeBlock block = new OutcomeBlock();
     private final List<GatewaySession> dueSessions = new ArrayList<>();
+
+    @Override
+    public void onEpochChanged() {
+      sessions.closeEpoch(clock.nanoTime());
+      fragments.discardFragments();
+    }
 
     @Override
     public void onSourceAccepted(LongHashSet sessionIds) {

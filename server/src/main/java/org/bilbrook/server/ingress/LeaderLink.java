@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongHashSet;
@@ -50,6 +51,9 @@ final class LeaderLink {
 
   /** Receives the messages of the current leader. */
   interface Listener {
+    /** The next leader has another history, to which no session or fragment of this one belongs. */
+    void onEpochChanged();
+
     /** A leader accepted this source; the log has only the sessions in {@code sessionIds}. */
     void onSourceAccepted(LongHashSet sessionIds);
 
@@ -71,7 +75,7 @@ final class LeaderLink {
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
   private final SourceHeartbeatEncoder heartbeat = new SourceHeartbeatEncoder();
   private final List<Replica> replicas = new ArrayList<>();
-  private final long incarnation;
+  private final RandomGenerator random;
   private final long silenceTimeoutNs;
   private final CutOffDetector cutOffDetector;
   private final NanoClock clock;
@@ -79,6 +83,8 @@ final class LeaderLink {
 
   private @Nullable Replica leader;
   private long leaderTerm;
+  private long epoch;
+  private long incarnation;
   private boolean isAccepted;
   private long observedCommitIndex;
   private long lastAcceptedTimeNs;
@@ -87,7 +93,8 @@ final class LeaderLink {
   LeaderLink(IngressConfig config, Network network, Listener listener) {
     this.listener = listener;
     clock = network.getClock();
-    incarnation = config.random().nextLong();
+    random = config.random();
+    incarnation = random.nextLong();
     silenceTimeoutNs = 2 * config.settings().silenceTimeoutNs();
     heartbeat
         .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, headerEncoder)
@@ -109,6 +116,11 @@ final class LeaderLink {
   /** Returns the connection to a leader that has accepted this source, or null. */
   @Nullable Connection getConnection() {
     return isAccepted && leader != null ? leader.link.getConnection() : null;
+  }
+
+  /** Returns the epoch of the last leader, or 0 before the first. */
+  long getEpoch() {
+    return epoch;
   }
 
   /** Returns whether gateways should use another ingress. */
@@ -203,13 +215,14 @@ final class LeaderLink {
       }
     }
     // A term has one leader, and a closed connection resets its term to 0.
-    if (bestTerm == leaderTerm) {
+    if (bestTerm == leaderTerm && (best == null || best.leaderEpoch == epoch)) {
       return;
     }
     leader = best;
     leaderTerm = bestTerm;
     isAccepted = false;
     if (best != null) {
+      adoptEpoch(best.leaderEpoch);
       SourceResumeEncoder resume =
           new SourceResumeEncoder()
               .wrapAndApplyHeader(scratch, 0, headerEncoder)
@@ -217,6 +230,21 @@ final class LeaderLink {
               .incarnation(incarnation);
       best.link.send(scratch, 0, resume.limit());
     }
+  }
+
+  private void adoptEpoch(long leaderEpoch) {
+    if (epoch != 0 && epoch != leaderEpoch) {
+      IngressMonitor.LOG.warn(
+          "Closing all sessions: the log's epoch changed from {} to {}",
+          Long.toHexString(epoch),
+          Long.toHexString(leaderEpoch));
+      incarnation = random.nextLong();
+      observedCommitIndex = 0;
+      heartbeat.observedCommitIndex(0);
+      listener.onEpochChanged();
+    }
+    epoch = leaderEpoch;
+    heartbeat.epoch(epoch);
   }
 
   private void onSourceAccepted(SourceAcceptedDecoder message) {
@@ -262,6 +290,7 @@ final class LeaderLink {
   private final class Replica implements ConnectionHandler {
     final ReconnectingLink link;
     long term;
+    long leaderEpoch;
     long lastMessageTimeNs;
 
     Replica(Network network, IngressConfig.Replica replica) {
@@ -285,6 +314,7 @@ final class LeaderLink {
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
+        leaderEpoch = heartbeatDecoder.epoch();
         selectLeader();
       } else if (!equals(leader)) {
         return;

@@ -12,6 +12,7 @@ record Logon(
     long attempt,
     boolean isReconnect,
     boolean isPublisher,
+    long epoch,
     String firmName,
     String token)
     implements GatewayIdentity {
@@ -33,6 +34,7 @@ record Logon(
         message.attempt(),
         message.isReconnect() != 0,
         message.isPublisher() != 0,
+        message.epoch(),
         readFirmName(buffer, message.limit(), limit),
         readToken(buffer, message.limit(), limit));
   }

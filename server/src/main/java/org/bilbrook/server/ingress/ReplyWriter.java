@@ -28,6 +28,9 @@ final class ReplyWriter {
    */
   private static final int MAX_UNBIASED_LENGTH = 1024;
 
+  /** A closed session's queue counts against no limit, so a longer one is discarded. */
+  private static final int MAX_DRAINED_BYTES = 64 * 1024;
+
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final StatusEncoder statusEncoder = new StatusEncoder();
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
@@ -69,12 +72,13 @@ final class ReplyWriter {
     session.lastReplyTimeNs = nowNs;
   }
 
-  void sendLogonAccepted(GatewaySession session) {
+  void sendLogonAccepted(GatewaySession session, long epoch) {
     LogonAcceptedEncoder message =
         new LogonAcceptedEncoder()
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .nextGatewaySequence(session.nextGatewaySequence)
-            .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence);
+            .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence)
+            .epoch(epoch);
     session.connection.send(scratch, 0, message.limit());
   }
 
@@ -98,7 +102,12 @@ final class ReplyWriter {
             .code((short) code.getCode())
             .reason(reason);
     connection.send(scratch, 0, message.limit());
-    connection.closeAfterFlush(code + ": " + reason);
+    connection.flush();
+    if (connection.getQueuedBytes() > MAX_DRAINED_BYTES) {
+      connection.close(code + ": " + reason);
+    } else {
+      connection.closeAfterFlush(code + ": " + reason);
+    }
   }
 
   /** Queues the unsent outcomes; returns false if the connection does not take them. */

@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,6 +40,12 @@ final class SessionTable {
    * sessions have none until they are this old. See journal/misbehaving-firms.md.
    */
   private static final long LOOPING_CREDIT_DELAY_NS = SECONDS.toNanos(1);
+
+  private static final String HISTORY_CHANGED_REASON =
+      "the log was restored or recovered by force; earlier acknowledgements may be void";
+
+  /** The most bytes that a node queues for all gateways, divided among its workers. */
+  private static final long MAX_QUEUED_BYTES = 96 << 20;
 
   private final IngressConfig config;
   private final SlotCloser closer;
@@ -98,10 +107,66 @@ final class SessionTable {
     session.isInvited = isInvited;
     session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
     limits.applyFirmLimit(firm);
+    closePendingSession(session.gatewayId, nowNs);
     sessions.add(session);
     sessionsById.put(session.sessionId, session);
-    leader.sendLogonRequest(session);
+    requestLogon(session, nowNs);
     return session;
+  }
+
+  /** Closes the established sessions, whose outcomes belong to a history that has ended. */
+  void closeEpoch(long nowNs) {
+    for (GatewaySession session : List.copyOf(sessions)) {
+      if (session.isEstablished) {
+        disconnect(session, DisconnectCode.HISTORY_CHANGED, HISTORY_CHANGED_REASON, nowNs);
+      }
+    }
+  }
+
+  /** While too much is queued, closes the longest queue of the firm that has the most unread. */
+  void limitQueuedBytes() {
+    long excessBytes = -MAX_QUEUED_BYTES / config.workerCount();
+    for (int index = 0; index < sessions.size(); index++) {
+      excessBytes += sessions.get(index).connection.getQueuedBytes();
+    }
+    while (excessBytes > 0) {
+      GatewaySession session = findLongestQueue();
+      excessBytes -= session.connection.getQueuedBytes();
+      disconnect(
+          session,
+          DisconnectCode.TIMEOUT,
+          "the gateway does not read its messages",
+          session.lastReplyTimeNs);
+    }
+  }
+
+  private GatewaySession findLongestQueue() {
+    var bytesByFirmId = new Int2IntCounterMap(0);
+    sessions.forEach(it -> bytesByFirmId.addAndGet(it.firm.id(), it.connection.getQueuedBytes()));
+    return Collections.max(
+        sessions,
+        Comparator.<GatewaySession>comparingInt(it -> bytesByFirmId.get(it.firm.id()))
+            .thenComparingInt(it -> it.connection.getQueuedBytes()));
+  }
+
+  /** A gateway has at most one pending session at a worker. */
+  private void closePendingSession(int gatewayId, long nowNs) {
+    for (int index = sessions.size() - 1; index >= 0; index--) {
+      GatewaySession session = sessions.get(index);
+      if (session.gatewayId == gatewayId && !session.isEstablished) {
+        closeSession(session, CloseReason.STALE, nowNs);
+      }
+    }
+  }
+
+  /** Without a leader the epoch is unknown, and {@link #resumeSessions} repeats the request. */
+  private void requestLogon(GatewaySession session, long nowNs) {
+    long epoch = session.logon.epoch();
+    if (epoch == 0 || epoch == leader.getEpoch()) {
+      leader.sendLogonRequest(session);
+    } else if (leader.getConnection() != null) {
+      disconnect(session, DisconnectCode.HISTORY_CHANGED, HISTORY_CHANGED_REASON, nowNs);
+    }
   }
 
   /** Establishes the session that the log accepted, if it is still pending. */
@@ -148,7 +213,7 @@ final class SessionTable {
     awaitFirstFrame(session, nowNs);
     // The status goes first, so that the first frame has a timestamp to echo.
     replies.sendReply(session, nowNs);
-    replies.sendLogonAccepted(session);
+    replies.sendLogonAccepted(session, leader.getEpoch());
   }
 
   /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
@@ -156,7 +221,7 @@ final class SessionTable {
     for (GatewaySession session : List.copyOf(sessions)) {
       session.isInHandover = false;
       if (!session.isEstablished) {
-        leader.sendLogonRequest(session);
+        requestLogon(session, nowNs);
       } else if (!loggedSessionIds.contains(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
       }

@@ -9,6 +9,7 @@ import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 
 /** Appends control records to a log entry or a snapshot. */
@@ -46,6 +47,13 @@ final class ControlWriter {
   void writeHalt(boolean isHalted) {
     var encoder = new HaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeTradingDecision(TradingDecision decision) {
+    var encoder =
+        new TradingDecisionRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(
+        encoder.epoch(decision.epoch()).isHalted((short) (decision.isHalted() ? 1 : 0)).limit());
   }
 
   void writeConfiguration(Document document) {

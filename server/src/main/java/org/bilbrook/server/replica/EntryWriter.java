@@ -6,12 +6,9 @@ import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Encodes a leadership's log entries: the batch, the outcomes and the control records. */
 final class EntryWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(EntryWriter.class);
 
   private final MutableDirectBuffer entry;
   private final ControlWriter control;
@@ -24,7 +21,7 @@ final class EntryWriter {
   private long historyHash;
   private long nextBatchNumber;
   private long nextSequence;
-  private boolean isHalted;
+
   private int batchLength;
   private int outcomesOffset;
   private int controlOffset;
@@ -45,11 +42,6 @@ final class EntryWriter {
     nextBatchNumber = state.getNextBatchNumber();
     nextSequence = state.getNextSequence();
     historyHash = state.getHistoryHash();
-    isHalted = state.isHalted();
-  }
-
-  boolean isHalted() {
-    return isHalted;
   }
 
   /** Returns the length of the current entry's batch, or 0. */
@@ -81,14 +73,10 @@ final class EntryWriter {
   }
 
   /** Writes the last section, and returns whether the entry has any content. */
-  boolean writeControlRecords(boolean isSpaceExhausted, @Nullable Document document) {
+  boolean writeControlRecords(HaltSwitch halt, @Nullable Document document) {
     control.startAt(controlOffset);
     sessions.writeChanges(control);
-    if (isSpaceExhausted != isHalted) {
-      isHalted = isSpaceExhausted;
-      LOG.warn(isHalted ? "Halting: log space is exhausted" : "Resuming: log space is available");
-      control.writeHalt(isHalted);
-    }
+    halt.writeChanges(control, merger.hasOrders());
     if (document != null) {
       control.writeConfiguration(document);
     }

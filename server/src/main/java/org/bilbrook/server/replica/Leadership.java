@@ -43,6 +43,7 @@ final class Leadership {
   private final SourceManager sources;
   private final ProposalTracker proposals;
   private final DocumentChanger documents;
+  private final HaltSwitch halt;
   private PublishableModel model;
   private int entryLength;
   private long dispatchedBatchNumber = -1;
@@ -69,6 +70,7 @@ final class Leadership {
         new ProposalTracker(
             counters.stages, services.monotonicClock(), services.settings().maxEntriesInFlight());
     documents = new DocumentChanger(proposals);
+    halt = new HaltSwitch(state, log, proposals);
     distributor = services.distributor();
     entry = entryBuffer;
     model = models.getModel();
@@ -97,8 +99,8 @@ final class Leadership {
     return sources;
   }
 
-  boolean isHalted() {
-    return writer.isHalted();
+  HaltSwitch getHaltSwitch() {
+    return halt;
   }
 
   /** Proposes {@code document}, unless another change is in progress. */
@@ -193,6 +195,7 @@ final class Leadership {
   void close() {
     sessions.getSources().forEach(source -> source.setPaused(false));
     documents.failPendingChange();
+    halt.failPendingChange();
   }
 
   private boolean canPropose() {
@@ -200,7 +203,7 @@ final class Leadership {
   }
 
   private long getEntryIntervalNs() {
-    if (isHalted()) {
+    if (halt.isSpaceExhausted()) {
       return HALTED_ENTRY_INTERVAL_NS;
     }
     // Waiting saves the relays messages only while it makes batches larger.
@@ -239,8 +242,7 @@ final class Leadership {
       isMergeDue = wasBatchFull;
       sources.updateFlowControl();
     }
-    if (writer.writeControlRecords(log.isSpaceExhausted(), document)
-        || proposals.hasReleaseActions()) {
+    if (writer.writeControlRecords(halt, document) || proposals.hasReleaseActions()) {
       MarketClock clock = services.marketClock();
       entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));

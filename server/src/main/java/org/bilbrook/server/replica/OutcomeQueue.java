@@ -38,6 +38,15 @@ final class OutcomeQueue {
         : bytes.getBuffer().getLong(bytes.getOffset(bytes.getHeadPosition()));
   }
 
+  /** Returns whether anything follows the first block. */
+  boolean hasSeveralBlocks() {
+    return getLength() > 0 && getLength() > SECTION_HEADER_LENGTH + getFirstBlock().getLength();
+  }
+
+  void shrinkBuffer() {
+    bytes.shrinkBuffer();
+  }
+
   /** Returns the first block; the queue must not be empty. */
   OutcomeBlock getFirstBlock() {
     return block.wrap(

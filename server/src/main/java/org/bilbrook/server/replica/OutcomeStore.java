@@ -2,9 +2,9 @@ package org.bilbrook.server.replica;
 
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.replica.OutcomeQueue.BlockConsumer;
 
 /**
@@ -18,23 +18,18 @@ final class OutcomeStore {
   /** Confirmations wait behind a backlog, during which filing would slow the leader further. */
   private static final int MAX_RECENT_LENGTH = 16 * 1024 * 1024;
 
-  /**
-   * About four million outcomes. Only a client that keeps sending without confirming can exceed it,
-   * and then loses its oldest ones.
-   */
-  private static final int MAX_LENGTH_PER_GATEWAY = 8 * 1024 * 1024;
+  /** A snapshot's outcomes are added in sections, so that the limits apply while it is read. */
+  private static final int MAX_SECTION_LENGTH = 1024 * 1024;
 
   /** A section leaves the shared queue once it has this many confirmed blocks for each other. */
   private static final int CONFIRMED_BLOCKS_PER_FILED_BLOCK = 31;
 
-  private static final BlockConsumer DISCARD = (_, _) -> {};
-
   private final OutcomeQueue recent = new OutcomeQueue();
-  private final Int2ObjectHashMap<OutcomeQueue> olderByGateway = new Int2ObjectHashMap<>();
+  private final OutcomeArchive archive = new OutcomeArchive(this::isConfirmed);
   private final long[] nextSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeBlock block = new OutcomeBlock();
-  private final BlockConsumer archiver = this::archiveBlock;
+  private final BlockConsumer archiver = archive::addBlock;
   private final BlockConsumer confirmationCounter =
       (candidate, _) ->
           this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
@@ -45,12 +40,29 @@ final class OutcomeStore {
   }
 
   void addOutcomes(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
+    int sectionOffset = offset;
     for (int next = offset; next < offset + length; next += block.getLength()) {
+      if (next - sectionOffset > MAX_SECTION_LENGTH) {
+        addSection(gateBatchNumber, buffer, sectionOffset, next - sectionOffset);
+        sectionOffset = next;
+      }
       int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
       nextSequences[gatewayId] = block.getNextGatewaySequence();
       confirmedSequences[gatewayId] =
           Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());
     }
+    addSection(gateBatchNumber, buffer, sectionOffset, offset + length - sectionOffset);
+  }
+
+  /** Charges each gateway's outcomes to its firm, and frees those of revoked firms. */
+  void applyRegistry(FirmRegistry registry) {
+    archive.applyRegistry(registry);
+    while (recent.getLength() > 0) {
+      recent.removeFirstSection(archiver);
+    }
+  }
+
+  private void addSection(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
     recent.appendSection(gateBatchNumber, buffer, offset, length);
     while (recent.getLength() > MAX_RECENT_LENGTH
         || (recent.getLength() > MIN_RECENT_LENGTH && isFirstSectionMostlyConfirmed())) {
@@ -74,10 +86,7 @@ final class OutcomeStore {
             consumer.acceptBlock(candidate, gateBatchNumber);
           }
         };
-    for (OutcomeQueue queue : olderByGateway.values()) {
-      removeObsoleteBlocks(queue);
-      queue.forEachBlock(filter);
-    }
+    archive.forEachBlock(filter);
     recent.forEachBlock(filter);
   }
 
@@ -85,23 +94,6 @@ final class OutcomeStore {
     confirmedExcess = 0;
     recent.forEachFirstSectionBlock(confirmationCounter);
     return confirmedExcess >= 0;
-  }
-
-  private void archiveBlock(OutcomeBlock aged, long gateBatchNumber) {
-    if (isConfirmed(aged)) {
-      return;
-    }
-    OutcomeQueue queue =
-        olderByGateway.computeIfAbsent(aged.getGatewayId(), _ -> new OutcomeQueue());
-    removeObsoleteBlocks(queue);
-    queue.appendSection(gateBatchNumber, aged.getBuffer(), aged.getOffset(), aged.getLength());
-  }
-
-  private void removeObsoleteBlocks(OutcomeQueue queue) {
-    while (queue.getLength() > MAX_LENGTH_PER_GATEWAY
-        || (queue.getLength() > 0 && isConfirmed(queue.getFirstBlock()))) {
-      queue.removeFirstSection(DISCARD);
-    }
   }
 
   private boolean isConfirmed(OutcomeBlock candidate) {

@@ -59,13 +59,21 @@ final class PositionedByteQueue {
     }
   }
 
+  /** Frees the buffer's excess once the content has shrunk far below its capacity. */
+  void shrinkBuffer() {
+    int capacity = Math.max(MIN_CAPACITY, 2 * getLength());
+    if (buffer.capacity() > COMPACTION_FACTOR * capacity) {
+      moveContent(new byte[capacity]);
+    }
+  }
+
   private void ensureSpace(int length) {
     if (getOffset(tailPosition) + length > buffer.capacity()) {
       int requiredCapacity = 2 * (getLength() + length);
       moveContent(
           requiredCapacity <= buffer.capacity()
               ? buffer.byteArray()
-              : new byte[2 * requiredCapacity]);
+              : new byte[requiredCapacity + requiredCapacity / 4]);
     }
   }
 

@@ -18,7 +18,9 @@ import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.admin.RegistryCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ final class ReplicatedState {
   private byte[] encodedModel = new byte[0];
   private @Nullable SegmentContext unloggedContext;
   private boolean isHalted;
+  private TradingDecision tradingDecision = TradingDecision.NONE;
   private Document document = Document.EMPTY;
 
   ReplicatedState() {
@@ -97,6 +100,7 @@ final class ReplicatedState {
       }
     }
     control.writeHalt(isHalted);
+    control.writeTradingDecision(tradingDecision);
     control.writeConfiguration(document);
     int entryLength = control.getLimit();
     EntryView.writeHeader(
@@ -177,6 +181,11 @@ final class ReplicatedState {
     return encodedModel;
   }
 
+  TradingDecision getTradingDecision() {
+    return tradingDecision;
+  }
+
+  /** Returns whether trading is halted for lack of disk space. */
   boolean isHalted() {
     return isHalted;
   }
@@ -197,10 +206,11 @@ final class ReplicatedState {
     nextBatchNumber = entry.getNextBatchNumber();
     nextSequence = entry.getNextSequence();
     horizonNs = entry.getHorizonNs();
+    // The registry in a snapshot sets the limits for its outcomes.
+    entry.visitControlRecords(this::applyControlRecord);
     DirectBuffer buffer = entry.getBuffer();
     outcomes.addOutcomes(
         nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
-    entry.visitControlRecords(this::applyControlRecord);
   }
 
   private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
@@ -213,6 +223,10 @@ final class ReplicatedState {
       case HaltRecordDecoder.TEMPLATE_ID ->
           isHalted =
               new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
+      case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);
+      }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         // A repeated document can follow a newer one.
@@ -220,6 +234,7 @@ final class ReplicatedState {
           byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
           decoder.getDocument(content, 0, content.length);
           document = new Document(decoder.version(), content);
+          outcomes.applyRegistry(RegistryCodec.decodeRegistry(document));
         }
       }
       case ModelRecordDecoder.TEMPLATE_ID -> {

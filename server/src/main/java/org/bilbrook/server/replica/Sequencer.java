@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica's state machine. It applies the committed log, keeps a connection with every source,
  * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore}
- * methods may be called from other threads.
+ * methods and {@link #setHalted} may be called from other threads.
  */
 public final class Sequencer implements StandbyAgent, LogListener, ConfigurationStore {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
@@ -68,9 +68,6 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
       Executor orderingExecutor,
       RandomGenerator random) {}
 
-  private record DocumentChange(
-      long expectedVersion, Document document, CompletableFuture<Boolean> future) {}
-
   private final Services services;
   private final SequencerCounters counters = new SequencerCounters();
   private final ModelUpdater models;
@@ -78,7 +75,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
-  private final Queue<DocumentChange> documentChanges = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> operatorRequests = new ConcurrentLinkedQueue<>();
   private ReplicatedState state = new ReplicatedState();
   private @Nullable Leadership leadership;
   private long nextHeartbeatNs;
@@ -106,7 +103,10 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     int workCount = services.log().poll(this);
     long nowNs = getNowNs();
     models.updateModel(nowNs, leadership != null, state.getEncodedModel());
-    submitDocumentChange();
+    Runnable request = operatorRequests.poll();
+    if (request != null) {
+      request.run();
+    }
     Leadership current = leadership;
     if (current != null) {
       current.runTimers(nowNs, connectedSourceIds::contains);
@@ -149,6 +149,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained(nowNs);
     leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
+    publishState();
     isLeader = true;
     counters.leadershipCount.incrementAndGet();
     sendHeartbeats(nowNs);
@@ -201,8 +202,33 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
           "document has " + content.length + " bytes; the limit is " + MAX_DOCUMENT_LENGTH);
     }
     var future = new CompletableFuture<Boolean>();
-    documentChanges.add(
-        new DocumentChange(expectedVersion, new Document(expectedVersion + 1, content), future));
+    operatorRequests.add(
+        () -> {
+          if (leadership != null && expectedVersion == document.version()) {
+            leadership.changeDocument(new Document(expectedVersion + 1, content), future);
+          } else {
+            future.complete(false);
+          }
+        });
+    return future;
+  }
+
+  /**
+   * Halts or resumes trading. Thread-safe.
+   *
+   * @return a future that completes with true once the change is committed, and with false if the
+   *     request must be repeated at the leader
+   */
+  public CompletableFuture<Boolean> setHalted(boolean isHalted) {
+    var future = new CompletableFuture<Boolean>();
+    operatorRequests.add(
+        () -> {
+          if (leadership != null) {
+            leadership.getHaltSwitch().startChange(isHalted, future);
+          } else {
+            future.complete(false);
+          }
+        });
     return future;
   }
 
@@ -221,25 +247,15 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   private void publishState() {
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
-    counters.haltState.setRelease(state.isHalted() ? 1 : 0);
-  }
-
-  private void submitDocumentChange() {
-    DocumentChange change = documentChanges.poll();
-    if (change == null) {
-      return;
-    }
-    if (leadership != null && change.expectedVersion() == document.version()) {
-      leadership.changeDocument(change.document(), change.future());
-    } else {
-      change.future().complete(false);
-    }
+    HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
+    counters.haltState.setRelease(cause != null || state.isHalted() ? 1 : 0);
+    counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
   }
 
   private void sendHeartbeats(long nowNs) {
     nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
     for (SourceHandler handler : handlers) {
-      handler.link.sendHeartbeat(getLeaderTerm());
+      handler.link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch());
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
         handler.link.getConnection().close("the source sent nothing within the idle timeout");
@@ -262,7 +278,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     public void onConnected(Connection connection) {
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
-      link.sendHeartbeat(getLeaderTerm());
+      link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch());
     }
 
     @Override
@@ -276,7 +292,11 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
         link.setSourceId(heartbeat.sourceId());
         link.setDraining(heartbeat.isDraining() == Flag.YES);
         connectedSourceIds.add(heartbeat.sourceId());
-        services.log().reportObservedCommit(heartbeat.observedCommitIndex());
+        // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
+        long epoch = services.log().getEpoch();
+        if (epoch == 0 || epoch == heartbeat.epoch()) {
+          services.log().reportObservedCommit(heartbeat.observedCommitIndex());
+        }
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
         throw new FormatException("the first message of a source must be SourceHeartbeat");
       } else if (leadership != null) {
@@ -295,7 +315,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
       switch (header.templateId()) {
         case FragmentDecoder.TEMPLATE_ID -> {
           fragment.wrapAndApplyHeader(buffer, offset, header);
-          sources.onFragment(link, fragment, offset + length, current.isHalted());
+          sources.onFragment(link, fragment, offset + length, current.getHaltSwitch().isHalted());
         }
         case SourceResumeDecoder.TEMPLATE_ID -> {
           var resume = new SourceResumeDecoder().wrapAndApplyHeader(buffer, offset, header);

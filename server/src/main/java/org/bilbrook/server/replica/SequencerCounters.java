@@ -1,6 +1,8 @@
 package org.bilbrook.server.replica;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Figures that the sequencer's thread writes and the admin threads read. */
 final class SequencerCounters {
@@ -10,4 +12,5 @@ final class SequencerCounters {
   final AtomicLong leadershipCount = new AtomicLong();
   final AtomicLong modelCount = new AtomicLong();
   final AtomicLong haltState = new AtomicLong();
+  final AtomicReference<@Nullable HaltCause> haltCause = new AtomicReference<>();
 }

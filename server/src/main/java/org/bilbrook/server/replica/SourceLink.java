@@ -61,9 +61,9 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
-  void sendHeartbeat(long leaderTerm) {
+  void sendHeartbeat(long leaderTerm, long epoch) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
-    sendMessage(message, encoder.leaderTerm(leaderTerm).limit());
+    sendMessage(message, encoder.leaderTerm(leaderTerm).epoch(epoch).limit());
   }
 
   void sendSourceAccepted(long term, List<Integer> gatewayIds, LeaderSessions sessions) {

@@ -1,7 +1,8 @@
 package org.bilbrook.server.replica;
 
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -44,7 +45,7 @@ final class SourceManager {
   private final SequencerCounters counters;
   private final RunHeaderDecoder run = new RunHeaderDecoder();
   private final Handovers handovers = new Handovers();
-  private final ArrayDeque<LogonRequest> deferredLogons = new ArrayDeque<>();
+  private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
   private boolean isAnySourceSuspected;
 
   /**
@@ -113,13 +114,12 @@ final class SourceManager {
     Session previous = sessions.getSession(gatewayId);
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
     if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect()) {
-      CloseReason reason = isSameInstance ? CloseReason.STALE : CloseReason.REPLACED;
-      releaseActions.accept(() -> link.sendSessionClosed(gatewayId, sessionId, reason));
+      rejectLogon(request, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
       return;
     }
     Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
     if (previousSource != null && isCauseUnknown(request, previousSource)) {
-      deferredLogons.add(request);
+      deferLogon(request);
       return;
     }
     boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
@@ -155,6 +155,24 @@ final class SourceManager {
                 isHandover,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
+  }
+
+  /** Keeps only a gateway's latest attempt. */
+  private void deferLogon(LogonRequest request) {
+    LogonRequest other = deferredLogonsByGateway.get(request.gatewayId());
+    if (other != null && other.attempt() > request.attempt()) {
+      rejectLogon(request, CloseReason.STALE);
+      return;
+    }
+    deferredLogonsByGateway.put(request.gatewayId(), request);
+    if (other != null && other.sessionId() != request.sessionId()) {
+      rejectLogon(other, CloseReason.STALE);
+    }
+  }
+
+  private void rejectLogon(LogonRequest request, CloseReason reason) {
+    releaseActions.accept(
+        () -> request.link().sendSessionClosed(request.gatewayId(), request.sessionId(), reason));
   }
 
   void onConfirmations(ConfirmationsDecoder message) {
@@ -252,8 +270,8 @@ final class SourceManager {
       source.recordWait(waitedNs, timeoutNs);
       isAnySourceSuspected |= source.isSuspected();
     }
-    for (int count = deferredLogons.size(); count > 0; count--) {
-      processLogon(deferredLogons.remove());
+    for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
+      processLogon(deferredLogonsByGateway.pollFirstEntry().getValue());
     }
     for (Source source : sessions.getSources()) {
       if (source.isEvictionDue(timeoutNs, hasConnected.test(source.sourceId))) {

@@ -1,8 +1,7 @@
 package org.bilbrook.server.replica;
 
-import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.LogStatus;
@@ -13,15 +12,19 @@ public final class WarmUpLog implements ReplicatedLog {
   static final long TERM = 1;
   static final long EPOCH = 1;
 
-  private final ArrayDeque<byte[]> entries = new ArrayDeque<>();
+  private final ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
+  private int entryLength;
   private long commitIndex;
   private boolean isLeading;
 
   @Override
   public boolean append(long term, DirectBuffer buffer, int offset, int length) {
-    byte[] entry = new byte[length];
-    buffer.getBytes(offset, entry);
-    return entries.add(entry);
+    if (entryLength > 0) {
+      return false;
+    }
+    entry.putBytes(0, buffer, offset, length);
+    entryLength = length;
+    return true;
   }
 
   @Override
@@ -30,11 +33,11 @@ public final class WarmUpLog implements ReplicatedLog {
       isLeading = true;
       listener.onLeadershipGained(TERM);
     }
-    byte[] entry = entries.poll();
-    if (entry == null) {
+    if (entryLength == 0) {
       return 0;
     }
-    listener.onCommit(++commitIndex, TERM, new UnsafeBuffer(entry), 0, entry.length);
+    listener.onCommit(++commitIndex, TERM, entry, 0, entryLength);
+    entryLength = 0;
     return 1;
   }
 

@@ -34,8 +34,8 @@ class MalformedInputTest {
   @Test
   void namesTheDefectOfLogon() {
     assertLogonError(RawGateway.createLogon(0, 1).limit(5), "below the header length");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 20");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(37), "text field extends beyond");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 28");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(45), "text field extends beyond");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(4, (short) 7), "schemaId is 7");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(6, (short) 9), "format version 9");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(2, (short) 2), "not Logon");

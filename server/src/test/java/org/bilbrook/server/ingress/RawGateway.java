@@ -35,8 +35,8 @@ final class RawGateway implements ConnectionHandler {
   }
 
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
-    ByteBuffer message = startMessage(20, 1).putLong(instanceId).putLong(1);
-    message.putShort((short) gatewayId).put((byte) 0).put((byte) 0);
+    ByteBuffer message = startMessage(28, 1).putLong(instanceId).putLong(1);
+    message.putShort((short) gatewayId).put((byte) 0).put((byte) 0).putLong(0);
     return appendCredentials(message, gatewayId);
   }
 
@@ -100,6 +100,6 @@ final class RawGateway implements ConnectionHandler {
   private static ByteBuffer startMessage(int blockLength, int templateId) {
     ByteBuffer message = ByteBuffer.allocate(40_000).order(ByteOrder.LITTLE_ENDIAN);
     message.putShort((short) blockLength).putShort((short) templateId);
-    return message.putShort((short) 2).putShort((short) 1);
+    return message.putShort((short) 2).putShort((short) 2);
   }
 }

@@ -21,6 +21,7 @@ final class InMemoryLog implements ReplicatedLog {
   int firstRetainedEntry;
   private int deliveredCount;
   private long term;
+  private boolean isRestored;
   private boolean isLeadershipDue;
 
   /** Loses the uncommitted entries, and replays from {@code firstEntry} to the next listener. */
@@ -63,6 +64,18 @@ final class InMemoryLog implements ReplicatedLog {
   @Override
   public long getEpoch() {
     return epoch;
+  }
+
+  @Override
+  public boolean isFirstEpoch() {
+    return !isRestored;
+  }
+
+  /** Keeps only the first {@code entryCount} entries, in a new epoch. */
+  void restoreEntries(int entryCount) {
+    committed.subList(entryCount, committed.size()).clear();
+    isRestored = true;
+    epoch++;
   }
 
   @Override

@@ -43,6 +43,7 @@ final class ScriptedSource implements ConnectionHandler {
   final Map<Long, Long> nextSequencesBySession = new HashMap<>();
   final Map<Long, CloseReason> closeReasonsBySession = new HashMap<>();
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
+  HandoverCause handoverCause = HandoverCause.NONE;
   private final Map<Integer, Long> sessionIds = new HashMap<>();
   private final Map<Integer, Long> nextSequences = new HashMap<>();
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
@@ -85,7 +86,7 @@ final class ScriptedSource implements ConnectionHandler {
             .sessionId(sessionId)
             .clientInstanceId(instanceId)
             .attempt(attempt)
-            .handoverCause(HandoverCause.NONE)
+            .handoverCause(handoverCause)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);
     connection.send(message, 0, request.limit());
   }

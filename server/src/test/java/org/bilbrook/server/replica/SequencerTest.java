@@ -18,6 +18,8 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
+import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +178,19 @@ class SequencerTest {
   }
 
   @Test
+  void defersOnlyTheLatestLogonOfEachGateway() {
+    second.closeThrough(timeNs);
+    second.handoverCause = HandoverCause.PREVIOUS_SOURCE;
+    second.requestLogon(0, 70, 1, 2);
+    second.requestLogon(0, 72, 1, 4);
+    second.requestLogon(0, 71, 1, 3);
+    fixture.runMilliseconds(10);
+
+    assertEquals(
+        Map.of(70L, CloseReason.STALE, 71L, CloseReason.STALE), second.closeReasonsBySession);
+  }
+
+  @Test
   void evictedSourceCannotAddToClosedSlots() {
     OrderId healthy = first.addOrder(0, timeNs + 500);
     for (int i = 0; i < 30; i++) {
@@ -261,7 +276,8 @@ class SequencerTest {
 
   @Test
   void documentChangesOnlyFromExpectedVersionAndSurvivesSnapshot() {
-    var accepted = fixture.sequencer.compareAndSet(0, new byte[] {1, 2});
+    byte[] content = RegistryCodec.encodeFirms(List.of());
+    var accepted = fixture.sequencer.compareAndSet(0, content);
     fixture.runMilliseconds(10);
     var rejected = fixture.sequencer.compareAndSet(0, new byte[] {3});
     fixture.runMilliseconds(10);
@@ -269,7 +285,7 @@ class SequencerTest {
 
     assertTrue(accepted.resultNow());
     assertFalse(rejected.resultNow());
-    assertArrayEquals(new byte[] {1, 2}, fixture.sequencer.getDocument().content());
+    assertArrayEquals(content, fixture.sequencer.getDocument().content());
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class SimulatedLeader {
   private final MarketClock marketClock;
   private final SequencerSettings settings;
   private SimulatedNetwork network;
+  private Sequencer sequencer;
 
   public SimulatedLeader(
       Simulation simulation, MarketClock marketClock, SequencerSettings settings) {
@@ -36,7 +37,7 @@ public final class SimulatedLeader {
   /** Starts a leader of a new term at {@code address}, from the committed log. */
   public void start(InetSocketAddress address) {
     log.startTerm(0);
-    var sequencer =
+    sequencer =
         new Sequencer(
             new Sequencer.Services(
                 settings,
@@ -56,6 +57,19 @@ public final class SimulatedLeader {
   /** Ends the leader; its uncommitted entries are lost. */
   public void crash() {
     network.close();
+  }
+
+  public Sequencer getSequencer() {
+    return sequencer;
+  }
+
+  public int getEntryCount() {
+    return log.committed.size();
+  }
+
+  /** Restores a backup of the first {@code entryCount} entries; call it while no leader runs. */
+  public void restoreEntries(int entryCount) {
+    log.restoreEntries(entryCount);
   }
 
   public void pause() {

@@ -1,0 +1,75 @@
+package org.bilbrook.server.replica;
+
+import java.util.concurrent.CompletableFuture;
+import org.bilbrook.log.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether a leadership refuses orders as halted, including changes that have not committed. */
+final class HaltSwitch {
+  private static final Logger LOG = LoggerFactory.getLogger(HaltSwitch.class);
+
+  private final ReplicatedLog log;
+  private final ProposalTracker proposals;
+  private boolean isSpaceExhausted;
+  private TradingDecision decision;
+  private boolean isDecisionUnwritten;
+  private @Nullable CompletableFuture<Boolean> pendingFuture;
+
+  HaltSwitch(ReplicatedState state, ReplicatedLog log, ProposalTracker proposals) {
+    this.log = log;
+    this.proposals = proposals;
+    isSpaceExhausted = state.isHalted();
+    decision = state.getTradingDecision();
+    HaltCause cause = decision.findHaltCause(log);
+    if (cause != null) {
+      LOG.warn("Trading is halted, because {}", cause.getDescription());
+    }
+  }
+
+  boolean isHalted() {
+    return isSpaceExhausted || decision.findHaltCause(log) != null;
+  }
+
+  boolean isSpaceExhausted() {
+    return isSpaceExhausted;
+  }
+
+  /** Completes {@code future} once the change is committed, or with false if another is pending. */
+  void startChange(boolean isHalted, CompletableFuture<Boolean> future) {
+    if (pendingFuture != null && !pendingFuture.isDone()) {
+      future.complete(false);
+      return;
+    }
+    LOG.warn("{} trading at an operator's request", isHalted ? "Halting" : "Resuming");
+    decision = new TradingDecision(log.getEpoch(), isHalted);
+    isDecisionUnwritten = true;
+    pendingFuture = future;
+  }
+
+  /** Writes the changes. An operator's halt waits for the accepted orders, so none follows it. */
+  void writeChanges(ControlWriter control, boolean hasAcceptedOrders) {
+    if (log.isSpaceExhausted() != isSpaceExhausted) {
+      isSpaceExhausted = !isSpaceExhausted;
+      LOG.warn(
+          isSpaceExhausted
+              ? "Halting: log space is exhausted"
+              : "Resuming: log space is available");
+      control.writeHalt(isSpaceExhausted);
+    }
+    CompletableFuture<Boolean> future = pendingFuture;
+    if (isDecisionUnwritten && future != null && !(decision.isHalted() && hasAcceptedOrders)) {
+      isDecisionUnwritten = false;
+      control.writeTradingDecision(decision);
+      proposals.addReleaseAction(() -> future.complete(true));
+    }
+  }
+
+  /** Reports an unknown result as false, since a repeated change is harmless. */
+  void failPendingChange() {
+    if (pendingFuture != null) {
+      pendingFuture.complete(false);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.bilbrook.server.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.MutableLong;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.junit.jupiter.api.Test;
+
+/** Gateways that never confirm their outcomes. */
+class OutcomeStoreTest {
+  private static final int GATEWAY_COUNT = 16;
+  private static final int OTHER_GATEWAY_ID = GATEWAY_COUNT;
+  private static final int ORDERS_PER_BLOCK = 2030;
+  private static final int BLOCK_LENGTH = 4096;
+  private static final int BLOCKS_PER_GATEWAY = 1024;
+
+  private final OutcomeStore store = new OutcomeStore();
+
+  @Test
+  void limitsAllFirmsTogether() {
+    addUnconfirmedOutcomes();
+
+    assertTrue(sumLengths(_ -> true) <= 48 << 20);
+    assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
+  }
+
+  @Test
+  void limitsOneFirmAndFreesItsOutcomesOnRevocation() {
+    store.applyRegistry(createRegistry(false));
+    addUnconfirmedOutcomes();
+    assertTrue(sumLengths(id -> id < GATEWAY_COUNT) <= 24 << 20);
+
+    store.applyRegistry(createRegistry(true));
+    assertTrue(sumLengths(id -> id < GATEWAY_COUNT) <= 128 * 1024);
+    assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
+    long[] nextSequences = new long[OTHER_GATEWAY_ID + 1];
+    store.forEachUnconfirmed(
+        (block, _) -> nextSequences[block.getGatewayId()] = block.getNextGatewaySequence());
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      assertEquals(BLOCKS_PER_GATEWAY * ORDERS_PER_BLOCK + 1, nextSequences[gatewayId]);
+    }
+  }
+
+  /** Adds 64 MiB at once, as a snapshot without a total limit can hold. */
+  private void addUnconfirmedOutcomes() {
+    var buffer = new UnsafeBuffer(new byte[65 << 20]);
+    int length = writeBlocks(buffer, 0, OTHER_GATEWAY_ID, 10);
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      length = writeBlocks(buffer, length, gatewayId, BLOCKS_PER_GATEWAY);
+    }
+    store.addOutcomes(1, buffer, 0, length);
+  }
+
+  private static int writeBlocks(UnsafeBuffer buffer, int offset, int gatewayId, int blockCount) {
+    short[] indexes = new short[ORDERS_PER_BLOCK];
+    int limit = offset;
+    for (long index = 0; index < blockCount; index++) {
+      limit +=
+          OutcomeBlock.writeAcknowledgements(
+              buffer,
+              limit,
+              gatewayId,
+              1 + index * ORDERS_PER_BLOCK,
+              ORDERS_PER_BLOCK,
+              0,
+              1,
+              0,
+              indexes,
+              0);
+    }
+    return limit;
+  }
+
+  private long sumLengths(IntPredicate isGatewayIncluded) {
+    var length = new MutableLong();
+    store.forEachUnconfirmed(
+        (block, _) ->
+            length.addAndGet(isGatewayIncluded.test(block.getGatewayId()) ? block.getLength() : 0));
+    return length.get();
+  }
+
+  private static FirmRegistry createRegistry(boolean isRevoked) {
+    List<Integer> gatewayIds = IntStream.range(0, GATEWAY_COUNT).boxed().toList();
+    return new FirmRegistry(
+        1,
+        List.of(
+            new Firm(0, "acme", "", Set.of(FirmRole.GATEWAY), gatewayIds).withRevoked(isRevoked)));
+  }
+}
