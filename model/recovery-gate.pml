@@ -13,9 +13,21 @@
  * So are snapshots, and the delay between an append and its write. The two rounds of reports are
  * one step, taken at the instant between them; report-rounds.pml checks that this is sound.
  *
+ * Each entry names the suspended replicas. Here a replica knows at once that an entry of its log is
+ * committed. Suspensions.java learns that from a later record, so it counts fewer replicas and
+ * requires more reports than the model does, which only removes behaviours.
+ *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
- * RESTARTS, and ENTRIES (at most 3). A BUG_ macro plants a bug.
+ * RESTARTS, ENTRIES (at most 3), SUSPENDED (replicas whose suspension is committed at the start)
+ * and CHANGES (entries that suspend or resume a replica). A BUG_ macro plants a bug.
  */
+
+#ifndef SUSPENDED
+#define SUSPENDED 0
+#endif
+#ifndef CHANGES
+#define CHANGES 0
+#endif
 
 #define MAJORITY (REPLICAS / 2 + 1)
 
@@ -39,6 +51,7 @@ typedef Replica {
   byte gate;
   byte floor;
   byte isDamaged;
+  byte suspensions[CAMPAIGNS + 1]; /* by term, bit n: the entry that ends a log of length n */
   byte campaign;            /* 1 + the campaign that it runs, or 0 */
   byte counted[CAMPAIGNS];  /* the candidate has its vote, or the length that the leader counts */
   byte admission[CAMPAIGNS] /* the marker appended after the leader heard this incarnation */
@@ -56,12 +69,13 @@ Replica replicas[REPLICAS];
 Campaign campaigns[CAMPAIGNS];
 byte campaignCount = 1;
 byte restartCount;
+byte changeCount;
 byte committedLog;
 byte commitTerm; /* the term in which committedLog was reached */
 
 /* The replica, campaign and entry count of the current step; zero between steps. */
 byte i, c, k;
-hidden byte j, count;
+hidden byte j, m, n, count, bestLog, inAny, inAll, isPermitted;
 
 #define R replicas[i]
 #define C campaigns[c]
@@ -78,6 +92,32 @@ inline countReplicas(condition) {
     count = count + (condition -> 1 : 0)
   }
 }
+
+#define IS_SUSPENDED(index, log) ((replicas[index].suspensions[(log) & 3] >> LENGTH(log)) & 1)
+
+/* The replicas that any, and that all, entries from the last committed one on suspend. */
+inline findSuspensions(entries) {
+  inAny = 0; inAll = 255; n = entries;
+  do
+  :: for (j : 0 .. REPLICAS - 1) {
+      inAny = inAny | (IS_SUSPENDED(j, n) << j);
+      inAll = inAll & ~((1 - IS_SUSPENDED(j, n)) << j)
+    }
+    if
+    :: IS_PREFIX(n, committedLog) -> break
+    :: else -> n = n >> 2
+    fi
+  od;
+  inAll = inAll & inAny
+}
+
+#if defined(BUG_COUNT_SUSPENDED)
+#define IS_COUNTED 1
+#elif defined(BUG_RESUME_BEFORE_COMMIT)
+#define IS_COUNTED (!IS_SUSPENDED(j, C.log))
+#else
+#define IS_COUNTED (!((inAny >> j) & 1))
+#endif
 
 inline clearCounts(campaignIndex) {
   for (j : 0 .. REPLICAS - 1) {
@@ -109,6 +149,8 @@ inline observeTerm(otherTerm) {
 inline appendEntry() {
   C.log = C.log * 4 + C.term;
   for (j : 0 .. REPLICAS - 1) {
+    replicas[j].suspensions[C.term] =
+      replicas[j].suspensions[C.term] | (IS_SUSPENDED(j, C.log >> 2) << LENGTH(C.log));
     if
     :: replicas[j].campaign == c + 1 ->
       replicas[j].log = C.log; replicas[j].counted[c] = LENGTH(C.log)
@@ -131,11 +173,22 @@ inline finishStep() {
 
 /* Raft. */
 
+#ifdef BUG_SUSPENDED_STANDS
+#define MAY_STAND 1
+#else
+#define MAY_STAND (!((inAny >> i) & 1))
+#endif
+
 inline standForElection() {
-  endCampaign();
-  c = campaignCount; campaignCount++;
-  R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
-  C.term = R.term; C.log = R.log; C.isActive = 1
+  findSuspensions(R.log);
+  if
+  :: MAY_STAND ->
+    endCampaign();
+    c = campaignCount; campaignCount++;
+    R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
+    C.term = R.term; C.log = R.log; C.isActive = 1
+  :: else
+  fi
 }
 
 #ifdef BUG_VOTE_BELOW_FLOOR
@@ -154,7 +207,8 @@ inline handleVoteRequest() {
 }
 
 inline winElection() {
-  countReplicas(replicas[j].counted[c]);
+  findSuspensions(C.log);
+  countReplicas(replicas[j].counted[c] && IS_COUNTED);
   if
   :: count >= MAJORITY ->
     for (j : 0 .. CAMPAIGNS - 1) {
@@ -181,7 +235,8 @@ inline handleAppend() {
 }
 
 inline commitEntries() {
-  countReplicas(replicas[j].counted[c] >= k);
+  findSuspensions(C.log);
+  countReplicas(replicas[j].counted[c] >= k && IS_COUNTED);
   if
   :: (PREFIX(C.log, k) & 3) == C.term && count >= MAJORITY ->
     C.commitLength = k;
@@ -194,6 +249,28 @@ inline commitEntries() {
     :: k > LENGTH(committedLog) -> committedLog = PREFIX(C.log, k); commitTerm = C.term
     :: else
     fi
+  :: else
+  fi
+}
+
+/*
+ * Suspends or resumes the replica, once the previous change is committed. Before a suspension, a
+ * majority of the others must have confirmed an entry of this term, and all committed ones.
+ */
+inline changeSuspension() {
+  findSuspensions(C.log);
+  countReplicas(j != i && IS_COUNTED && replicas[j].counted[c] >= C.commitLength &&
+                (PREFIX(C.log, replicas[j].counted[c]) & 3) == C.term);
+#ifdef BUG_SUSPEND_NEEDED_REPLICA
+  count = MAJORITY;
+#endif
+  isPermitted = IS_SUSPENDED(i, C.log) || count >= MAJORITY;
+  countReplicas(IS_SUSPENDED(j, C.log) || j == i);
+  if
+  :: inAny == inAll && count < MAJORITY && !IS_OWNER && isPermitted ->
+    changeCount++;
+    appendEntry();
+    R.suspensions[C.term] = R.suspensions[C.term] ^ (1 << LENGTH(C.log))
   :: else
   fi
 }
@@ -249,24 +326,64 @@ inline admitReplica() {
   R.isVoteSpent = 1
 }
 
-/* The second rule: every replica reports its term and its log. */
+/* The second rule: all replicas report their terms and logs, except those in the bit set k. */
 
-#ifdef BUG_SKIP_ONE_REPORT
-#define IS_REPORTING (j == i || j != (i + 1 + k) % REPLICAS)
+#define IS_REPORTING (!((k >> j) & 1))
+
+#if defined(BUG_SKIP_ONE_REPORT)
+#define MAY_SKIP (k == 1 << j)
+#elif defined(BUG_SKIP_BEFORE_COMMIT)
+#define MAY_SKIP IS_SUSPENDED(j, bestLog)
+#elif defined(BUG_SKIP_AFTER_RESUME)
+#define MAY_SKIP (((inAll >> j) & 1) || IS_SUSPENDED(j, 0))
 #else
-#define IS_REPORTING 1
+#define MAY_SKIP ((inAll >> j) & 1)
 #endif
 
 inline collectReports() {
-  R.gate = RESTRICTED; R.floor = 0;
-  for (j : 0 .. REPLICAS - 1) {
-    R.floor = (IS_REPORTING -> MAX(R.floor, VERSION(replicas[j].log)) : R.floor);
-    R.term = (IS_REPORTING -> MAX(R.term, replicas[j].term) : R.term)
+  bestLog = 0;
+  for (m : 0 .. REPLICAS - 1) {
+    /* A log that excludes its own replica cannot be elected, so it is not the floor. */
+    findSuspensions(replicas[m].log);
+    inAny = inAny | (IS_SUSPENDED(m, replicas[m].log >> 2) << m);
+    if
+    :: !(((k | inAny) >> m) & 1) && VERSION(replicas[m].log) > VERSION(bestLog) ->
+      bestLog = replicas[m].log
+    :: else
+    fi
   }
-#ifndef BUG_VOTE_NOT_SPENT
-  R.isVoteSpent = 1;
+#ifdef BUG_SKIP_BY_OWN_LOG
+  findSuspensions(R.log);
+#else
+  findSuspensions(bestLog);
 #endif
-  clearAdmissions()
+  isPermitted = 1;
+  for (j : 0 .. REPLICAS - 1) {
+    isPermitted = isPermitted && (IS_REPORTING || (j != i && MAY_SKIP))
+  }
+  if
+  :: isPermitted ->
+    R.gate = RESTRICTED; R.floor = VERSION(bestLog);
+    for (j : 0 .. REPLICAS - 1) {
+      R.term = (IS_REPORTING -> MAX(R.term, replicas[j].term) : R.term)
+    }
+#ifndef BUG_VOTE_NOT_SPENT
+    R.isVoteSpent = 1;
+#endif
+    clearAdmissions()
+  :: else
+  fi
+}
+
+inline selectSkippedReplica() {
+  if
+  :: skip
+  :: k = k | 1
+  :: k = k | 2
+  :: k = k | 4
+  :: REPLICAS > 3 -> k = k | 8
+  :: REPLICAS > 4 -> k = k | 16
+  fi
 }
 
 inline selectReplica() {
@@ -302,7 +419,8 @@ init {
   d_step {
     C.term = 1; C.isActive = 1; C.hasWon = 1; R.campaign = 1;
     for (j : 0 .. REPLICAS - 1) {
-      replicas[j].term = 1; replicas[j].isVoteSpent = 1
+      replicas[j].term = 1; replicas[j].isVoteSpent = 1;
+      replicas[j].suspensions[0] = (j >= REPLICAS - SUSPENDED)
     }
     finishStep()
   }
@@ -312,16 +430,21 @@ init {
       if
       :: STEP(R.gate == OPEN && campaignCount < CAMPAIGNS, standForElection())
       :: STEP(restartCount < RESTARTS, restartReplica())
-#ifdef BUG_SKIP_ONE_REPORT
-      :: R.gate != OPEN -> selectCount(3); STEP(true, collectReports())
-#else
-      :: STEP(R.gate != OPEN, collectReports())
+      :: R.gate != OPEN ->
+#if SUSPENDED + CHANGES > 0 || defined(BUG_SKIP_ONE_REPORT)
+        selectSkippedReplica();
 #endif
+#if SUSPENDED + CHANGES > 1 && REPLICAS > 3
+        selectSkippedReplica();
+#endif
+        STEP(true, collectReports())
       :: selectCampaign();
         if
         :: STEP(!C.hasWon && R.gate != CLOSED && C.term >= R.term, handleVoteRequest())
         :: STEP(!C.hasWon && IS_OWNER, winElection())
         :: STEP(C.hasWon && IS_OWNER && LENGTH(C.log) < ENTRIES, appendEntry())
+        :: STEP(C.hasWon && C.isActive && changeCount < CHANGES && LENGTH(C.log) < ENTRIES,
+                changeSuspension())
         :: STEP(C.hasWon && C.isActive && R.gate == CLOSED && R.admission[c] == 0 &&
                 LENGTH(C.log) < ENTRIES, hearIncarnation())
         :: STEP(R.gate == CLOSED && R.admission[c] > 0 && IS_MARKER_COMMITTED, admitReplica())

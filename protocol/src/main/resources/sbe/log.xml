@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.log" id="4" version="1" byteOrder="littleEndian"
-    description="Between replicas. Each dials every other, and a reply returns on the connection of its request. Positions are byte offsets in the log.">
+    package="org.bilbrook.protocol.sbe.log" id="4" version="2" byteOrder="littleEndian"
+    description="Between replicas. Each dials every other, with several flows. Requests travel in fragments over all flows, and replies return on the first. Positions are byte offsets in the log.">
   <xi:include href="common-types.xml"/>
   <types>
     <set name="ReplicaFlags" encodingType="uint8">
@@ -10,7 +10,13 @@
       <choice name="voter" description="The recovery gate is open">2</choice>
       <choice name="historyComplete">3</choice>
       <choice name="spaceLow">4</choice>
+      <choice name="stalled" description="The disk or the application makes no progress">5</choice>
     </set>
+    <composite name="EpochState">
+      <type name="id" primitiveType="int64"/>
+      <type name="inheritedTerm" primitiveType="int64"/>
+      <type name="isCommitted" primitiveType="uint8"/>
+    </composite>
     <enum name="VoteKind" encodingType="uint8">
       <validValue name="PRE_VOTE">0</validValue>
       <validValue name="VOTE">1</validValue>
@@ -36,15 +42,20 @@
     <field name="term" id="3" type="int64"/>
     <field name="lastTerm" id="4" type="int64"/>
     <field name="endPosition" id="5" type="int64"/>
-    <field name="observedPosition" id="6" type="int64" description="An ingress or relay has seen the log committed to at least here"/>
+    <field name="observedPosition" id="6" type="int64" description="An ingress or a stored header shows the log committed to at least here"/>
     <field name="damagedSegment" id="7" type="int64" description="The highest one, or -1; the leader ends it so that it can be repaired"/>
     <field name="flags" id="8" type="ReplicaFlags"/>
+    <field name="epoch" id="9" type="EpochState"/>
+    <field name="logId" id="10" type="int64"/>
+    <field name="suspensions" id="11" type="uint16" description="Those of the last record"/>
+    <field name="firstUnexpiredSegment" id="12" type="int64" description="Lower segments are deleted, or too old by this host's clock"/>
   </sbe:message>
   <sbe:message name="VoteRequest" id="3">
     <field name="term" id="1" type="int64"/>
     <field name="lastTerm" id="2" type="int64"/>
     <field name="endPosition" id="3" type="int64"/>
     <field name="kind" id="4" type="VoteKind"/>
+    <field name="epochId" id="5" type="int64"/>
   </sbe:message>
   <sbe:message name="VoteReply" id="4">
     <field name="term" id="1" type="int64" description="The voter's"/>
@@ -58,6 +69,7 @@
     <field name="firstBoundary" id="3" type="int64" description="A shorter common prefix needs a snapshot"/>
     <field name="admittedIncarnation" id="4" type="int64"/>
     <field name="admissionPosition" id="5" type="int64" description="Committed without that incarnation after it was heard; 0 for none"/>
+    <field name="epoch" id="9" type="EpochState"/>
     <group name="termEnds" id="6" dimensionType="groupSizeEncoding">
       <field name="term" id="7" type="int64"/>
       <field name="endPosition" id="8" type="int64"/>
@@ -84,6 +96,21 @@
   </sbe:message>
   <sbe:message name="TimeoutNow" id="10" description="Transfers the leadership">
     <field name="term" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Hello" id="11" description="The first message in each direction of a flow">
+    <field name="streamId" id="1" type="int64" description="The same for all flows of one stream"/>
+    <field name="flowIndex" id="2" type="uint8"/>
+    <data name="clusterIdentity" id="3" type="text"/>
+  </sbe:message>
+  <sbe:message name="Fragment" id="12" description="A part of a request follows, to the end of the message">
+    <field name="streamOffset" id="1" type="int64" description="The length of all earlier parts"/>
+    <field name="remainingLength" id="2" type="int32" description="Of the request, after this part"/>
+  </sbe:message>
+  <sbe:message name="FlowReport" id="13">
+    <field name="streamOffset" id="1" type="int64" description="No part is missing below here"/>
+    <group name="flows" id="2" dimensionType="groupSizeEncoding">
+      <field name="receivedLength" id="3" type="int64"/>
+    </group>
   </sbe:message>
 
   <!-- The history port. -->

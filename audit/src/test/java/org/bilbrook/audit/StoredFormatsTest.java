@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.bilbrook.client.Credentials;
@@ -150,7 +151,10 @@ class StoredFormatsTest {
 
   private Metadata recoverLog() {
     return LogLoader.recoverLog(
-        new FileDisk(directory.resolve("log")), new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0));
+            new FileDisk(directory.resolve("log")),
+            new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0),
+            new Random(1))
+        .metadata();
   }
 
   private static void assertVerifies(Path source, long expectedBatchCount, long expectedOrderCount)

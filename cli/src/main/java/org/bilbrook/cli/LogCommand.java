@@ -10,6 +10,7 @@ import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.log.LogOperations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,7 @@ final class LogCommand {
   void createLog(
       @Mixin ClusterOptions clusterOptions, @Parameters(paramLabel = "REPLICA") String name) {
     Path directory = getLogDirectory(clusterOptions, name);
+    LogNodeService.checkDurability(clusterOptions.loadCluster(), directory);
     LogDirectory.createLog(directory);
     getOutput().println("Created " + directory);
   }
@@ -83,6 +85,22 @@ final class LogCommand {
     }
   }
 
+  @Command(
+      name = "declare-lost",
+      description =
+          "Let the other replicas restart without one whose host is lost. Loses no order.")
+  void declareLost(
+      @Mixin ClusterOptions clusterOptions,
+      @Parameters(paramLabel = "REPLICA", description = "A replica whose process has ended.")
+          String name)
+      throws IOException {
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      getOutput()
+          .printf(
+              "%s leads. Replace %s soon.%n", new LogOperations(client).declareLost(name), name);
+    }
+  }
+
   @Command(name = "scrub", description = "Start to verify and repair the segments of all replicas.")
   void startScrub(@Mixin ClusterOptions clusterOptions) throws IOException {
     try (AdminClient client = clusterOptions.openAdminClient()) {
@@ -104,6 +122,7 @@ final class LogCommand {
       throw new IllegalArgumentException(
           directory + " is not a readable directory; run this on the host of " + name);
     }
+    LogNodeService.checkDurability(clusterOptions.loadCluster(), backupDirectory);
     printCopy(backupDirectory, LogDirectory.createBackup(directory, backupDirectory));
   }
 
@@ -116,6 +135,7 @@ final class LogCommand {
       @Parameters(paramLabel = "DIRECTORY", description = "The backup.") Path backupDirectory)
       throws IOException {
     Path directory = getLogDirectory(clusterOptions, name);
+    LogNodeService.checkDurability(clusterOptions.loadCluster(), directory);
     printCopy(directory, LogDirectory.restoreBackup(backupDirectory, directory));
   }
 

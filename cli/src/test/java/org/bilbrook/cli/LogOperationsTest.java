@@ -116,6 +116,7 @@ class LogOperationsTest {
     String output = runSuccessfully("log", "recover", configOption, "--accept-data-loss");
     assertTrue(output.contains("Recovery keeps the log of " + survivor.getName()), output);
     startNodes(others);
+    runSuccessfully("resume", configOption);
     OrderSender.sendOrders(credentials, 1, expected.size() + 1, ORDER_COUNT);
     try (var feed = new FeedRecorder(credentials)) {
       assertEquals(expected, feed.awaitPayloads(expected.size()));

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
@@ -125,7 +126,9 @@ class StoredLogTest {
   private static void endSegment(Path logDirectory) {
     var disk = new FileDisk(logDirectory);
     var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0);
-    var writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), () -> {});
+    var writer =
+        new LogWriter(
+            disk, tail, LogLoader.recoverLog(disk, tail, new Random(1)).metadata(), () -> {});
     tail.setWritableTerm(tail.getVersion().lastTerm());
     tail.appendMarker(true);
     while (writer.hasPendingWrites()) {

@@ -4,17 +4,20 @@ import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.bilbrook.transport.Security;
 
 /**
  * The fixed set of replicas, and how this one reaches the others.
  *
+ * @param clusterName the name in the cluster file
  * @param localName this replica's name, which its certificate must carry
  * @param members all replicas, this one included; sorted by name on construction
  * @param serverSecurity for both listeners; must authenticate the peer
  * @param clientSecurity gives the security for a connection to the named replica
  */
 public record LogMembership(
+    String clusterName,
     String localName,
     List<Member> members,
     Security serverSecurity,
@@ -36,6 +39,19 @@ public record LogMembership(
       throw new IllegalArgumentException(
           "replica names " + names + " must be distinct and include '" + localName + "'");
     }
+  }
+
+  /** Returns the text that the log stores, and that replicas compare when they connect. */
+  public String getClusterIdentity() {
+    return "cluster '%s' with replicas %s"
+        .formatted(
+            clusterName,
+            members.stream().map(Member::name).collect(Collectors.joining(", ", "[", "]")));
+  }
+
+  /** Returns the bit that stands for the replica {@code name} in a set of replicas. */
+  public int getReplicaBit(String name) {
+    return 1 << members.stream().map(Member::name).toList().indexOf(name);
   }
 
   /** Returns this replica. */

@@ -11,6 +11,11 @@ public interface LogReader extends AutoCloseable {
   /** Returns the lowest readable index. Retention raises it, and history backfill lowers it. */
   long getFirstIndex();
 
+  /** Returns whether entries below {@link #getFirstIndex} are retained, but not yet copied here. */
+  default boolean isBackfilling() {
+    return false;
+  }
+
   /**
    * Returns the highest readable committed index; below {@link #getFirstIndex} if there is none.
    */

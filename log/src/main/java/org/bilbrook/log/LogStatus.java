@@ -7,26 +7,31 @@ import org.jspecify.annotations.Nullable;
  * The state of one replica, for status output, metrics and readiness.
  *
  * @param role this replica's consensus role
+ * @param epoch identifies the history that the log holds; 0 if it is not known yet
  * @param leaderName the current leader, if known
  * @param firstIndex the lowest stored index
  * @param lastTerm the term of the last entry
  * @param lastIndex the position at which the log ends, committed or not
+ * @param durableIndex the position up to which the log is on this disk
  * @param commitIndex the position up to which the log is known to be committed
- * @param observedIndex the position up to which an ingress or relay has seen it committed
+ * @param observedIndex the position up to which an ingress or a stored header shows it committed
  * @param intact false from the detection of a wiped or damaged disk until it has caught up
  * @param scrubbing whether stored segments are being verified
- * @param restored whether the replica votes and holds the whole retained history, undamaged
+ * @param restored whether the replica votes, writes, and holds the whole retained history,
+ *     undamaged
  * @param electionCount the number of elections that this replica has stood in since it started
  * @param detail why the replica is not restored; empty otherwise
  * @param followers the progress of the other replicas; empty unless this replica leads
  */
 public record LogStatus(
     Role role,
+    long epoch,
     long term,
     @Nullable String leaderName,
     long firstIndex,
     long lastTerm,
     long lastIndex,
+    long durableIndex,
     long commitIndex,
     long observedIndex,
     long snapshotIndex,

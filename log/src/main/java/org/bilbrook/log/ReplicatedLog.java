@@ -21,14 +21,16 @@ public interface ReplicatedLog {
    */
   boolean append(long term, DirectBuffer buffer, int offset, int length);
 
-  /** Delivers a bounded number of pending events, in order, and returns how many. */
+  /**
+   * Delivers a bounded number of pending events, in order, and returns how many. Call it at least
+   * every 20 ms, or the replica counts as stalled.
+   */
   int poll(LogListener listener);
 
   /**
    * Returns the identifier of the history that this replica holds. It is the same on all replicas,
    * and not zero once an entry or a snapshot has been delivered or leadership has been gained. A
-   * restore or a forced recovery starts a new epoch; the first epoch is the log identifier. Compare
-   * epochs for equality only.
+   * restore or a forced recovery starts a new epoch. Compare epochs for equality only.
    */
   long getEpoch();
 
@@ -39,13 +41,13 @@ public interface ReplicatedLog {
 
   /**
    * Returns whether free disk space is below the reserve on so many replicas that no majority has
-   * room, or on this one. The sequencer then logs a halt, for which the reserve leaves room.
+   * room. The sequencer then logs a halt, for which the reserve leaves room.
    */
   boolean isSpaceExhausted();
 
   /**
-   * Records that another node (an ingress or a relay) has seen {@code index} committed. After a
-   * restart of all replicas, automatic recovery is refused if no replica holds that index.
+   * Records that an ingress has seen {@code index} committed in this epoch. After a restart of all
+   * replicas, automatic recovery is refused if no replica holds that index.
    */
   void reportObservedCommit(long index);
 

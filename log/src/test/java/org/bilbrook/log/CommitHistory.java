@@ -26,6 +26,18 @@ final class CommitHistory {
   private final List<Commit> commits = new ArrayList<>();
   private final Set<Long> ledTerms = new HashSet<>();
 
+  private final Set<Long> usedEpochs = new HashSet<>(Set.of(0L));
+  private long currentEpoch;
+
+  /** Checks that the epoch is the same on all replicas, and new after each accepted loss. */
+  void recordEpoch(long epoch) {
+    if (currentEpoch == 0) {
+      assertTrue(usedEpochs.add(epoch), "epoch " + epoch + " is not new");
+      currentEpoch = epoch;
+    }
+    assertEquals(currentEpoch, epoch, "the epoch changed");
+  }
+
   int getCommitCount() {
     return commits.size();
   }
@@ -51,6 +63,7 @@ final class CommitHistory {
 
   /** Accepts the loss of all commits from {@code index} on, after a forced recovery. */
   void discardFromIndex(long index) {
+    currentEpoch = 0;
     commits.removeIf(commit -> commit.index() >= index);
   }
 

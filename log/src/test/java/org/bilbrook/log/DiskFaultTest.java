@@ -14,6 +14,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.UncheckedIOException;
 import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogLoader;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
@@ -163,6 +167,132 @@ class DiskFaultTest {
       cluster.awaitCommits(100);
       cluster.verifyCompleteHistory();
     }
+  }
+
+  @Test
+  void deletedSegmentFilesStopCommitsAndAutomaticRecovery() {
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.getDisk().setWriteHook(() -> {});
+      for (long number : LogFiles.listSegmentNumbers(replica.getDisk(), 0, Long.MAX_VALUE)) {
+        replica.getDisk().deleteFile(LogFiles.getSegmentName(number));
+      }
+    }
+    cluster.runForMs(10);
+    int expectedCount = cluster.history.getCommitCount();
+    cluster.assertNoLeader();
+    assertEquals(expectedCount, cluster.history.getCommitCount());
+
+    cluster.replicas.forEach(cluster::restartReplica);
+    cluster.assertNoLeader();
+  }
+
+  @Test
+  void deletedOldSegmentIsRepairedWithoutScrub() {
+    first.getDisk().deleteFile(LogFiles.getSegmentName(1));
+
+    cluster.runUntil(() -> first.getDisk().hasFile(LogFiles.getSegmentName(1)));
+    cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void recordsOfFailedSyncAreDurableOnceLoaded() {
+    MemoryDisk disk = first.createNewLogDisk();
+    var failed = new LogTail(SEGMENT_LENGTH, () -> 1);
+    failed.setWritableTerm(1);
+    failed.appendMarker(false);
+    disk.setSyncFailing(true);
+    assertThrows(
+        UncheckedIOException.class,
+        new LogWriter(disk, failed, Metadata.CREATED, () -> {})::doWork);
+    disk.setSyncFailing(false);
+    var restarted = new LogTail(SEGMENT_LENGTH, () -> 1);
+    LogLoader.recoverLog(disk, restarted, cluster.simulation.getRandom());
+    assertEquals(failed.getEndPosition(), restarted.getDurablePosition());
+
+    disk.cutPower();
+
+    var afterPowerLoss = new LogTail(SEGMENT_LENGTH, () -> 1);
+    LogLoader.loadLog(disk, afterPowerLoss);
+    assertEquals(restarted.getDurablePosition(), afterPowerLoss.getEndPosition());
+  }
+
+  @Test
+  void corruptLastEntryOnAllReplicasStopsAutomaticRecovery() {
+    cluster.awaitConvergence();
+    long index = cluster.history.getCommit(cluster.history.getCommitCount() - 1).index();
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.crash();
+      flipBit(replica, index + RecordView.HEADER_LENGTH);
+    }
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void followerWithHungDiskIsNotReady(int proposalIntervalMs) {
+    cluster.setProposalIntervalMs(proposalIntervalMs);
+    cluster.runForMs(100);
+    first.setDiskHung(true);
+    cluster.runForMs(2100);
+
+    assertFalse(cluster.getStatus(first).restored());
+    assertTrue(cluster.getStatus(second).restored());
+    first.setDiskHung(false);
+    cluster.runUntil(() -> cluster.getStatus(first).restored());
+  }
+
+  @Test
+  void followerRestartsWhileDiskOfOtherFollowerHangs() {
+    first.setDiskHung(true);
+    cluster.awaitCommits(5);
+    cluster.restartReplica(second);
+
+    assertTrue(cluster.awaitCommits(50) < 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void leaderWithHungDiskResignsWhileFollowerIsDown(int proposalIntervalMs) {
+    cluster.setProposalIntervalMs(proposalIntervalMs);
+    first.crash();
+    cluster.runForMs(100);
+    leader.setDiskHung(true);
+    cluster.assertNoLeader();
+
+    cluster.setProposalIntervalMs(4);
+    cluster.startReplica(first);
+    assertTrue(cluster.awaitCommits(50) < 2000);
+  }
+
+  @Test
+  void followerRestartsWhileDiskOfLeaderHangs() {
+    first.crash();
+    cluster.runForMs(100);
+    leader.setDiskHung(true);
+    cluster.runForMs(100);
+    cluster.startReplica(first);
+
+    assertTrue(cluster.awaitCommits(50) < 2000);
+  }
+
+  @Test
+  void leaderThatStoresNoSnapshotResigns() {
+    leader.setHungAgentName("snapshot-writer");
+
+    cluster.awaitCommits(500);
+    assertFalse(cluster.getStatus(leader).restored());
+  }
+
+  @Test
+  void leaderThatAloneLacksSpaceTransfersLeadership() {
+    setFreeBytes(leader, RESERVED_BYTES - 1);
+
+    assertTrue(cluster.awaitCommits(30) < 300);
+    assertNotEquals(leader, cluster.findLeader());
+    assertNull(leader.getFailure());
   }
 
   private static void flipBit(SimulatedReplica replica, long position) {

@@ -189,6 +189,28 @@ class ElectionTest {
   }
 
   @Test
+  void leaderWhoseApplicationHangsWhileLogIsIdleResigns() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(100);
+    cluster.setApplicationStalled(leader, true);
+    cluster.setProposalIntervalMs(4);
+
+    assertTrue(cluster.awaitCommits(3) < SETTINGS.diskTimeoutMs() + TIMEOUT_MS);
+  }
+
+  /** Storing a term takes two syncs. */
+  @ParameterizedTest
+  @ValueSource(ints = {80, 300})
+  void electsLeaderInOneTermWithSlowSyncsOnOneFollower(int syncDurationMs) {
+    second.setWriteLatencyNs(SimulatedLogCluster.toNanos(2L * syncDurationMs));
+    cluster.awaitCommits(5);
+    leader.crash();
+
+    cluster.awaitCommits(5);
+    assertEquals(term + 1, cluster.getStatus(first).term());
+  }
+
+  @Test
   void transfersLeadershipWithoutLosingAcceptedEntries() {
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(20);

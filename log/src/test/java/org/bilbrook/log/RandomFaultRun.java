@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
@@ -40,6 +41,7 @@ final class RandomFaultRun {
   private final PlantedBug bug;
   private final boolean checksHistory;
   private final Map<SimulatedReplica, List<MemoryDisk>> oldDisks = new HashMap<>();
+  private final Map<SimulatedReplica, LogReader> longLivedReaders = new HashMap<>();
   private final Set<SimulatedReplica> damagedReplicas = new HashSet<>();
   private final Set<SimulatedReplica> unrestoredReplicas = new HashSet<>();
 
@@ -55,8 +57,12 @@ final class RandomFaultRun {
   CommitHistory runFaults() {
     simulation.setDelay(50_000, toNanos(1 + random.nextInt(4)));
     cluster.setProposalIntervalMs(1L << (1 + random.nextInt(6)));
+    var limits =
+        new ConsensusLimits(
+            1 + random.nextInt(4), 64 << random.nextInt(5), toNanos(50L << random.nextInt(7)));
     for (SimulatedReplica replica : cluster.replicas) {
       replica.setMaxDiskDelayNs(toNanos(1L << random.nextInt(4)));
+      replica.setLimits(limits);
       oldDisks.put(replica, new ArrayList<>(List.of(replica.getDisk().createCopy())));
       startReplica(replica);
     }
@@ -66,6 +72,7 @@ final class RandomFaultRun {
       cluster.runForMs(random.nextInt(random.nextInt(4) == 0 ? 900 : 60));
       updateDamage();
       verifyRandomRead();
+      advanceLongLivedReader(selectReplica());
       if (random.nextInt(3) == 0) {
         repairReplica(selectReplica());
       } else if (random.nextInt(5) == 0) {
@@ -80,6 +87,7 @@ final class RandomFaultRun {
     if (checksHistory) {
       cluster.verifyCompleteHistory();
     }
+    cluster.replicas.forEach(this::advanceLongLivedReader);
     return cluster.history;
   }
 
@@ -190,6 +198,21 @@ final class RandomFaultRun {
     }
   }
 
+  /** Reads on from the last entry of a reader that has been open since the replica started. */
+  private void advanceLongLivedReader(SimulatedReplica replica) {
+    LogReader reader = longLivedReaders.get(replica);
+    if (!replica.isRunning() || reader.isBackfilling()) {
+      return;
+    }
+    for (int ordinal = 0; ordinal < cluster.history.getCommitCount(); ordinal++) {
+      CommitHistory.Commit expected = cluster.history.getCommit(ordinal);
+      if (expected.index() > reader.getEntryIndex() && expected.index() <= reader.getLastIndex()) {
+        reader.readEntry(reader.getEntryIndex() + 1);
+        assertEquals(expected, CommitHistory.getLoadedCommit(reader));
+      }
+    }
+  }
+
   private void repairAll() {
     cluster.replicas.forEach(this::repairReplica);
   }
@@ -215,6 +238,7 @@ final class RandomFaultRun {
     replica.getDisk().schedulePowerLoss(0);
     replica.getDisk().setSyncSkipped(bug == PlantedBug.CONFIRM_BEFORE_SYNC);
     cluster.startReplica(replica);
+    longLivedReaders.put(replica, replica.getLog().openReader());
     if (bug == PlantedBug.NO_RECOVERY_GATE) {
       GateBypass.openGate(replica.getLog().getConsensus());
     }

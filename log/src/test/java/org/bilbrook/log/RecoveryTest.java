@@ -5,18 +5,25 @@ import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
 import static org.bilbrook.log.SimulatedLogCluster.startCluster;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.bilbrook.log.storage.LogCopier;
+import java.util.List;
 import org.bilbrook.log.storage.LogTail;
-import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts on old, empty and restored disks. */
 class RecoveryTest {
+  private static final long NEW_EPOCH = 77;
+  private static final List<String> FIVE_NAMES =
+      List.of("replica-0", "replica-1", "replica-2", "replica-3", "replica-4");
+
   private final SimulatedLogCluster cluster = startCluster(3, SETTINGS);
   private final SimulatedReplica leader = cluster.findLeader();
   private final SimulatedReplica first = cluster.listFollowers().get(0);
@@ -147,7 +154,9 @@ class RecoveryTest {
     cluster.simulation.healPartitions();
     cluster.restartReplica(first);
     cluster.runForMs(100);
-    assertThrows(IllegalArgumentException.class, first.getLog().getConsensus()::forceRecovery);
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> first.getLog().getConsensus().forceRecovery(NEW_EPOCH));
     cluster.startReplica(leader);
     cluster.startReplica(second);
     cluster.runForMs(5000);
@@ -155,61 +164,199 @@ class RecoveryTest {
     assertTrue(cluster.getStatus(first).detail().contains("only 1 disks are intact"));
 
     cluster.history.discardFromIndex(cluster.getStatus(first).lastIndex());
-    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery());
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(NEW_EPOCH));
 
     cluster.verifyCompleteHistory();
     assertTrue(cluster.history.getCommitCount() > 100);
   }
 
-  @Test
-  void replicaFromBeforeForcedRecoveryStopsInsteadOfServingLostEntries() {
-    forceRecoveryWithoutLeader(10);
-    cluster.setProposalIntervalMs(0);
+  @ParameterizedTest
+  @CsvSource({"10, 1", "100, 400"})
+  void replicaFromBeforeForcedRecoveryIsRefusedAndServesNothing(int lostCount, int newCount) {
+    forceRecoveryWithoutLeader(lostCount);
+    cluster.awaitCommits(newCount);
 
+    assertRefused(leader);
+
+    cluster.wipeDisk(leader);
     cluster.startReplica(leader);
-    cluster.setApplicationStalled(leader, true);
-
-    var error = assertThrows(AssertionError.class, () -> cluster.runForMs(1000));
-    assertTrue(error.getCause().getMessage().contains("from before a forced recovery"));
-  }
-
-  @Test
-  void replicaFromLongBeforeForcedRecoveryReplacesItsLostSegments() {
-    forceRecoveryWithoutLeader(100);
-    cluster.awaitCommits(400);
-
-    cluster.startReplica(leader);
-    cluster.setApplicationStalled(leader, true);
-    cluster.runUntil(() -> cluster.getStatus(leader).restored());
-    cluster.setApplicationStalled(leader, false);
-
     cluster.verifyCompleteHistory();
   }
 
   @Test
-  void restoredBackupStartsUnlessAnotherNodeSawLaterCommit() {
-    MemoryDisk backup = leader.createEmptyDisk();
-    var backupCopier = new LogCopier(first.getDisk(), backup, SEGMENT_LENGTH);
-    backupCopier.copyLog(0);
-    cluster.awaitCommits(100);
-    long endPosition = backupCopier.copyLog(0).version().endPosition();
+  void diskFromEarlierRestoreOfSameBackupConfirmsNothing() {
+    MemoryDisk backup = cluster.createBackup(leader);
+    cluster.restoreCluster(backup);
+    cluster.awaitCommits(500);
+    MemoryDisk earlierDisk = cluster.findLeader().getDisk().createCopy();
+    cluster.restoreCluster(backup);
+    cluster.awaitCommits(10);
+    List<SimulatedReplica> followers = cluster.listFollowers();
+    followers.get(0).crash();
+    followers.get(0).setDisk(earlierDisk);
+    assertRefused(followers.get(0));
+
+    followers.get(1).crash();
+    cluster.runForMs(50);
+    int expectedCount = cluster.history.getCommitCount();
+    cluster.assertNoLeader();
+    assertEquals(expectedCount, cluster.history.getCommitCount());
+  }
+
+  @Test
+  void otherClustersLogWithHigherTermIsNotElectedAfterFullStop() {
+    var other = new SimulatedLogCluster(2, 3, SETTINGS);
+    for (int round = 0; round < 3; round++) {
+      other.replicas.forEach(other::restartReplica);
+      other.awaitCommits(200);
+    }
+    long expectedTerm = cluster.getStatus(leader).term() + 1;
+    cluster.replicas.forEach(SimulatedReplica::crash);
+    second.setDisk(other.findLeader().getDisk().createCopy());
+    cluster.startReplica(leader);
+    cluster.startReplica(first);
+
+    assertRefused(second);
+    assertEquals(expectedTerm, cluster.getStatus(leader).term());
+  }
+
+  @Test
+  void replicaRefusesClusterFileWithOtherReplicaSet() {
+    first.crash();
+    first.setReplicaNames(FIVE_NAMES);
+
+    var error = assertThrows(IllegalArgumentException.class, first::start);
+    assertTrue(
+        error.getMessage().contains("replica-2], but the cluster file describes"),
+        error.getMessage());
+  }
+
+  @Test
+  void emptyReplicaWithOtherReplicaSetLearnsNoTerm() {
+    cluster.wipeDisk(first);
+    first.setReplicaNames(FIVE_NAMES);
+    cluster.startReplica(first);
+    cluster.awaitCommits(300);
+
+    LogStatus status = cluster.getStatus(first);
+    assertEquals(0, status.term());
+    assertTrue(
+        status
+            .detail()
+            .endsWith(
+                "replica-2], but this replica for cluster 'simulated' with replicas " + FIVE_NAMES),
+        status.detail());
+  }
+
+  @Test
+  void restoreStartsNewEpochWhateverAnIngressHasSeen() {
+    MemoryDisk backup = cluster.createBackup(first);
     cluster.awaitCommits(100);
     long observedIndex = cluster.history.getCommit(cluster.history.getCommitCount() - 1).index();
-    for (SimulatedReplica replica : cluster.replicas) {
-      cluster.wipeDisk(replica);
-      new LogCopier(backup, replica.getDisk(), SEGMENT_LENGTH)
-          .copyLog(Metadata.RECOVERY_TERM_INCREMENT);
-    }
-    cluster.history.discardFromIndex(endPosition);
+    long previousEpoch = leader.getLog().getEpoch();
 
-    cluster.replicas.forEach(cluster::startReplica);
+    cluster.restoreCluster(backup);
     second.getLog().reportObservedCommit(observedIndex);
-    cluster.runForMs(5000);
-    assertNull(cluster.findLeader());
-    assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
 
-    cluster.restartReplica(second);
     cluster.verifyCompleteHistory();
+    assertNotEquals(previousEpoch, leader.getLog().getEpoch());
+  }
+
+  @Test
+  void oldDisksDoNotStartIfAnIngressSawLaterCommit() {
+    MemoryDisk oldDisk = first.getDisk().createCopy();
+    cluster.awaitCommits(100);
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.crash();
+      replica.setDisk(oldDisk.createCopy());
+    }
+    cluster.replicas.forEach(cluster::startReplica);
+    second
+        .getLog()
+        .reportObservedCommit(
+            cluster.history.getCommit(cluster.history.getCommitCount() - 1).index());
+
+    cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredOrCreatedMajorityDoesNotContinueEpochOfLaggingReplica(boolean isRestored) {
+    MemoryDisk backup = cluster.createBackup(first);
+    first.crash();
+    cluster.awaitCommits(20);
+    for (SimulatedReplica replica : List.of(leader, second)) {
+      if (isRestored) {
+        cluster.restoreDisk(replica, backup);
+      } else {
+        replica.crash();
+        replica.setDisk(replica.createNewLogDisk());
+      }
+    }
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.assertNoLeader();
+  }
+
+  @Test
+  void replicaRestoredFromBackupJoinsRunningCluster() {
+    MemoryDisk backup = cluster.createBackup(leader);
+    cluster.awaitCommits(20);
+    cluster.restoreDisk(first, backup);
+    cluster.startReplica(first);
+
+    cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void backupOfIsolatedLeaderHoldsOnlyCommittedRecords() {
+    cluster.simulation.isolateHost(leader.getName());
+    cluster.awaitCommits(200);
+    LogStatus status = cluster.getStatus(leader);
+    assertTrue(status.lastIndex() > status.commitIndex());
+
+    cluster.restoreCluster(cluster.createBackup(leader));
+    cluster.simulation.healPartitions();
+
+    assertTrue(cluster.getStatus(leader).lastIndex() <= status.commitIndex());
+    cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void openReaderReturnsOnlyCommittedEntriesAfterSnapshotInstallation() {
+    cluster.runUntil(() -> cluster.getStatus(leader).commitIndex() % SEGMENT_LENGTH / 512 == 1);
+    LogReader reader = leader.getLog().openReader();
+    reader.readEntry(reader.getLastIndex());
+    cluster.simulation.isolateHost(leader.getName());
+    cluster.runForMs(100);
+    int firstNewOrdinal = cluster.history.getCommitCount();
+    cluster.simulation.resetConnections(leader.getName());
+    cluster.awaitCommits(300);
+    cluster.simulation.healPartitions();
+    cluster.runUntil(() -> cluster.getApplication(leader).getRestoreCount() == 1);
+    cluster.verifyCompleteHistory();
+
+    for (int ordinal = firstNewOrdinal; ordinal < firstNewOrdinal + 10; ordinal++) {
+      reader.readEntry(cluster.history.getCommit(ordinal - 1).index() + 1);
+      assertEquals(cluster.history.getCommit(ordinal), CommitHistory.getLoadedCommit(reader));
+    }
+  }
+
+  /** Starts a replica whose log is from another epoch, beside a working majority. */
+  private void assertRefused(SimulatedReplica replica) {
+    cluster.startReplica(replica);
+    cluster.setApplicationStalled(replica, true);
+    LogStatus expected = cluster.getStatus(replica);
+    cluster.awaitCommits(200);
+
+    LogStatus status = cluster.getStatus(replica);
+    assertTrue(
+        status.detail().contains("but this one from epoch " + expected.epoch()), status.detail());
+    assertEquals(LogStatus.Role.RECOVERING, status.role());
+    assertEquals(expected.term(), status.term());
+    assertEquals(expected.lastIndex(), status.lastIndex());
+    assertFalse(replica.getLog().openReader().readEntry(0));
   }
 
   /** Loses the commits that only the stopped leader and a wiped replica had. */
@@ -223,7 +370,8 @@ class RecoveryTest {
     cluster.startReplica(second);
     cluster.runForMs(3000);
     cluster.history.discardFromIndex(cluster.getStatus(first).lastIndex());
-    second.getLog().getConsensus().forceRecovery();
+    first.getLog().getConsensus().forceRecovery(NEW_EPOCH);
+    second.getLog().getConsensus().forceRecovery(NEW_EPOCH);
     cluster.awaitCommits(1);
   }
 }

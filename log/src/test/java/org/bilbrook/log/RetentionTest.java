@@ -6,7 +6,9 @@ import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
+import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
@@ -15,6 +17,8 @@ import org.bilbrook.log.storage.SegmentReader;
 import org.bilbrook.log.storage.StoredRange;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletion of old segments, export and backup. */
 class RetentionTest {
@@ -144,10 +148,10 @@ class RetentionTest {
     MemoryDisk source = cluster.findLeader().getDisk();
     MemoryDisk backup = cluster.findLeader().createEmptyDisk();
     cluster.awaitCommits(500);
-    int fullCount = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0).copiedSegmentCount();
+    int fullCount = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog().copiedSegmentCount();
     cluster.awaitConvergence();
 
-    LogCopier.Result increment = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0);
+    LogCopier.Result increment = new LogCopier(source, backup, SEGMENT_LENGTH).copyLog();
 
     assertTrue(increment.copiedSegmentCount() < fullCount / 4);
     assertEquals(
@@ -164,12 +168,146 @@ class RetentionTest {
     MemoryDisk other = otherCluster.replicas.getFirst().getDisk();
     assertThrows(
         IllegalArgumentException.class,
-        () -> new LogCopier(source, other, SEGMENT_LENGTH).copyLog(0));
+        () -> new LogCopier(source, other, SEGMENT_LENGTH).copyLog());
 
     source.flipBit(LogFiles.getSegmentName(1), 100);
     MemoryDisk backup = cluster.findLeader().createEmptyDisk();
     assertThrows(
-        CorruptLogException.class, () -> new LogCopier(source, backup, SEGMENT_LENGTH).copyLog(0));
+        CorruptLogException.class, () -> new LogCopier(source, backup, SEGMENT_LENGTH).copyLog());
+  }
+
+  @Test
+  void repeatedBackupThatRetentionHasPassedIsRefusedAndChangesNothing() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    MemoryDisk backup = cluster.createBackup(cluster.findLeader());
+    cluster.awaitCommits(500);
+
+    assertBackupRefused("retention has deleted", cluster, backup);
+    assertTrue(cluster.history.verifyReader(openOffline(backup)) > 100);
+  }
+
+  @Test
+  void backupDoesNotOverwriteRecordsThatRestoreRemoved() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk earlierBackup = cluster.createBackup(cluster.findLeader());
+    cluster.awaitCommits(5);
+    MemoryDisk laterBackup = cluster.createBackup(cluster.findLeader());
+    cluster.restoreCluster(earlierBackup);
+    cluster.awaitCommits(200);
+
+    assertBackupRefused("a restore or forced recovery removed", cluster, laterBackup);
+    laterBackup.deleteFile(LogFiles.METADATA_NAME);
+    assertBackupRefused("segments but no metadata", cluster, laterBackup);
+  }
+
+  @Test
+  void frequentBackupKeepsWhatRetentionDeletes() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    MemoryDisk backup = cluster.createBackup(cluster.findLeader());
+    for (int round = 0; round < 30; round++) {
+      cluster.awaitConvergence();
+      new LogCopier(cluster.replicas.get(round % 3).getDisk(), backup, SEGMENT_LENGTH).copyLog();
+    }
+
+    assertEquals(
+        cluster.history.getCommitCount(), cluster.history.verifyReader(openOffline(backup)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionResumesAfterOutageLongerThanRetention(boolean isExportShared) {
+    SimulatedLogCluster cluster = startExportingCluster(isExportShared);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    follower.getDisk().flipBit(LogFiles.getSegmentName(listSegments(follower.getDisk())[2]), 70);
+    cluster.awaitCommits(500);
+
+    cluster.startReplica(follower);
+
+    cluster.runUntil(
+        () ->
+            cluster.getStatus(follower).restored()
+                && listSegments(follower.getDisk()).length < 2 * RETAINED_COUNT);
+  }
+
+  @Test
+  void damagedSegmentThatPeersHaveDeletedIsSetAside() {
+    SimulatedLogCluster cluster = startExportingCluster(false);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.setHungAgentName("segment-exporter");
+    String name = LogFiles.getSegmentName(listSegments(follower.getDisk())[2]);
+    follower.getDisk().flipBit(name, 70);
+    cluster.awaitCommits(500);
+
+    follower.setHungAgentName("");
+
+    cluster.runUntil(() -> listSegments(follower.getDisk()).length < 2 * RETAINED_COUNT);
+    assertTrue(follower.getDisk().hasFile(name + ".rejected"));
+  }
+
+  @Test
+  void hungExportDoesNotDelayRepair() {
+    SimulatedLogCluster cluster = startExportingCluster(true);
+    cluster.replicas.forEach(replica -> replica.setHungAgentName("segment-exporter"));
+    cluster.awaitCommits(100);
+    MemoryDisk disk = cluster.findLeader().getDisk();
+    String name = LogFiles.getSegmentName(listSegments(disk)[5]);
+
+    disk.deleteFile(name);
+
+    cluster.runUntil(() -> disk.hasFile(name));
+  }
+
+  @Test
+  void readerDistinguishesBackfillFromRetention() {
+    SimulatedLogCluster cluster = startCluster(3, SIZE_LIMIT);
+    cluster.awaitCommits(500);
+    SimulatedReplica wiped = cluster.listFollowers().getFirst();
+    cluster.wipeDisk(wiped);
+    cluster.startReplica(wiped);
+    LogReader reader = wiped.getLog().openReader();
+
+    cluster.runUntil(() -> reader.getFirstIndex() > 0);
+    assertTrue(reader.isBackfilling());
+    cluster.runUntil(() -> !reader.isBackfilling());
+    assertTrue(reader.getFirstIndex() > 0);
+  }
+
+  /** A clock that was behind leaves old modification times. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, -60})
+  void oneWrongWallClockDeletesNothing(int offsetDays) {
+    SimulatedLogCluster cluster =
+        startCluster(3, new LogSettings(200, 1000, 0, TimeUnit.DAYS.toNanos(30), 0, "", 1 << 20));
+    SimulatedReplica replica = cluster.listFollowers().getFirst();
+    replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(Math.min(0, offsetDays)));
+    cluster.wipeDisk(replica);
+    cluster.startReplica(replica);
+    cluster.verifyCompleteHistory();
+
+    replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(Math.max(0, offsetDays)));
+    cluster.awaitCommits(200);
+
+    assertEquals(0, cluster.getStatus(replica).firstIndex());
+  }
+
+  private static SimulatedLogCluster startExportingCluster(boolean isExportShared) {
+    var cluster = new SimulatedLogCluster(1, 3, SIZE_LIMIT);
+    MemoryDisk sharedDisk = cluster.replicas.getFirst().createEmptyDisk();
+    cluster.replicas.forEach(
+        replica -> replica.setExportDisk(isExportShared ? sharedDisk : replica.createEmptyDisk()));
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(500);
+    return cluster;
+  }
+
+  private static void assertBackupRefused(
+      String expectedReason, SimulatedLogCluster cluster, MemoryDisk backup) {
+    backup.setWriteHook(() -> fail("the backup was modified"));
+    var copier = new LogCopier(cluster.findLeader().getDisk(), backup, SEGMENT_LENGTH);
+    var error = assertThrows(IllegalArgumentException.class, copier::copyLog);
+    assertTrue(error.getMessage().contains(expectedReason), error.getMessage());
+    backup.setWriteHook(() -> {});
   }
 
   private static long[] listSegments(MemoryDisk disk) {

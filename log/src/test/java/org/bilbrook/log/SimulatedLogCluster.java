@@ -1,6 +1,7 @@
 package org.bilbrook.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Simulation;
 
 /** Replicas with small segments, each with a {@link TestApplication} that proposes as leader. */
@@ -70,6 +73,33 @@ final class SimulatedLogCluster {
   void wipeDisk(SimulatedReplica replica) {
     replica.crash();
     replica.setDisk(replica.createEmptyDisk());
+  }
+
+  MemoryDisk createBackup(SimulatedReplica replica) {
+    MemoryDisk backup = replica.createEmptyDisk();
+    new LogCopier(replica.getDisk(), backup, SEGMENT_LENGTH).copyLog();
+    return backup;
+  }
+
+  /** Stops the replica, replaces its disk, and returns the end position of the restored log. */
+  long restoreDisk(SimulatedReplica replica, MemoryDisk backup) {
+    wipeDisk(replica);
+    return new LogCopier(backup, replica.getDisk(), SEGMENT_LENGTH)
+        .copyLog()
+        .version()
+        .endPosition();
+  }
+
+  /** Restarts every replica from {@code backup}, and accepts the loss of later commits. */
+  void restoreCluster(MemoryDisk backup) {
+    replicas.forEach(replica -> history.discardFromIndex(restoreDisk(replica, backup)));
+    replicas.forEach(this::startReplica);
+  }
+
+  /** Checks that no replica leads after 5 s. */
+  void assertNoLeader() {
+    runForMs(5000);
+    assertNull(findLeader());
   }
 
   /** Sets the mean interval between proposals; 0 stops them. */

@@ -9,9 +9,13 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.history.SegmentExporter;
 import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.log.storage.SegmentAllocator;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -27,11 +31,12 @@ public final class SimulatedReplica {
 
   private final Simulation simulation;
   private final Random random;
-  private final LogMembership membership;
   private final LogSettings settings;
   private final int segmentLength;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
 
+  private LogMembership membership;
+  private ConsensusLimits limits;
   private NanoClock monotonicClock;
   private MemoryDisk disk;
   private MemoryDisk exportDisk;
@@ -40,6 +45,9 @@ public final class SimulatedReplica {
   private long maxDiskDelayNs = 400_000;
   private boolean isDiskHung;
   private boolean isPaused;
+  private String hungAgentName = "";
+  private long writeLatencyNs;
+  private long wallClockOffsetMs;
 
   /**
    * Creates the empty log of a new cluster on the host {@code name}.
@@ -57,6 +65,13 @@ public final class SimulatedReplica {
     this.segmentLength = segmentLength;
     random = simulation.getRandom();
     monotonicClock = simulation.getClock();
+    limits =
+        new ConsensusLimits(2, segmentLength / 8, ConsensusLimits.DEFAULTS.suspensionTimeoutNs());
+    membership = createMembership(name, replicaNames);
+    disk = createNewLogDisk();
+  }
+
+  private static LogMembership createMembership(String name, List<String> replicaNames) {
     List<LogMembership.Member> members =
         replicaNames.stream()
             .map(
@@ -66,18 +81,17 @@ public final class SimulatedReplica {
                         InetSocketAddress.createUnresolved(host, LOG_PORT),
                         InetSocketAddress.createUnresolved(host, HISTORY_PORT)))
             .toList();
-    membership = new LogMembership(name, members, Security.PLAIN, _ -> Security.PLAIN);
-    disk = createEmptyDisk();
-    Metadata.CREATED.store(disk);
+    return new LogMembership("simulated", name, members, Security.PLAIN, _ -> Security.PLAIN);
   }
 
   /** Loads the disk and starts the log. */
   public LogReplica start() {
     SimulatedNetwork consensusNetwork = createNetwork();
     SimulatedNetwork diskNetwork = createNetwork();
-    var retention =
-        new Retention(
-            settings, this::getTimeMs, exportDisk == null ? null : () -> exportDisk, getName());
+    SegmentExporter exporter =
+        exportDisk == null
+            ? null
+            : new SegmentExporter(disk, () -> exportDisk, getName(), segmentLength);
     var started =
         new LogReplica(
             membership,
@@ -87,7 +101,8 @@ public final class SimulatedReplica {
                 segmentLength,
                 consensusNetwork,
                 diskNetwork,
-                retention,
+                limits,
+                new Retention(settings, this::getTimeMs, exporter),
                 new Random(random.nextLong()),
                 () -> {},
                 () -> {}));
@@ -105,6 +120,9 @@ public final class SimulatedReplica {
     diskNetwork.addAgent(writer);
     diskNetwork.addAgent(new GuardedAgent(started.getHistoryAgent(), true));
     started.getMaintenanceAgents().forEach(a -> diskNetwork.addAgent(new GuardedAgent(a, true)));
+    if (exporter != null) {
+      diskNetwork.addAgent(new GuardedAgent(exporter, true));
+    }
     replica = started;
     failure = null;
     isPaused = false;
@@ -152,6 +170,38 @@ public final class SimulatedReplica {
     this.disk = disk;
   }
 
+  /** Stops only the disk agent with this role name; empty for none. */
+  public void setHungAgentName(String hungAgentName) {
+    this.hungAgentName = hungAgentName;
+  }
+
+  /** Makes every write of records or metadata take at least {@code writeLatencyNs}. */
+  public void setWriteLatencyNs(long writeLatencyNs) {
+    this.writeLatencyNs = writeLatencyNs;
+  }
+
+  void setWallClockOffsetMs(long wallClockOffsetMs) {
+    this.wallClockOffsetMs = wallClockOffsetMs;
+  }
+
+  /** Applies from the next start. */
+  public void setLimits(ConsensusLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Changes the replica set in this host's cluster file, from the next start. */
+  void setReplicaNames(List<String> replicaNames) {
+    membership = createMembership(getName(), replicaNames);
+  }
+
+  /** Returns a disk as {@code bilbrook log create} leaves it. */
+  MemoryDisk createNewLogDisk() {
+    MemoryDisk created = createEmptyDisk();
+    SegmentAllocator.createFirstSegment(created, segmentLength);
+    Metadata.CREATED.store(created);
+    return created;
+  }
+
   public void setExportDisk(MemoryDisk exportDisk) {
     this.exportDisk = exportDisk;
   }
@@ -187,7 +237,7 @@ public final class SimulatedReplica {
   }
 
   private long getTimeMs() {
-    return TimeUnit.NANOSECONDS.toMillis(simulation.getTimeNs());
+    return TimeUnit.NANOSECONDS.toMillis(simulation.getTimeNs()) + wallClockOffsetMs;
   }
 
   /** Adds disk delays, and ends the process where an event loop's error handler would. */
@@ -205,10 +255,18 @@ public final class SimulatedReplica {
     @Override
     public int doWork() {
       if (usesDisk) {
-        if (isDiskHung || simulation.getTimeNs() < nextRunNs) {
+        if (agent instanceof LogWriter writer && writeLatencyNs > 0 && !writer.hasPendingWrites()) {
+          nextRunNs = simulation.getTimeNs() + writeLatencyNs;
+        }
+        if (isDiskHung
+            || agent.roleName().equals(hungAgentName)
+            || simulation.getTimeNs() < nextRunNs) {
           return 0;
         }
-        nextRunNs = simulation.getTimeNs() + random.nextLong(maxDiskDelayNs + 1);
+        nextRunNs =
+            simulation.getTimeNs()
+                + random.nextLong(maxDiskDelayNs + 1)
+                + (agent instanceof LogWriter ? writeLatencyNs : 0);
       }
       try {
         return runAgent();

@@ -59,6 +59,7 @@ final class TestApplication implements LogListener {
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
     assertEquals(commitCount, buffer.getInt(offset), "an entry committed at another ordinal");
     assertTrue(leaderTerm == 0 || leaderTerm == term, "another term's entry during a leadership");
+    history.recordEpoch(log.getEpoch());
     history.recordCommit(
         commitCount++, CommitHistory.Commit.create(index, term, buffer, offset, length));
   }
@@ -66,6 +67,7 @@ final class TestApplication implements LogListener {
   @Override
   public void onLeadershipGained(long term) {
     assertEquals(0, leaderTerm, "the previous leadership was not ended");
+    history.recordEpoch(log.getEpoch());
     history.recordLeadership(term);
     leaderTerm = term;
     nextOrdinal = commitCount;

@@ -26,6 +26,9 @@ public final class MemoryDisk implements Disk {
   private static final class Inode {
     byte[] content = {};
     long modifiedTimeMs;
+
+    /** What survives a power cut after a failed sync; null if that is {@code content}. */
+    byte[] durableContent;
   }
 
   private final Random random;
@@ -36,6 +39,7 @@ public final class MemoryDisk implements Disk {
   private long capacityBytes = 1L << 40;
   private int operationsUntilPowerLoss;
   private boolean isFailing;
+  private boolean isSyncFailing;
   private boolean isSyncSkipped;
   private long readByteCount;
 
@@ -61,6 +65,11 @@ public final class MemoryDisk implements Disk {
     this.isFailing = isFailing;
   }
 
+  /** Makes each write to an open file fail, and leaves its data readable but not durable. */
+  public void setSyncFailing(boolean isSyncFailing) {
+    this.isSyncFailing = isSyncFailing;
+  }
+
   /** A planted bug: recent writes return without being durable. */
   public void setSyncSkipped(boolean isSyncSkipped) {
     this.isSyncSkipped = isSyncSkipped;
@@ -79,6 +88,12 @@ public final class MemoryDisk implements Disk {
   public void cutPower() {
     unsyncedWriteUndos.reversed().forEach(Runnable::run);
     unsyncedWriteUndos.clear();
+    for (Inode inode : files.values()) {
+      if (inode.durableContent != null) {
+        inode.content = inode.durableContent;
+        inode.durableContent = null;
+      }
+    }
     operationsUntilPowerLoss = 0;
   }
 
@@ -97,13 +112,13 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public File openForReading(String name) {
-    return hasFile(name) ? new MemoryFile(files.get(name)) : null;
+    return hasFile(name) ? new MemoryFile(name) : null;
   }
 
   @Override
   public File openForWriting(String name) {
     modifyState(() -> files.putIfAbsent(name, new Inode()));
-    return new MemoryFile(files.get(name));
+    return new MemoryFile(name);
   }
 
   @Override
@@ -218,10 +233,12 @@ public final class MemoryDisk implements Disk {
   }
 
   private final class MemoryFile implements File {
+    private final String name;
     private final Inode inode;
 
-    MemoryFile(Inode inode) {
-      this.inode = inode;
+    MemoryFile(String name) {
+      this.name = name;
+      inode = files.get(name);
     }
 
     @Override
@@ -238,6 +255,9 @@ public final class MemoryDisk implements Disk {
       writeHook.run();
       boolean isInterrupted = startOperation();
       growFile(inode, (int) offset + source.remaining());
+      if (isSyncFailing && inode.durableContent == null) {
+        inode.durableContent = inode.content.clone();
+      }
       if (isSyncSkipped) {
         byte[] previous = inode.content.clone();
         unsyncedWriteUndos.add(() -> inode.content = previous);
@@ -253,6 +273,16 @@ public final class MemoryDisk implements Disk {
       inode.modifiedTimeMs = clockMs.getAsLong();
       if (isInterrupted) {
         throw new PowerLoss();
+      }
+      if (isSyncFailing) {
+        throw new UncheckedIOException(new IOException("Input/output error"));
+      }
+      if (inode.durableContent != null) {
+        inode.durableContent = Arrays.copyOf(inode.durableContent, inode.content.length);
+        source.get(source.position(), inode.durableContent, (int) offset, source.remaining());
+      }
+      if (!inode.equals(files.get(name))) {
+        throw new UncheckedIOException(new IOException(name + " was deleted or replaced"));
       }
     }
 

@@ -17,7 +17,10 @@ public interface Disk {
     /** Fills the remainder of {@code target}, with zeros beyond the end of the file. */
     void read(long offset, ByteBuffer target);
 
-    /** Writes the remainder of {@code source}. A crash may leave any subset of its sectors. */
+    /**
+     * Writes the remainder of {@code source}. A crash may leave any subset of its sectors. Fails if
+     * the file has lost its name, since the data could not be found again.
+     */
     void write(long offset, ByteBuffer source);
 
     @Override

@@ -33,6 +33,14 @@ public final class BatchArchive implements AutoCloseable {
     this.reader = reader;
   }
 
+  /**
+   * Returns whether older batches than {@link #readFirstBatch} returns are retained on other
+   * replicas. Call this first, since a backfill may end at any time.
+   */
+  public boolean isBackfilling() {
+    return reader.isBackfilling();
+  }
+
   /** Returns the oldest retained batch, or null if there is none. */
   public @Nullable EntryView readFirstBatch() {
     return readBatchFrom(reader.getFirstIndex());

@@ -4,12 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.history.History;
+import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
@@ -30,6 +35,8 @@ public final class Consensus implements Agent {
       LogTail tail,
       LogWriter writer,
       LogDelivery delivery,
+      History history,
+      Retention retention,
       Supplier<StorageHealth> health,
       Runnable writerWakeup,
       Runnable deliveryWakeup) {}
@@ -38,7 +45,7 @@ public final class Consensus implements Agent {
    * The consensus part of {@link LogStatus}.
    *
    * @param isClusterCold whether the replicas have started together in the last few seconds
-   * @param recoveryDetail why the recovery gate is not open; empty if it is
+   * @param detail why the replica cannot vote or confirm; empty if it can
    */
   public record Summary(
       LogStatus.Role role,
@@ -48,7 +55,7 @@ public final class Consensus implements Agent {
       boolean isSpaceExhausted,
       boolean isClusterCold,
       long electionCount,
-      String recoveryDetail,
+      String detail,
       List<LogStatus.Follower> followers) {}
 
   private final Storage storage;
@@ -60,10 +67,9 @@ public final class Consensus implements Agent {
   private final Election election;
   private final Recovery recovery;
   private final PeerNetwork peerNetwork;
-  private final long stallTimeoutNs;
-  private final StallDetector diskStall = new StallDetector();
-  private final StallDetector deliveryStall = new StallDetector();
+  private final StallMonitor stalls;
   private final AtomicLong observedPosition = new AtomicLong();
+  private final AtomicReference<String> requestedTargetName = new AtomicReference<>("");
 
   private volatile Summary summary;
   private long nextStatusNs;
@@ -75,25 +81,34 @@ public final class Consensus implements Agent {
       Network network,
       LogMembership membership,
       LogSettings settings,
+      ConsensusLimits limits,
       Storage storage,
       RandomGenerator random) {
     this.storage = storage;
     tail = storage.tail();
-    stallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.diskTimeoutMs());
+    stalls = new StallMonitor(storage, TimeUnit.MILLISECONDS.toNanos(settings.diskTimeoutMs()));
     long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.electionTimeoutMs());
     boolean isNewCluster = storage.writer().getDurableMetadata().equals(Metadata.CREATED);
     clock = new ConsensusClock(network.getClock(), electionTimeoutNs, isNewCluster);
     var peers = new ArrayList<Peer>();
-    membership.getPeers().forEach(member -> peers.add(new Peer(member.name(), peers.size())));
+    membership
+        .getPeers()
+        .forEach(
+            member ->
+                peers.add(
+                    new Peer(
+                        member.name(), peers.size(), membership.getReplicaBit(member.name()))));
     context =
         new ConsensusContext(
-            membership.localName(),
+            membership,
+            limits,
+            membership.getReplicaBit(membership.localName()),
             random.nextLong(),
             peers,
             membership.getQuorumSize(),
             tail,
-            new ConsensusState(storage.writer(), storage.writerWakeup(), this::endRoles),
-            new RecoveryGate(peers.size(), membership.getQuorumSize()),
+            new ConsensusState(storage, membership.getClusterIdentity(), this::endRoles),
+            new RecoveryGate(peers.size()),
             clock,
             new MessageWriter(),
             random,
@@ -102,7 +117,7 @@ public final class Consensus implements Agent {
     follower = new Follower(context, storage.delivery());
     election = new Election(context, leader, follower);
     recovery = new Recovery(context, follower, this::createReport);
-    peerNetwork = new PeerNetwork(network, membership, peers, electionTimeoutNs, new Receiver());
+    peerNetwork = new PeerNetwork(network, context, new Receiver());
     summary = createSummary();
   }
 
@@ -118,7 +133,9 @@ public final class Consensus implements Agent {
 
   /** Records that another node has seen the record at {@code position} committed. Thread-safe. */
   public void reportObservedCommit(long position) {
-    if (position > 0 && position >= observedPosition.get()) {
+    if (position > 0
+        && !storage.delivery().getEpoch().isRestoring()
+        && position >= observedPosition.get()) {
       observedPosition.accumulateAndGet(position + 1, Math::max);
     }
   }
@@ -130,18 +147,39 @@ public final class Consensus implements Agent {
    */
   public void transferLeadership(String targetName) {
     if (!leader.isActive()) {
-      throw new IllegalArgumentException(context.localName() + " is not the leader");
+      throw new IllegalArgumentException(context.membership().localName() + " is not the leader");
     }
     leader.startTransfer(targetName);
   }
 
   /**
+   * Hands the leadership to {@code targetName} within a heartbeat interval, and resigns if that
+   * times out. Does nothing during another transfer, or unless this replica leads and the target
+   * can. Thread-safe.
+   */
+  public void requestTransfer(String targetName) {
+    requestedTargetName.set(targetName);
+  }
+
+  /**
    * Lets this replica vote for the best reachable log, although a better one may have been lost.
    *
+   * @param epochId identifies the new epoch; random, not 0, and the same for every replica
    * @throws IllegalArgumentException if there is a leader or fewer than a majority are reachable
    */
-  public void forceRecovery() {
-    recovery.forceRecovery();
+  public void forceRecovery(long epochId) {
+    recovery.forceRecovery(epochId);
+    observedPosition.set(0);
+  }
+
+  /**
+   * Counts the replica {@code name} as an empty disk until it reports, so that this replica's
+   * recovery gate need not wait for it. Its process must have ended.
+   *
+   * @throws IllegalArgumentException if that replica is connected
+   */
+  public void declareLost(String name) {
+    recovery.declareLost(name);
   }
 
   @Override
@@ -151,20 +189,23 @@ public final class Consensus implements Agent {
     int workCount = peerNetwork.doWork();
     tail.releaseSegments();
     workCount += leader.doWork() + follower.doWork();
+    Epoch epoch = context.state().getEpoch();
+    if (!epoch.isCommitted()
+        && epoch.id() != 0
+        && tail.getCommittedTerm() > epoch.inheritedTerm()) {
+      context.state().setEpoch(epoch.asCommitted());
+    }
     signalDelivery();
-    LogWriter writer = storage.writer();
-    long deliveredPosition = storage.delivery().getDeliveredPosition();
-    diskStall.updateProgress(nowNs, writer.hasPendingWrites(), writer.getWriteCount());
-    deliveryStall.updateProgress(
-        nowNs, deliveredPosition < tail.getCommitPosition(), deliveredPosition);
-    long stallNs = Math.max(diskStall.getStallNs(), deliveryStall.getStallNs());
-    boolean isHealthy = storage.delivery().isPolled() && stallNs < clock.getBaseTimeoutNs() / 2;
+    stalls.updateProgress(nowNs);
+    boolean isHealthy = stalls.hasProgressWithin(clock.getBaseTimeoutNs() / 2);
     workCount += recovery.doWork() + election.doWork(isHealthy);
     if (nowNs >= nextStatusNs) {
       nextStatusNs = nowNs + clock.getHeartbeatIntervalNs();
       for (Peer peer : context.peers()) {
         context.messages().sendStatusRequest(peer.outbound, context.gate().getRound());
       }
+      updateHistory();
+      leader.startUrgentTransfer(requestedTargetName.getAndSet(""));
       if (leader.isActive()) {
         superviseLeadership();
       }
@@ -192,23 +233,52 @@ public final class Consensus implements Agent {
   }
 
   private void superviseLeadership() {
-    // A positive lag shows that the followers' disks work. Two segments of it mean that the
-    // tail is about to fill, since no snapshot can be stored.
-    long diskLag = tail.getCommitPosition() - tail.getDurablePosition();
-    if (diskLag > 2L * tail.getSegmentLength()
-        || (diskLag > 0 && diskStall.getStallNs() >= stallTimeoutNs)) {
-      leader.resignLeadership("the local disk has stalled");
-    } else if (deliveryStall.getStallNs() >= stallTimeoutNs) {
-      leader.resignLeadership("the application has stalled");
-    } else {
-      leader.recordIdleCommit();
-      leader.sealSegment(storage.health().get().damagedSegmentNumber());
-      for (Peer peer : context.peers()) {
-        if (peer.report != null) {
-          leader.sealSegment(peer.report.storage().damagedSegmentNumber());
-        }
-      }
+    StorageHealth health = storage.health().get();
+    leader.sealSegment(health.damagedSegmentNumber());
+    for (ReplicaReport report : context.listPeerReports()) {
+      leader.sealSegment(report.storage().damagedSegmentNumber());
     }
+    if (health.isSpaceLow() && !summary.isSpaceExhausted()) {
+      leader.transferToFollowerWithSpace();
+    }
+    leader.superviseTerm(stalls);
+  }
+
+  /** Tells the history what it needs to know from the other replicas. */
+  private void updateHistory() {
+    storage
+        .history()
+        .setCurrent(
+            context.gate().getState() != RecoveryGate.State.CLOSED && !isOtherEpochLeading());
+    long[] numbers =
+        listStorageHealth().stream()
+            .mapToLong(StorageHealth::firstUnexpiredNumber)
+            .sorted()
+            .toArray();
+    int index = numbers.length - context.quorumSize();
+    storage.retention().setMajorityUnexpiredNumber(index < 0 ? 0 : numbers[index]);
+  }
+
+  private boolean isOtherEpochLeading() {
+    return context.listPeerReports().stream()
+        .anyMatch(report -> report.isLeader() && hasOtherEpoch(report));
+  }
+
+  private boolean hasOtherEpoch(ReplicaReport report) {
+    Epoch epoch = context.state().getEpoch();
+    return !epoch.equals(Epoch.NONE) && report.epoch().excludesEpoch(epoch.id());
+  }
+
+  /**
+   * Returns the state of this replica's files, and of those of the connected peers in its epoch.
+   */
+  private List<StorageHealth> listStorageHealth() {
+    return Stream.concat(
+            Stream.of(storage.health().get()),
+            context.listPeerReports().stream()
+                .filter(report -> !hasOtherEpoch(report))
+                .map(ReplicaReport::storage))
+        .toList();
   }
 
   private void endRoles(long newTerm) {
@@ -219,39 +289,63 @@ public final class Consensus implements Agent {
 
   private ReplicaReport createReport() {
     return new ReplicaReport(
+        context.localBit(),
         context.incarnation(),
+        context.state().getEpoch(),
+        tail.getLogId(),
         context.state().getTerm(),
         tail.getVersion(),
+        context.getSuspensions(),
         observedPosition.get(),
         context.state().isIntact(),
         leader.isActive(),
         context.gate().isOpen(),
+        !stalls.describeStall().isEmpty(),
         storage.health().get());
   }
 
   private Summary createSummary() {
     Peer liveLeader = follower.getLiveLeader();
     String followedName = liveLeader == null ? null : liveLeader.name;
-    int lowSpaceCount = 0;
-    for (Peer peer : context.peers()) {
-      if (peer.report != null && peer.report.storage().isSpaceLow()) {
-        lowSpaceCount++;
-      }
-    }
+    String leaderName = leader.isActive() ? context.membership().localName() : followedName;
     // An unreachable replica has no usable space either.
-    long usableCount =
-        1 + context.peers().stream().filter(peer -> peer.report != null).count() - lowSpaceCount;
+    List<StorageHealth> reachable = listStorageHealth();
+    long lowSpaceCount = reachable.stream().filter(StorageHealth::isSpaceLow).count();
     return new Summary(
         getRole(),
         context.state().getTerm(),
-        leader.isActive() ? context.localName() : followedName,
+        leaderName,
         context.state().isIntact(),
-        storage.health().get().isSpaceLow()
-            || (lowSpaceCount > 0 && usableCount < context.quorumSize()),
+        lowSpaceCount > 0 && reachable.size() - lowSpaceCount < context.quorumSize(),
         recovery.isClusterCold(),
         election.getElectionCount(),
-        context.gate().isOpen() ? "" : recovery.describeWait(),
+        describeProblem(leaderName != null),
         leader.describeFollowers());
+  }
+
+  private String describeProblem(boolean hasLeader) {
+    for (Peer peer : hasLeader ? List.<Peer>of() : context.peers()) {
+      if (!peer.refusal.isEmpty()) {
+        return peer.refusal;
+      }
+      if (peer.report != null && hasOtherEpoch(peer.report)) {
+        long epochId = context.state().getEpoch().id();
+        return "the log of %s is from epoch %d, but this one from %s; move the log aside that is from another cluster, or from before a restore or forced recovery"
+            .formatted(
+                peer.name,
+                peer.report.epoch().id(),
+                epochId == 0 ? "a backup" : "epoch " + epochId);
+      }
+    }
+    if (!stalls.describeStall().isEmpty()) {
+      return stalls.describeStall();
+    }
+    if (!context.gate().isOpen()) {
+      return recovery.describeWait();
+    }
+    return context.isLocalReplicaSuspended()
+        ? "suspended until a majority of the other replicas resumes it"
+        : "";
   }
 
   private LogStatus.Role getRole() {
@@ -288,7 +382,8 @@ public final class Consensus implements Agent {
     @Override
     public void onStatusReport(Peer peer, long round, ReplicaReport report) {
       peer.report = report;
-      context.gate().addReport(peer.index, round, report);
+      peer.lastReportNs = clock.getNowNs();
+      recovery.onReport(peer, round, report);
     }
   }
 }

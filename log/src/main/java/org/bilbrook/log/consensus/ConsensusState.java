@@ -1,25 +1,47 @@
 package org.bilbrook.log.consensus;
 
 import java.util.function.LongConsumer;
+import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
 
-/** The current term and the vote in it. */
+/** The epoch, the current term and the vote in it. */
 final class ConsensusState {
   private final LogWriter writer;
   private final Runnable writerWakeup;
   private final LongConsumer termListener;
+  private final LogDelivery delivery;
+  private final String clusterIdentity;
+  private Epoch epoch;
   private long term;
   private boolean isIntact;
   private boolean isVoteSpent = true;
 
   /** Creates the state; {@code termListener} ends every role of an earlier term. */
-  ConsensusState(LogWriter writer, Runnable writerWakeup, LongConsumer termListener) {
-    this.writer = writer;
-    this.writerWakeup = writerWakeup;
+  ConsensusState(Consensus.Storage storage, String clusterIdentity, LongConsumer termListener) {
+    writer = storage.writer();
+    writerWakeup = storage.writerWakeup();
+    delivery = storage.delivery();
+    this.clusterIdentity = clusterIdentity;
     this.termListener = termListener;
     term = writer.getDurableMetadata().term();
     isIntact = writer.getDurableMetadata().isIntact();
+    epoch = writer.getDurableMetadata().epoch();
+    delivery.setEpoch(epoch);
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  /** Adopts {@code newEpoch}, which becomes durable before any record that is appended later. */
+  void setEpoch(Epoch newEpoch) {
+    if (!newEpoch.equals(epoch)) {
+      epoch = newEpoch;
+      delivery.setEpoch(newEpoch);
+      storeMetadata();
+    }
   }
 
   long getTerm() {
@@ -58,7 +80,7 @@ final class ConsensusState {
   }
 
   private void storeMetadata() {
-    writer.requestMetadata(new Metadata(term, isIntact));
+    writer.requestMetadata(new Metadata(term, isIntact, epoch, clusterIdentity, 0));
     writerWakeup.run();
   }
 }

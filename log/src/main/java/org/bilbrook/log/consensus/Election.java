@@ -1,7 +1,7 @@
 package org.bilbrook.log.consensus;
 
-import java.util.BitSet;
 import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.protocol.sbe.log.VoteKind;
 import org.bilbrook.protocol.sbe.log.VoteReplyDecoder;
 import org.bilbrook.protocol.sbe.log.VoteResult;
@@ -20,9 +20,9 @@ final class Election {
   private final ConsensusClock clock;
   private final Leader leader;
   private final Follower follower;
-  private final BitSet preVoters = new BitSet();
-  private final BitSet voters = new BitSet();
 
+  private int preVoters;
+  private int voters;
   private boolean isPreVoting;
   private boolean isCandidate;
   private boolean isEligible;
@@ -81,9 +81,12 @@ final class Election {
       startElection();
       return 1;
     }
-    if (isEligible && clock.getNowNs() >= nextAttemptNs && state.isTermDurable()) {
+    if (isEligible
+        && clock.getNowNs() >= nextAttemptNs
+        && state.isTermDurable()
+        && !context.isLocalReplicaSuspended()) {
       isPreVoting = true;
-      preVoters.clear();
+      preVoters = 0;
       requestVotes(VoteKind.PRE_VOTE, state.getTerm() + 1);
       postponeAttempt(clock.getHeartbeatIntervalNs() / 2);
       return 1;
@@ -92,22 +95,31 @@ final class Election {
   }
 
   void onTimeoutNow(long term) {
-    if (term == state.getTerm() && isEligible) {
+    if (term == state.getTerm() && isEligible && !context.isLocalReplicaSuspended()) {
       startElection();
     }
   }
 
-  void onVoteRequest(Peer candidate, VoteKind kind, long term, LogVersion version) {
-    if (context.gate().getState() == RecoveryGate.State.CLOSED) {
+  void onVoteRequest(Peer candidate, VoteKind kind, long epochId, long term, LogVersion version) {
+    if (context.gate().getState() == RecoveryGate.State.CLOSED
+        || state.getEpoch().excludesEpoch(epochId)) {
       return;
     }
     int comparison = version.compareTo(context.tail().getVersion());
     boolean isAcceptable = comparison >= 0 && context.gate().permitsVote(version);
     if (kind == VoteKind.PRE_VOTE) {
       boolean hasPriority =
-          isPreVoting && comparison == 0 && context.localName().compareTo(candidate.name) < 0;
+          isPreVoting
+              && comparison == 0
+              && context.membership().localName().compareTo(candidate.name) < 0;
+      // On a slow disk, a vote that each new term superseded would never be sent.
+      boolean isVotePending = pendingGrantee != null || !state.isTermDurable();
       boolean isGranted =
-          isAcceptable && term > state.getTerm() && !hasLiveLeader() && !hasPriority;
+          isAcceptable
+              && !isVotePending
+              && term > state.getTerm()
+              && !hasLiveLeader()
+              && !hasPriority;
       if (isGranted) {
         yieldToCandidate();
       }
@@ -128,9 +140,9 @@ final class Election {
       return;
     }
     if (reply.kind() == VoteKind.PRE_VOTE && reply.requestTerm() == state.getTerm() + 1) {
-      preVoters.set(voter.index);
+      preVoters |= voter.bit;
     } else if (reply.kind() == VoteKind.VOTE && reply.requestTerm() == state.getTerm()) {
-      voters.set(voter.index);
+      voters |= voter.bit;
     }
   }
 
@@ -138,7 +150,7 @@ final class Election {
     state.observeTerm(state.getTerm() + 1);
     state.spendVote();
     isCandidate = true;
-    voters.clear();
+    voters = 0;
     electionCount++;
     requestVotes(VoteKind.VOTE, state.getTerm());
   }
@@ -161,7 +173,7 @@ final class Election {
   private void requestVotes(VoteKind kind, long term) {
     LogVersion version = context.tail().getVersion();
     for (Peer peer : context.peers()) {
-      context.messages().sendVoteRequest(peer.outbound, kind, term, version);
+      context.messages().sendVoteRequest(peer.outbound, kind, state.getEpoch().id(), term, version);
     }
   }
 
@@ -175,7 +187,8 @@ final class Election {
     return leader.isActive() || follower.getLiveLeader() != null;
   }
 
-  private boolean isMajority(BitSet peerIndexes) {
-    return peerIndexes.cardinality() + 1 >= context.quorumSize();
+  private boolean isMajority(int peerSet) {
+    int countedSet = peerSet & ~Suspensions.getExcludedSet(context.getSuspensions());
+    return Integer.bitCount(countedSet) + 1 >= context.quorumSize();
   }
 }

@@ -2,6 +2,7 @@ package org.bilbrook.log.consensus;
 
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
@@ -84,7 +85,11 @@ final class Follower {
     }
   }
 
-  void onProbe(Peer peer, Connection source, ProbeDecoder probe, List<LogVersion> termEnds) {
+  void onProbe(
+      Peer peer, Connection source, ProbeDecoder probe, Epoch epoch, List<LogVersion> termEnds) {
+    if (state.getEpoch().excludesEpoch(epoch.id())) {
+      return;
+    }
     long term = probe.term();
     if (context.gate().getState() == RecoveryGate.State.CLOSED) {
       if (probe.admissionPosition() == 0 || probe.admittedIncarnation() != context.incarnation()) {
@@ -101,6 +106,10 @@ final class Follower {
     if (tail.getCommitPosition() > 0 && tail.getLogId() != probe.logId()) {
       throw createDivergenceError(peer);
     }
+    if (state.getEpoch().id() != 0 && state.getEpoch().id() != epoch.id()) {
+      tail.truncate(tail.getCommitPosition()); // The terms of two epochs cannot be compared.
+    }
+    state.setEpoch(state.getEpoch().isCommitted() ? epoch.asCommitted() : epoch);
     LOGGER.info("Following {} in term {} from {}", peer.name, term, tail.getVersion());
     leader = peer;
     connection = source;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
@@ -26,7 +27,8 @@ final class Leader {
   private final LogTail tail;
   private final ConsensusClock clock;
   private final Replicator[] replicators;
-  private final long[] matchPositions;
+  private final Quorum quorum;
+  private final SuspensionPolicy suspensionPolicy;
 
   private boolean isActive;
 
@@ -37,6 +39,7 @@ final class Leader {
   private long idleMarkerEndPosition;
   private @Nullable Replicator transferTarget;
   private boolean isTimeoutNowSent;
+  private boolean isTransferUrgent;
   private long transferDeadlineNs;
 
   Leader(ConsensusContext context) {
@@ -45,7 +48,8 @@ final class Leader {
     clock = context.clock();
     replicators =
         context.peers().stream().map(p -> new Replicator(context, p)).toArray(Replicator[]::new);
-    matchPositions = new long[replicators.length + 1];
+    quorum = new Quorum(context, replicators);
+    suspensionPolicy = new SuspensionPolicy(context, quorum);
   }
 
   boolean isActive() {
@@ -53,7 +57,16 @@ final class Leader {
   }
 
   void startTerm() {
-    LOGGER.info("Leading term {} from {}", context.state().getTerm(), tail.getVersion());
+    Epoch epoch = context.state().getEpoch();
+    if (epoch.id() == 0) {
+      epoch = new Epoch(context.random().nextLong(1, Long.MAX_VALUE), epoch.inheritedTerm(), false);
+      context.state().setEpoch(epoch);
+    }
+    LOGGER.info(
+        "Leading term {} of epoch {} from {}",
+        context.state().getTerm(),
+        epoch.id(),
+        tail.getVersion());
     isActive = true;
     termStartPosition = 0;
     tail.setWritableTerm(context.state().getTerm());
@@ -82,7 +95,7 @@ final class Leader {
   }
 
   /**
-   * Suspends appends until a follower has the whole log, then lets it start an election. Appends
+   * Blocks appends until a follower has the whole log, then lets it start an election. Appends
    * resume if that takes longer than the election timeout.
    *
    * @param targetName empty for the most complete follower
@@ -92,7 +105,7 @@ final class Leader {
     transferTarget =
         Arrays.stream(replicators)
             .filter(r -> targetName.isEmpty() || r.getPeer().name.equals(targetName))
-            .filter(r -> r.isStreaming() && isVoter(r.getPeer()))
+            .filter(this::canLead)
             .max(Comparator.comparingLong(Replicator::getMatchPosition))
             .orElseThrow(
                 () ->
@@ -100,8 +113,71 @@ final class Leader {
                         (targetName.isEmpty() ? "no follower is" : "'" + targetName + "' is not")
                             + " a connected follower that has caught up"));
     isTimeoutNowSent = false;
+    isTransferUrgent = false;
     transferDeadlineNs = clock.getNowNs() + clock.getElectionTimeoutNs();
-    tail.setSuspended(true);
+    tail.setAppendBlocked(true);
+  }
+
+  /** Starts a transfer if one is possible now, and resigns if it times out. */
+  void startUrgentTransfer(String targetName) {
+    for (Replicator replicator : replicators) {
+      if (isActive
+          && transferTarget == null
+          && replicator.getPeer().name.equals(targetName)
+          && canLead(replicator)) {
+        startTransfer(targetName);
+        isTransferUrgent = true;
+      }
+    }
+  }
+
+  /** Gives up the leadership if others can do better, and otherwise appends what is due. */
+  void superviseTerm(StallMonitor stalls) {
+    long durablePosition = tail.getDurablePosition();
+    long bestMatchPosition =
+        Arrays.stream(replicators)
+            .mapToLong(Replicator::getMatchPosition)
+            .reduce(tail.getCommitPosition(), Math::max);
+    // A positive lag shows that a follower's disk works. Two segments of it mean that the tail is
+    // about to fill, since no snapshot can be stored.
+    long diskLag = bestMatchPosition - durablePosition;
+    if (diskLag > 2L * tail.getSegmentLength() || (diskLag > 0 && stalls.isDiskStalled())) {
+      resignLeadership("the local disk has stalled");
+      // Records that no disk is known to hold would be a floor that no electable log reaches.
+      tail.truncate(bestMatchPosition);
+    } else if (stalls.isApplicationStalled()) {
+      resignLeadership("the application has stalled");
+    } else if (stalls.isSnapshotStalled()) {
+      resignLeadership("no snapshot can be stored");
+    } else if (Arrays.stream(replicators)
+        .anyMatch(r -> r.getAdmissionDelayNs() >= stalls.getTimeoutNs())) {
+      resignLeadership(
+          "a restarted replica is needed for a majority, and can join only without a leader");
+    } else if (termStartPosition > 0
+        && stalls.isDiskStalled()
+        && durablePosition == tail.getEndPosition()) {
+      tail.appendMarker(false); // Shows whether the followers' disks work.
+    } else if (termStartPosition > 0 && transferTarget == null) {
+      suspensionPolicy.updateSuspensions();
+      recordIdleCommit();
+    }
+  }
+
+  /** Starts a transfer to a follower that has free space and every commit, if there is one. */
+  void transferToFollowerWithSpace() {
+    for (Replicator replicator : replicators) {
+      ReplicaReport report = replicator.getPeer().report;
+      if (transferTarget == null
+          && canLead(replicator)
+          && report != null
+          && !report.storage().isSpaceLow()
+          && replicator.getMatchPosition() >= tail.getCommitPosition()) {
+        LOGGER.warn(
+            "Free space is below the reserve; handing the leadership to {}",
+            replicator.getPeer().name);
+        startTransfer(replicator.getPeer().name);
+      }
+    }
   }
 
   /** Ends the segment if it is the current one, since only whole segments are repaired. */
@@ -119,12 +195,11 @@ final class Leader {
    * Appends a marker once the log has been idle since the previous call. Its header records the
    * commit position, so that the files alone show the last entry to be committed.
    */
-  void recordIdleCommit() {
+  private void recordIdleCommit() {
     long endPosition = tail.getEndPosition();
     if (endPosition == idleEndPosition
         && endPosition != idleMarkerEndPosition
         && endPosition == tail.getCommitPosition()
-        && transferTarget == null
         && tail.appendMarker(false)) {
       idleMarkerEndPosition = tail.getEndPosition();
       context.writerWakeup().run();
@@ -136,16 +211,16 @@ final class Leader {
     if (!isActive) {
       return 0;
     }
-    if (!hasQuorum()) {
+    if (termStartPosition == 0 && suspensionPolicy.startTerm()) {
+      termStartPosition = tail.getEndPosition();
+    }
+    if (!quorum.hasRepliedSince(
+        clock.getNowNs() - QUORUM_TIMEOUT_FACTOR * clock.getElectionTimeoutNs())) {
       resignLeadership("a majority has not replied");
       return 1;
     }
     if (termStartPosition == 0) {
-      if (!tail.appendMarker(false)) {
-        return 0;
-      }
-      termStartPosition = tail.getEndPosition();
-      context.writerWakeup().run();
+      return 0;
     }
     int workCount = advanceCommit();
     for (Replicator replicator : replicators) {
@@ -189,12 +264,7 @@ final class Leader {
   }
 
   private int advanceCommit() {
-    for (int index = 0; index < replicators.length; index++) {
-      matchPositions[index] = replicators[index].getMatchPosition();
-    }
-    matchPositions[replicators.length] = tail.getDurablePosition();
-    Arrays.sort(matchPositions);
-    long position = matchPositions[matchPositions.length - context.quorumSize()];
+    long position = quorum.findDurablePosition(0);
     // Records of earlier terms commit only through one of this term (Raft, section 5.4.2).
     if (position < termStartPosition || position <= tail.getCommitPosition()) {
       return 0;
@@ -203,23 +273,15 @@ final class Leader {
     return 1;
   }
 
-  private boolean hasQuorum() {
-    long oldestReplyNs = clock.getNowNs() - QUORUM_TIMEOUT_FACTOR * clock.getElectionTimeoutNs();
-    int liveCount = 1;
-    for (Replicator replicator : replicators) {
-      if (replicator.getLastReplyNs() > oldestReplyNs) {
-        liveCount++;
-      }
-    }
-    return liveCount >= context.quorumSize();
-  }
-
   private void continueTransfer(Replicator target) {
     long endPosition = tail.getEndPosition();
     if (clock.getNowNs() >= transferDeadlineNs) {
       LOGGER.warn("The leadership transfer to {} timed out", target.getPeer().name);
       transferTarget = null;
-      tail.setSuspended(false);
+      tail.setAppendBlocked(false);
+      if (isTransferUrgent && canLead(target)) {
+        resignLeadership("an urgent transfer timed out");
+      }
     } else if (!isTimeoutNowSent
         && target.getMatchPosition() == endPosition
         && tail.getCommitPosition() == endPosition) {
@@ -228,7 +290,11 @@ final class Leader {
     }
   }
 
-  private static boolean isVoter(Peer peer) {
-    return peer.report != null && peer.report.isVoter();
+  private boolean canLead(Replicator replicator) {
+    Peer peer = replicator.getPeer();
+    return replicator.isStreaming()
+        && (peer.bit & quorum.getExcludedSet()) == 0
+        && peer.report != null
+        && peer.report.canLead();
   }
 }

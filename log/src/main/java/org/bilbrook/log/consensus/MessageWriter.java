@@ -4,10 +4,12 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.protocol.sbe.log.AppendEncoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyEncoder;
+import org.bilbrook.protocol.sbe.log.EpochStateEncoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.log.ProbeEncoder;
@@ -41,8 +43,8 @@ final class MessageWriter {
   private final InstallSnapshotEncoder installSnapshot = new InstallSnapshotEncoder();
   private final TimeoutNowEncoder timeoutNow = new TimeoutNowEncoder();
 
-  void sendStatusRequest(@Nullable Connection connection, long round) {
-    sendMessage(connection, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
+  void sendStatusRequest(@Nullable StripedSender stream, long round) {
+    sendRequest(stream, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
   }
 
   void sendStatusReport(Connection connection, long round, ReplicaReport report) {
@@ -55,25 +57,31 @@ final class MessageWriter {
         .endPosition(report.version().endPosition())
         .observedPosition(report.observedPosition())
         .damagedSegment(report.storage().damagedSegmentNumber())
+        .logId(report.logId())
+        .suspensions(report.suspensions())
+        .firstUnexpiredSegment(report.storage().firstUnexpiredNumber())
         .flags()
         .clear()
         .intact(report.isIntact())
         .leader(report.isLeader())
         .voter(report.isVoter())
+        .stalled(report.isStalled())
         .historyComplete(report.storage().isHistoryComplete())
         .spaceLow(report.storage().isSpaceLow());
-    sendMessage(connection, statusReport);
+    encodeEpoch(statusReport.epoch(), report.epoch());
+    sendReply(connection, statusReport);
   }
 
   void sendVoteRequest(
-      @Nullable Connection connection, VoteKind kind, long term, LogVersion version) {
+      @Nullable StripedSender stream, VoteKind kind, long epochId, long term, LogVersion version) {
     voteRequest
         .wrapAndApplyHeader(buffer, 0, header)
         .term(term)
         .lastTerm(version.lastTerm())
         .endPosition(version.endPosition())
-        .kind(kind);
-    sendMessage(connection, voteRequest);
+        .kind(kind)
+        .epochId(epochId);
+    sendRequest(stream, voteRequest);
   }
 
   void sendVoteReply(
@@ -88,11 +96,16 @@ final class MessageWriter {
         .requestTerm(requestTerm)
         .kind(kind)
         .result(isGranted ? VoteResult.GRANTED : VoteResult.REJECTED);
-    sendMessage(connection, voteReply);
+    sendReply(connection, voteReply);
   }
 
   void sendProbe(
-      Connection connection, long term, LogTail tail, long incarnation, long admissionPosition) {
+      StripedSender stream,
+      Epoch epoch,
+      long term,
+      LogTail tail,
+      long incarnation,
+      long admissionPosition) {
     List<LogVersion> termEnds = tail.listTermEnds();
     ProbeEncoder.TermEndsEncoder group =
         probe
@@ -106,7 +119,8 @@ final class MessageWriter {
     for (LogVersion termEnd : termEnds) {
       group.next().term(termEnd.lastTerm()).endPosition(termEnd.endPosition());
     }
-    sendMessage(connection, probe);
+    encodeEpoch(probe.epoch(), epoch);
+    sendRequest(stream, probe);
   }
 
   void sendProbeReply(
@@ -117,18 +131,18 @@ final class MessageWriter {
         .incarnation(incarnation)
         .endPosition(endPosition)
         .result(result);
-    sendMessage(connection, probeReply);
+    sendReply(connection, probeReply);
   }
 
   void sendAppend(
-      Connection connection,
+      StripedSender stream,
       long term,
       long commitPosition,
       DirectBuffer records,
       int offset,
       int length) {
     append.wrapAndApplyHeader(buffer, 0, header).term(term).commitPosition(commitPosition);
-    flushOrClose(connection, connection.send(buffer, 0, append.limit(), records, offset, length));
+    stream.sendMessage(buffer, append.limit(), records, offset, length);
   }
 
   void sendAppendReply(Connection connection, long term, long durablePosition, long limit) {
@@ -137,30 +151,39 @@ final class MessageWriter {
         .term(term)
         .durablePosition(durablePosition)
         .limitPosition(limit);
-    sendMessage(connection, appendReply);
+    sendReply(connection, appendReply);
   }
 
-  void sendInstallSnapshot(Connection connection, long term, byte[] content) {
+  void sendInstallSnapshot(StripedSender stream, long term, byte[] content) {
     installSnapshot.wrapAndApplyHeader(buffer, 0, header).term(term);
-    sendMessage(connection, installSnapshot.putContent(content, 0, content.length));
+    sendRequest(stream, installSnapshot.putContent(content, 0, content.length));
   }
 
-  void sendTimeoutNow(@Nullable Connection connection, long term) {
-    sendMessage(connection, timeoutNow.wrapAndApplyHeader(buffer, 0, header).term(term));
+  void sendTimeoutNow(@Nullable StripedSender stream, long term) {
+    sendRequest(stream, timeoutNow.wrapAndApplyHeader(buffer, 0, header).term(term));
   }
 
-  private void sendMessage(@Nullable Connection connection, MessageEncoderFlyweight message) {
-    if (connection != null) {
-      int length = MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength();
-      flushOrClose(connection, connection.send(buffer, 0, length));
+  private void sendRequest(@Nullable StripedSender stream, MessageEncoderFlyweight message) {
+    if (stream != null) {
+      stream.sendMessage(buffer, 0, buffer, 0, message.limit());
     }
   }
 
-  private static void flushOrClose(Connection connection, boolean isQueued) {
-    if (isQueued) {
+  private void sendReply(@Nullable Connection connection, MessageEncoderFlyweight message) {
+    if (connection == null) {
+      return;
+    }
+    if (connection.send(buffer, 0, message.limit())) {
       connection.flush();
     } else {
       connection.close("the send queue is full");
     }
+  }
+
+  private static void encodeEpoch(EpochStateEncoder encoder, Epoch epoch) {
+    encoder
+        .id(epoch.id())
+        .inheritedTerm(epoch.inheritedTerm())
+        .isCommitted((short) (epoch.isCommitted() ? 1 : 0));
   }
 }

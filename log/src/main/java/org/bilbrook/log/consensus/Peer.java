@@ -3,22 +3,31 @@ package org.bilbrook.log.consensus;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
-/** Another replica: the two connections to it and its latest report. */
+/** Another replica: the streams to and from it, and its latest report. */
 final class Peer {
   final String name;
   final int index;
 
-  /** Carries this replica's requests. */
-  @Nullable Connection outbound;
+  /** Stands for the peer in a set of replicas. */
+  final int bit;
 
-  /** Carries the peer's requests. */
+  /** Carries this replica's requests. */
+  @Nullable StripedSender outbound;
+
+  /** The first flow of the peer's requests, which carries the replies. */
   @Nullable Connection inbound;
 
-  /** Null while there is no outbound connection. */
+  /** Null while there is no outbound stream. */
   @Nullable ReplicaReport report;
 
-  Peer(String name, int index) {
+  long lastReportNs;
+
+  /** How the peer's cluster or replica set differed in its last hello; empty if it did not. */
+  String refusal = "";
+
+  Peer(String name, int index, int bit) {
     this.name = name;
     this.index = index;
+    this.bit = bit;
   }
 }

@@ -1,14 +1,17 @@
 package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogMessages;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.log.AppendDecoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
+import org.bilbrook.protocol.sbe.log.EpochStateDecoder;
+import org.bilbrook.protocol.sbe.log.FlowReportDecoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeDecoder;
@@ -22,19 +25,12 @@ import org.bilbrook.protocol.sbe.log.VoteRequestDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
-import org.bilbrook.transport.ReconnectingLink;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one connection to and one from each peer, and decodes their messages. */
+/** Keeps one stream to and one from each peer, and decodes their messages. */
 final class PeerNetwork {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
-
-  /** Bounds a snapshot, the largest message. */
-  private static final int MAX_MESSAGE_LENGTH = 256 << 20;
-
-  private static final int IDLE_TIMEOUT_FACTOR = 10;
 
   /** Receives the decoded events. */
   interface Receiver {
@@ -50,8 +46,8 @@ final class PeerNetwork {
   }
 
   private final Receiver receiver;
-  private final List<Peer> peers;
-  private final ReconnectingLink[] links;
+  private final PeerDialer[] dialers;
+  private final PeerAcceptor acceptor;
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final StatusRequestDecoder statusRequest = new StatusRequestDecoder();
   private final StatusReportDecoder statusReport = new StatusReportDecoder();
@@ -63,51 +59,33 @@ final class PeerNetwork {
   private final AppendReplyDecoder appendReply = new AppendReplyDecoder();
   private final InstallSnapshotDecoder installSnapshot = new InstallSnapshotDecoder();
   private final TimeoutNowDecoder timeoutNow = new TimeoutNowDecoder();
-  private @Nullable IllegalStateException failure;
+  private final FlowReportDecoder flowReport = new FlowReportDecoder();
 
-  PeerNetwork(
-      Network network,
-      LogMembership membership,
-      List<Peer> peers,
-      long electionTimeoutNs,
-      Receiver receiver) {
+  PeerNetwork(Network network, ConsensusContext context, Receiver receiver) {
     this.receiver = receiver;
-    this.peers = peers;
-    links = new ReconnectingLink[peers.size()];
-    for (Peer peer : peers) {
-      var link =
-          new ReconnectingLink(
-              network,
-              membership.getPeers().get(peer.index).logAddress(),
-              membership.clientSecurity().apply(peer.name),
-              new PeerHandler(peer, true));
-      link.setIdleTimeoutNs(IDLE_TIMEOUT_FACTOR * electionTimeoutNs);
-      link.setConnectTimeoutNs(IDLE_TIMEOUT_FACTOR * electionTimeoutNs);
-      links[peer.index] = link;
-    }
-    network.listen(
-        membership.getLocalMember().logAddress(), membership.serverSecurity(), this::acceptPeer);
+    LogMembership membership = context.membership();
+    var handshake = new FlowHandshake(membership.getClusterIdentity());
+    dialers =
+        context.peers().stream()
+            .map(
+                peer ->
+                    new PeerDialer(network, context, peer, handshake, new PeerHandler(peer, true)))
+            .toArray(PeerDialer[]::new);
+    acceptor =
+        new PeerAcceptor(
+            context.peers(),
+            handshake,
+            context.limits().fragmentLength(),
+            peer -> new PeerHandler(peer, false));
+    network.listen(membership.getLocalMember().logAddress(), membership.serverSecurity(), acceptor);
   }
 
   int doWork() {
-    if (failure != null) {
-      throw failure;
-    }
-    int workCount = 0;
-    for (ReconnectingLink link : links) {
-      workCount += link.doWork();
+    int workCount = acceptor.doWork();
+    for (PeerDialer dialer : dialers) {
+      workCount += dialer.doWork();
     }
     return workCount;
-  }
-
-  private ConnectionHandler acceptPeer(Connection connection) {
-    for (Peer peer : peers) {
-      if (peer.name.equals(connection.getPeerName())) {
-        return new PeerHandler(peer, false);
-      }
-    }
-    connection.close("'" + connection.getPeerName() + "' is not a replica");
-    return (source, buffer, offset, length, receiveTimeNs) -> {};
   }
 
   private void dispatchRequest(
@@ -123,7 +101,10 @@ final class PeerNetwork {
       case VoteRequestDecoder.TEMPLATE_ID -> {
         voteRequest.wrapAndApplyHeader(buffer, offset, header);
         var version = new LogVersion(voteRequest.lastTerm(), voteRequest.endPosition());
-        receiver.getElection().onVoteRequest(peer, voteRequest.kind(), voteRequest.term(), version);
+        receiver
+            .getElection()
+            .onVoteRequest(
+                peer, voteRequest.kind(), voteRequest.epochId(), voteRequest.term(), version);
       }
       case ProbeDecoder.TEMPLATE_ID -> {
         probe.wrapAndApplyHeader(buffer, offset, header);
@@ -131,7 +112,9 @@ final class PeerNetwork {
         for (ProbeDecoder.TermEndsDecoder termEnd : probe.termEnds()) {
           termEnds.add(new LogVersion(termEnd.term(), termEnd.endPosition()));
         }
-        receiver.getFollower().onProbe(peer, connection, probe, termEnds);
+        receiver
+            .getFollower()
+            .onProbe(peer, connection, probe, decodeEpoch(probe.epoch()), termEnds);
       }
       case InstallSnapshotDecoder.TEMPLATE_ID -> {
         installSnapshot.wrapAndApplyHeader(buffer, offset, header);
@@ -155,8 +138,11 @@ final class PeerNetwork {
               .onAppendReply(peer, appendReply.wrapAndApplyHeader(buffer, offset, header));
       case StatusReportDecoder.TEMPLATE_ID -> {
         statusReport.wrapAndApplyHeader(buffer, offset, header);
-        receiver.onStatusReport(peer, statusReport.round(), decodeReport());
+        receiver.onStatusReport(peer, statusReport.round(), decodeReport(peer));
       }
+      case FlowReportDecoder.TEMPLATE_ID ->
+          Objects.requireNonNull(peer.outbound)
+              .onFlowReport(flowReport.wrapAndApplyHeader(buffer, offset, header));
       case VoteReplyDecoder.TEMPLATE_ID ->
           receiver
               .getElection()
@@ -169,18 +155,30 @@ final class PeerNetwork {
     }
   }
 
-  private ReplicaReport decodeReport() {
+  private ReplicaReport decodeReport(Peer peer) {
     ReplicaFlagsDecoder flags = statusReport.flags();
     return new ReplicaReport(
+        peer.bit,
         statusReport.incarnation(),
+        decodeEpoch(statusReport.epoch()),
+        statusReport.logId(),
         statusReport.term(),
         new LogVersion(statusReport.lastTerm(), statusReport.endPosition()),
+        statusReport.suspensions(),
         statusReport.observedPosition(),
         flags.intact(),
         flags.leader(),
         flags.voter(),
+        flags.stalled(),
         new StorageHealth(
-            flags.historyComplete(), flags.spaceLow(), statusReport.damagedSegment()));
+            flags.historyComplete(),
+            flags.spaceLow(),
+            statusReport.damagedSegment(),
+            statusReport.firstUnexpiredSegment()));
+  }
+
+  private static Epoch decodeEpoch(EpochStateDecoder epoch) {
+    return new Epoch(epoch.id(), epoch.inheritedTerm(), epoch.isCommitted() != 0);
   }
 
   private final class PeerHandler implements ConnectionHandler {
@@ -193,32 +191,12 @@ final class PeerNetwork {
     }
 
     @Override
-    public void onConnected(Connection connection) {
-      connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
-      connection.setMaxQueuedBytes(MAX_MESSAGE_LENGTH);
-      if (isOutbound) {
-        peer.outbound = connection;
-      } else {
-        if (peer.inbound != null) {
-          peer.inbound.close("replaced by a newer connection");
-        }
-        peer.inbound = connection;
-      }
-    }
-
-    @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      try {
-        if (isOutbound) {
-          dispatchReply(peer, buffer, offset, length);
-        } else {
-          dispatchRequest(peer, connection, buffer, offset, length);
-        }
-      } catch (IllegalStateException e) {
-        // A broken invariant must end the replica, not just this connection.
-        failure = e;
-        connection.close("the replica has failed");
+      if (isOutbound) {
+        dispatchReply(peer, buffer, offset, length);
+      } else {
+        dispatchRequest(peer, connection, buffer, offset, length);
       }
     }
 
@@ -226,7 +204,6 @@ final class PeerNetwork {
     public void onClosed(Connection connection, String reason) {
       if (isOutbound) {
         LOGGER.info("The connection to {} closed: {}", peer.name, reason);
-        peer.outbound = null;
         peer.report = null;
         receiver.getLeader().onDisconnected(peer);
       } else {

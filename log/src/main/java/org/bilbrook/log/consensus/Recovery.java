@@ -1,11 +1,14 @@
 package org.bilbrook.log.consensus;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.bilbrook.log.consensus.RecoveryGate.Decision;
 import org.bilbrook.log.consensus.RecoveryGate.State;
+import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.LogVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
-  /** Election timeouts in which ingresses and relays can report what they have seen committed. */
+  /** Election timeouts in which ingresses can report what they have seen committed. */
   private static final int WITNESS_TIMEOUT_COUNT = 2;
 
   /** Election timeouts after which a floor is learned again, since its only holder may be gone. */
@@ -28,7 +31,12 @@ final class Recovery {
   private final Supplier<ReplicaReport> ownReport;
   private long nextDecisionNs;
   private long coldUntilNs;
-  private String obstacle = "";
+  private boolean hasNewReport = true;
+
+  /** The replicas that the operator has declared lost, and that have not reported since. */
+  private int lostSet;
+
+  private String refusal = "";
 
   Recovery(ConsensusContext context, Follower follower, Supplier<ReplicaReport> ownReport) {
     this.context = context;
@@ -45,47 +53,77 @@ final class Recovery {
     if (gate.tryOpen(context.tail().getDurableVersion())) {
       LOGGER.info("Caught up to {}; this replica now votes", gate.getFloor());
       context.state().markIntact();
+      lostSet = 0;
       return 1;
     }
-    List<ReplicaReport> reports = gate.pollStableReports();
+    if (!hasNewReport && !context.peers().isEmpty()) {
+      return 0;
+    }
+    hasNewReport = false;
+    ReportSet reports = gate.pollStableReports(ownReport.get(), lostSet);
     if (reports == null
         || context.clock().getNowNs() < nextDecisionNs
         || follower.getLiveLeader() != null
-        || reports.stream().anyMatch(ReplicaReport::isLeader)) {
+        || context.listPeerReports().stream().anyMatch(ReplicaReport::isLeader)) {
       return 0;
     }
-    Decision decision = gate.decideRecovery(ownReport.get(), reports);
-    if (decision.obstacle().isEmpty()) {
+    Decision decision = reports.decideRecovery(context.quorumSize());
+    if (decision.refusal().isEmpty()) {
       applyDecision(decision);
-    } else if (!decision.obstacle().equals(obstacle)) {
-      LOGGER.error("Automatic recovery is refused: {}", decision.obstacle());
+    } else if (!decision.refusal().equals(refusal)) {
+      LOGGER.error("Automatic recovery is refused: {}", decision.refusal());
     }
-    obstacle = decision.obstacle();
+    refusal = decision.refusal();
     return 0;
   }
 
-  /**
-   * Recovers from the replicas that are reachable now, whatever the others held.
-   *
-   * @throws IllegalArgumentException if there is a leader or fewer than a majority are reachable
-   */
-  void forceRecovery() {
-    List<ReplicaReport> reports =
-        context.peers().stream().map(peer -> peer.report).filter(Objects::nonNull).toList();
-    if (gate.isOpen()) {
-      return;
+  void onReport(Peer peer, long round, ReplicaReport report) {
+    gate.addReport(peer.index, round, report);
+    lostSet &= ~peer.bit;
+    hasNewReport = true;
+  }
+
+  /** See {@link Consensus#declareLost}. */
+  void declareLost(String name) {
+    Peer lost =
+        context.peers().stream()
+            .filter(peer -> peer.name.equals(name))
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException("'" + name + "' is not another replica"));
+    if (lost.report != null) {
+      throw new IllegalArgumentException(
+          name + " is running, and connected to " + context.membership().localName());
     }
-    if (reports.stream().anyMatch(ReplicaReport::isLeader)) {
+    if (!gate.isOpen()) {
+      lostSet |= lost.bit;
+    }
+  }
+
+  /** See {@link Consensus#forceRecovery}. */
+  void forceRecovery(long epochId) {
+    var reports = new ArrayList<>(context.listPeerReports());
+    reports.add(ownReport.get());
+    if (reports.stream().anyMatch(report -> report.isLeader() && report.epoch().id() != epochId)) {
       throw new IllegalArgumentException("the cluster has a leader, so recovery is not needed");
     }
-    if (reports.size() + 1 < context.quorumSize()) {
+    if (reports.size() < context.quorumSize()) {
       throw new IllegalArgumentException(
           "a majority of " + context.quorumSize() + " replicas must be running, empty or not");
     }
-    Decision decision = gate.decideForced(ownReport.get(), reports);
-    LOGGER.warn("Forced recovery: whatever was committed after {} is lost", decision.floor());
-    applyDecision(decision);
-    obstacle = "";
+    long term = reports.stream().mapToLong(ReplicaReport::term).reduce(1, Math::max);
+    LogVersion floor = Collections.max(reports.stream().map(ReplicaReport::version).toList());
+    // Other replicas may have got the same command earlier.
+    Epoch epoch =
+        reports.stream()
+            .map(ReplicaReport::epoch)
+            .filter(reported -> reported.id() == epochId)
+            .findFirst()
+            .orElse(new Epoch(epochId, term, true));
+    LOGGER.warn(
+        "Forced recovery starts epoch {}; whatever was committed after {} is lost", epochId, floor);
+    applyDecision(new Decision(Math.max(term, epoch.selectInitialTerm(epochId)), floor, epoch, ""));
+    refusal = "";
   }
 
   /**
@@ -97,19 +135,23 @@ final class Recovery {
 
   /** Returns why the gate is not open. */
   String describeWait() {
-    if (!obstacle.isEmpty() && follower.getLiveLeader() == null) {
-      return "automatic recovery is refused: " + obstacle + "; see 'bilbrook log recover'";
+    if (!refusal.isEmpty() && follower.getLiveLeader() == null) {
+      return "automatic recovery is refused: " + refusal + "; see 'bilbrook log recover'";
     }
     if (gate.getState() != State.CLOSED) {
       return "catching up to " + gate.getFloor();
     }
     List<String> missingNames =
-        context.peers().stream().filter(p -> p.report == null).map(p -> p.name).toList();
+        context.peers().stream()
+            .filter(p -> p.report == null && (p.bit & lostSet) == 0)
+            .map(p -> p.name)
+            .toList();
     return "waiting for a leader" + (missingNames.isEmpty() ? "" : ", or for " + missingNames);
   }
 
   private void applyDecision(Decision decision) {
     LOGGER.info("No leader; the most complete log ends at {}", decision.floor());
+    context.state().setEpoch(decision.epoch());
     context.state().observeTerm(decision.term());
     context.state().spendVote();
     gate.restrictVotes(decision.floor());

@@ -1,26 +1,53 @@
 package org.bilbrook.log.consensus;
 
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.Suspensions;
 
 /**
  * What a replica says about itself, whatever the state of its recovery gate.
  *
+ * @param replicaBit stands for the replica in a set of replicas
  * @param incarnation random for each start of the replica
- * @param observedPosition an ingress or relay has seen the log committed to at least here
+ * @param suspensions the {@link Suspensions} of the last record
+ * @param observedPosition an ingress or a stored header shows the log committed to at least here
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open
+ * @param isStalled whether the disk or the application has made no progress for the disk timeout
  */
 record ReplicaReport(
+    int replicaBit,
     long incarnation,
+    Epoch epoch,
+    long logId,
     long term,
     LogVersion version,
+    int suspensions,
     long observedPosition,
     boolean isIntact,
     boolean isLeader,
     boolean isVoter,
+    boolean isStalled,
     StorageHealth storage) {
 
+  /** Returns whether the replica's own log suspends it. */
+  boolean isSuspended() {
+    return (Suspensions.getExcludedSet(suspensions) & replicaBit) != 0;
+  }
+
+  boolean canLead() {
+    return isVoter && !isStalled && !isSuspended();
+  }
+
   boolean isRestored() {
-    return isVoter && storage.isHistoryComplete();
+    return canLead() && storage.isHistoryComplete();
+  }
+
+  /** Returns whether this log is outside the committed epoch of {@code reference}. */
+  boolean isForeignTo(ReplicaReport reference) {
+    boolean isOtherLog =
+        reference.logId != 0 && logId != reference.logId && version.isAtLeast(reference.version);
+    return reference.epoch.excludesEpoch(epoch.id())
+        && (epoch.isCommitted() || epoch.isRestoring() || isOtherLog);
   }
 }

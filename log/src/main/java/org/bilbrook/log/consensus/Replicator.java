@@ -6,7 +6,6 @@ import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeResult;
-import org.bilbrook.transport.Connection;
 
 /** The leader's stream of records to one follower, for one term and connection. */
 final class Replicator {
@@ -34,6 +33,7 @@ final class Replicator {
   private Phase phase = Phase.IDLE;
   private long incarnation;
   private long admissionPosition;
+  private long gatedSinceNs;
   private long sentPosition;
   private long sentCommitPosition;
   private long limit;
@@ -65,6 +65,13 @@ final class Replicator {
     return phase == Phase.STREAMING;
   }
 
+  /** Returns for how long the follower has waited for its admission marker to commit. */
+  long getAdmissionDelayNs() {
+    return phase == Phase.GATED || phase == Phase.ADMITTING
+        ? context.clock().getNowNs() - gatedSinceNs
+        : 0;
+  }
+
   void startTerm() {
     resetStream();
     lastReplyNs = context.clock().getNowNs();
@@ -79,16 +86,16 @@ final class Replicator {
   }
 
   int doWork() {
-    Connection connection = peer.outbound;
-    if (connection == null) {
+    StripedSender stream = peer.outbound;
+    if (stream == null) {
       return 0;
     }
     return switch (phase) {
-      case IDLE -> sendProbe(connection);
+      case IDLE -> sendProbe(stream);
       case PROBING -> 0;
       case GATED -> appendAdmissionMarker();
-      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(connection) : 0;
-      case STREAMING -> connection.getQueuedBytes() < MAX_APPEND_LENGTH ? sendNext(connection) : 0;
+      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(stream) : 0;
+      case STREAMING -> stream.hasRoom(MAX_APPEND_LENGTH) ? sendNext(stream) : 0;
     };
   }
 
@@ -98,6 +105,7 @@ final class Replicator {
     }
     if (reply.result() == ProbeResult.GATED) {
       incarnation = reply.incarnation();
+      gatedSinceNs = context.clock().getNowNs();
       phase = Phase.GATED;
     } else {
       sentPosition = reply.result() == ProbeResult.MATCHED ? reply.endPosition() : -1;
@@ -115,9 +123,11 @@ final class Replicator {
     }
   }
 
-  private int sendProbe(Connection connection) {
+  private int sendProbe(StripedSender stream) {
     long term = context.state().getTerm();
-    context.messages().sendProbe(connection, term, tail, incarnation, admissionPosition);
+    context
+        .messages()
+        .sendProbe(stream, context.state().getEpoch(), term, tail, incarnation, admissionPosition);
     phase = Phase.PROBING;
     return 1;
   }
@@ -133,12 +143,12 @@ final class Replicator {
     return 1;
   }
 
-  private int sendNext(Connection connection) {
+  private int sendNext(StripedSender stream) {
     long term = context.state().getTerm();
     long nowNs = context.clock().getNowNs();
     if (sentPosition < tail.getFirstBoundary()) {
       Snapshot snapshot = tail.getSnapshot();
-      context.messages().sendInstallSnapshot(connection, term, snapshot.encode());
+      context.messages().sendInstallSnapshot(stream, term, snapshot.encode());
       sentPosition = snapshot.getEndPosition();
       limit = (snapshot.getSegmentNumber() + LogTail.SEGMENT_COUNT) * tail.getSegmentLength();
       lastSendNs = nowNs;
@@ -168,9 +178,7 @@ final class Replicator {
     if (length == 0 && nowNs - lastSendNs < maxIdleNs) {
       return 0;
     }
-    context
-        .messages()
-        .sendAppend(connection, term, commitPosition, view.getBuffer(), offset, length);
+    context.messages().sendAppend(stream, term, commitPosition, view.getBuffer(), offset, length);
     sentCommitPosition = commitPosition;
     lastSendNs = nowNs;
     return 1;

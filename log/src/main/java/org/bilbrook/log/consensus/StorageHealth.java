@@ -5,6 +5,10 @@ package org.bilbrook.log.consensus;
  *
  * @param isSpaceLow whether free space is below the reserve
  * @param damagedSegmentNumber the highest segment that awaits repair, or -1
+ * @param firstUnexpiredNumber lower segments are deleted, or too old by this host's clock
  */
 public record StorageHealth(
-    boolean isHistoryComplete, boolean isSpaceLow, long damagedSegmentNumber) {}
+    boolean isHistoryComplete,
+    boolean isSpaceLow,
+    long damagedSegmentNumber,
+    long firstUnexpiredNumber) {}

@@ -54,6 +54,9 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   @Override
   public Progress runStep(long nowNs) {
+    if (segmentNumber < history.getFirstRetainedNumber()) {
+      return Progress.DONE;
+    }
     if (link == null) {
       link = untriedLinks.poll();
       if (link == null) {
@@ -143,10 +146,14 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   /** Ends the backfill where the peers' retention has; older local segments stay until then. */
   private Progress giveUp() {
-    if (!isExpiredOnPeer || history.getOldestNumber() <= segmentNumber) {
+    if (!isExpiredOnPeer || history.getOldestNumber() < segmentNumber) {
       return Progress.FAILED;
     }
-    history.raiseFirstRetainedNumber(segmentNumber + 1);
+    if (history.getOldestNumber() == segmentNumber) {
+      history.abandonOldestSegment();
+    } else {
+      history.raiseFirstRetainedNumber(segmentNumber + 1);
+    }
     return Progress.DONE;
   }
 

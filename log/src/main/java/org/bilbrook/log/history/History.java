@@ -23,6 +23,7 @@ public final class History implements SegmentReader.Range {
 
   private final Disk disk;
   private final LogTail tail;
+  private final SegmentBuffer headerBuffer;
   private final NavigableSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
 
   /** The segments that were on disk below the first complete one when the directory was listed. */
@@ -33,11 +34,14 @@ public final class History implements SegmentReader.Range {
 
   private volatile long firstCompleteNumber;
   private volatile long firstRetainedNumber;
+  private volatile boolean isCurrent;
+  private long presenceCheckNumber;
   private @Nullable SegmentBuffer buffer;
 
   public History(Disk disk, LogTail tail) {
     this.disk = disk;
     this.tail = tail;
+    headerBuffer = new SegmentBuffer(disk.getBlockLength());
     firstRetainedNumber = LogFiles.loadFirstRetainedNumber(disk);
   }
 
@@ -53,17 +57,29 @@ public final class History implements SegmentReader.Range {
 
   @Override
   public long getLastPosition() {
-    return tail.getLastReadablePosition();
+    return isCurrent ? tail.getLastReadablePosition() : -1;
+  }
+
+  @Override
+  public boolean isBackfilling() {
+    return getFirstCompleteNumber() > firstRetainedNumber;
   }
 
   @Override
   public void reportDamage(long segmentNumber) {
     if (segmentNumber >= getFirstCompleteNumber() && damagedNumbers.add(segmentNumber)) {
       LOGGER.error(
-          "{} in {} is damaged, and will be fetched from another replica",
+          "{} in {} is damaged or missing, and will be fetched from another replica",
           LogFiles.getSegmentName(segmentNumber),
           disk);
     }
+  }
+
+  /**
+   * Sets whether the other replicas have confirmed this log's epoch. Nothing is readable otherwise.
+   */
+  public void setCurrent(boolean isCurrent) {
+    this.isCurrent = isCurrent;
   }
 
   /** Returns the highest segment that awaits repair, or -1. */
@@ -74,7 +90,7 @@ public final class History implements SegmentReader.Range {
 
   /** Returns whether every retained segment is present and none is known to be damaged. */
   public boolean isComplete() {
-    return damagedNumbers.isEmpty() && getFirstCompleteNumber() <= firstRetainedNumber;
+    return damagedNumbers.isEmpty() && !isBackfilling();
   }
 
   /** Returns what is missing; empty if the history is complete. */
@@ -112,6 +128,15 @@ public final class History implements SegmentReader.Range {
     return true;
   }
 
+  boolean isCurrent() {
+    return isCurrent;
+  }
+
+  /** Returns false from a start or an installed snapshot until {@link #refreshListing} succeeds. */
+  boolean isListed() {
+    return tail.getBaseSegmentNumber() == listedBaseNumber;
+  }
+
   /** Returns the first segment from which none is missing. */
   long getFirstCompleteNumber() {
     long baseNumber = tail.getBaseSegmentNumber();
@@ -129,9 +154,7 @@ public final class History implements SegmentReader.Range {
 
   /** Returns whether the file of this segment, if present, holds only committed records. */
   boolean isServable(long segmentNumber) {
-    return segmentNumber < getEndNumber()
-        && tail.getBaseSegmentNumber() == listedBaseNumber
-        && !damagedNumbers.contains(segmentNumber);
+    return segmentNumber < getEndNumber() && isListed() && !damagedNumbers.contains(segmentNumber);
   }
 
   /**
@@ -150,7 +173,8 @@ public final class History implements SegmentReader.Range {
     if (segmentNumber + 1 == snapshot.getSegmentNumber()) {
       return OptionalInt.of(snapshot.getLastRecord().checksum());
     }
-    OptionalInt checksum = getBuffer().readPreviousChecksum(disk, segmentNumber + 1);
+    OptionalInt checksum =
+        headerBuffer.readPreviousChecksum(disk, segmentNumber + 1, tail.getSegmentLength());
     if (checksum.isEmpty()) {
       reportDamage(segmentNumber + 1);
     }
@@ -169,10 +193,25 @@ public final class History implements SegmentReader.Range {
     int lastChecksum = getBuffer().getPreviousChecksum();
     if (!getBuffer().readSegment(disk, number, 0, tail.getSegmentLength())
         || !getBuffer().verifySegment(number, lastChecksum)) {
-      String name = LogFiles.getSegmentName(number);
-      LOGGER.error("{} in {} is not part of the log, and is renamed", name, disk);
-      disk.renameFile(name, name + ".rejected");
+      rejectSegment(number, "is not part of the log");
       olderNumbers.remove(number);
+    }
+  }
+
+  /** Gives up the oldest segment, which is damaged, and keeps its file for the operator. */
+  void abandonOldestSegment() {
+    long number = getOldestNumber();
+    rejectSegment(number, "is damaged, has expired and cannot be repaired");
+    raiseFirstRetainedNumber(number + 1);
+  }
+
+  /** Reports damage if one more complete segment, in rotation, has lost its file. */
+  void checkNextPresence() {
+    presenceCheckNumber =
+        (presenceCheckNumber > firstCompleteNumber ? presenceCheckNumber : getEndNumber()) - 1;
+    if (presenceCheckNumber >= firstCompleteNumber
+        && !disk.hasFile(LogFiles.getSegmentName(presenceCheckNumber))) {
+      reportDamage(presenceCheckNumber);
     }
   }
 
@@ -204,6 +243,14 @@ public final class History implements SegmentReader.Range {
       buffer = new SegmentBuffer(tail.getSegmentLength());
     }
     return buffer;
+  }
+
+  private void rejectSegment(long number, String problem) {
+    String name = LogFiles.getSegmentName(number);
+    LOGGER.error("{} in {} {}; it is renamed to {}.rejected", name, disk, problem, name);
+    if (disk.hasFile(name)) {
+      disk.renameFile(name, name + ".rejected");
+    }
   }
 
   private void extendCompleteRange(long segmentNumber) {

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The history thread. It serves segments to peers and runs one task at a time: retention first,
- * then repair and backfill, then scrubbing. It blocks on the disk, and paces everything except
+ * The history thread. It serves segments to peers, applies retention, and runs one task at a time:
+ * repair and backfill first, then scrubbing. It blocks on the disk, and paces everything except
  * retention, which must keep up with the log.
  */
 public final class HistoryAgent implements Agent {
@@ -35,7 +35,6 @@ public final class HistoryAgent implements Agent {
   private final long chunkIntervalNs;
 
   private @Nullable HistoryTask task;
-  private boolean isRetentionTask;
   private long nextStepNs;
   private long nextFetchNs;
   private long nextRetentionNs;
@@ -83,20 +82,17 @@ public final class HistoryAgent implements Agent {
   @Override
   public int doWork() {
     long nowNs = context.clock().nanoTime();
+    int workCount = nowNs - nextRetentionNs >= 0 ? applyRetention(nowNs) : 0;
     if (nowNs - nextStepNs < 0) {
-      return 0;
+      return workCount;
     }
     try {
-      return runTask(nowNs);
+      return workCount + runTask(nowNs);
     } catch (UncheckedIOException e) {
-      // Trading does not depend on the history, so a full disk or export target only delays it.
+      // Trading does not depend on the history, so a full disk only delays it.
       LOGGER.error("History maintenance failed and will be retried: {}", e.getMessage());
       onClose();
-      if (isRetentionTask) {
-        nextRetentionNs = nowNs + ERROR_RETRY_DELAY_NS;
-      } else {
-        nextFetchNs = nowNs + ERROR_RETRY_DELAY_NS;
-      }
+      nextFetchNs = nowNs + ERROR_RETRY_DELAY_NS;
       nextStepNs = nowNs + CHECK_INTERVAL_NS;
       return 0;
     }
@@ -116,6 +112,22 @@ public final class HistoryAgent implements Agent {
     }
   }
 
+  private int applyRetention(long nowNs) {
+    Progress progress;
+    try {
+      progress = history.isListed() ? retention.runStep(context) : Progress.WAITING;
+    } catch (UncheckedIOException e) {
+      LOGGER.error("History maintenance failed and will be retried: {}", e.getMessage());
+      progress = Progress.FAILED;
+    }
+    if (progress == Progress.DONE) {
+      return 1;
+    }
+    nextRetentionNs =
+        nowNs + (progress == Progress.FAILED ? ERROR_RETRY_DELAY_NS : CHECK_INTERVAL_NS);
+    return 0;
+  }
+
   private int runTask(long nowNs) {
     if (task == null && history.refreshListing()) {
       task = selectTask(nowNs);
@@ -125,7 +137,7 @@ public final class HistoryAgent implements Agent {
       return 0;
     }
     Progress progress = task.runStep(nowNs);
-    if (progress == Progress.ADVANCED && !isRetentionTask) {
+    if (progress == Progress.ADVANCED) {
       nextStepNs = Math.max(nextStepNs, nowNs - chunkIntervalNs) + chunkIntervalNs;
     } else if (progress == Progress.FAILED) {
       nextFetchNs = nowNs + FETCH_RETRY_DELAY_NS;
@@ -137,12 +149,7 @@ public final class HistoryAgent implements Agent {
   }
 
   private @Nullable HistoryTask selectTask(long nowNs) {
-    isRetentionTask = true;
-    HistoryTask retentionTask = nowNs - nextRetentionNs >= 0 ? retention.createTask(context) : null;
-    if (retentionTask != null) {
-      return retentionTask;
-    }
-    isRetentionTask = false;
+    history.checkNextPresence();
     long number = history.selectSegmentToFetch();
     if (number < 0 || nowNs - nextFetchNs < 0) {
       return createScrubTask(nowNs);

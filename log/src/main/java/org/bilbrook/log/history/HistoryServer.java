@@ -75,7 +75,7 @@ final class HistoryServer implements ConnectionHandler {
     int chunkLength = readChunk(segmentNumber, chunkOffset) ? chunk.capacity() : 0;
     reply
         .wrapAndApplyHeader(output, 0, headerEncoder)
-        .firstRetainedNumber(history.getFirstRetainedNumber());
+        .firstRetainedNumber(history.isCurrent() ? history.getFirstRetainedNumber() : 0);
     connection.send(output, 0, reply.limit(), chunkBuffer, 0, chunkLength);
   }
 

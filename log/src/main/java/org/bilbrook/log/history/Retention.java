@@ -1,99 +1,116 @@
 package org.bilbrook.log.history;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
 import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.history.SegmentExporter.Export;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentAllocator;
-import org.bilbrook.log.storage.SegmentBuffer;
-import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Deletes the oldest segments once they exceed the operator's limits, after exporting them. */
+/**
+ * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
+ * segment expires by age only if a majority of the replicas, this one included, find it too old, so
+ * one host's wall clock deletes nothing.
+ */
 public final class Retention {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
+
   private final LogSettings settings;
   private final EpochClock epochClock;
-  private final @Nullable Supplier<Disk> exportDisk;
-  private final String temporaryName;
+  private final @Nullable SegmentExporter exporter;
+  private volatile long firstUnexpiredNumber;
+  private volatile long majorityUnexpiredNumber;
+  private @Nullable Export export;
 
-  /**
-   * Creates the policy.
-   *
-   * @param exportDisk opens the export directory, which replicas may share; null for no export
-   */
+  /** Creates the policy; {@code exporter} is null for no export. */
   public Retention(
-      LogSettings settings,
-      EpochClock epochClock,
-      @Nullable Supplier<Disk> exportDisk,
-      String replicaName) {
+      LogSettings settings, EpochClock epochClock, @Nullable SegmentExporter exporter) {
     this.settings = settings;
     this.epochClock = epochClock;
-    this.exportDisk = exportDisk;
-    temporaryName = replicaName + LogFiles.TEMPORARY_SUFFIX;
+    this.exporter = exporter;
   }
 
-  /** Returns the task that removes the oldest segment, or null if it must stay. */
-  @Nullable HistoryTask createTask(HistoryContext context) {
+  /**
+   * Returns the number below which this replica has deleted segments or finds them too old.
+   * Thread-safe.
+   */
+  public long getFirstUnexpiredNumber() {
+    return firstUnexpiredNumber;
+  }
+
+  /** Sets the {@link #getFirstUnexpiredNumber} that a majority has reached. Thread-safe. */
+  public void setMajorityUnexpiredNumber(long segmentNumber) {
+    majorityUnexpiredNumber = segmentNumber;
+  }
+
+  /** Takes the next step in removing the oldest segment; {@code WAITING} if there is none now. */
+  HistoryTask.Progress runStep(HistoryContext context) {
+    if (export != null) {
+      return finishExport(context, export);
+    }
     History history = context.history();
     long number = history.getOldestNumber();
     // The last complete segment stays, because the previous snapshot needs it.
-    if (number + 1 >= history.getEndNumber() || !isExpired(context, number)) {
-      return null;
+    if (!isExpired(context, number) || number + 1 >= history.getEndNumber()) {
+      return HistoryTask.Progress.WAITING;
     }
-    Disk target = exportDisk == null ? null : exportDisk.get();
-    if (target == null || target.hasFile(LogFiles.getSegmentName(number))) {
-      return _ -> {
-        if (target != null) {
-          checkExportedSegment(context, target, number);
-        }
-        deleteSegment(context, number);
-        return HistoryTask.Progress.DONE;
-      };
+    if (exporter == null) {
+      deleteSegment(context, number);
+      return HistoryTask.Progress.DONE;
     }
-    OptionalInt lastChecksum = history.findLastChecksum(number);
-    if (lastChecksum.isEmpty() || !history.isServable(number)) {
-      return null; // It is exported after the repair or backfill.
+    // A damaged segment is exported after its repair.
+    if (history.isServable(number)) {
+      export = exporter.startExport(number, history.findLastChecksum(number));
     }
-    return new VerifyTask(
-        context,
-        number,
-        lastChecksum.getAsInt(),
-        () -> {
-          history.getBuffer().storeSegment(target, temporaryName, number);
-          deleteSegment(context, number);
-        });
+    return HistoryTask.Progress.WAITING;
   }
 
-  /** A file of that name may be from another cluster, or from before a restore. */
-  private static void checkExportedSegment(HistoryContext context, Disk target, long number) {
-    OptionalInt lastChecksum = context.history().findLastChecksum(number);
-    SegmentBuffer buffer = context.history().getBuffer();
-    boolean isCopy =
-        buffer.readSegment(target, number, 0, context.segmentLength())
-            && (lastChecksum.isEmpty() || buffer.verifySegment(number, lastChecksum.getAsInt()));
-    if (!isCopy) {
-      String message =
-          "%s in %s is damaged or from another log; move it away, or use a new export_directory"
-              .formatted(LogFiles.getSegmentName(number), target);
-      throw new UncheckedIOException(message, new IOException(message));
+  private HistoryTask.Progress finishExport(HistoryContext context, Export started) {
+    if (!started.result().isDone()) {
+      return HistoryTask.Progress.WAITING;
     }
+    export = null;
+    SegmentExporter.Result result = started.result().join();
+    History history = context.history();
+    long number = started.segmentNumber();
+    if (result == SegmentExporter.Result.FAILED) {
+      return HistoryTask.Progress.FAILED;
+    }
+    if (number != history.getOldestNumber()) {
+      return HistoryTask.Progress.DONE; // The backfill has added an older one, which goes first.
+    }
+    if (result == SegmentExporter.Result.EXPORTED) {
+      deleteSegment(context, number);
+    } else if (number < history.getFirstCompleteNumber()) {
+      history.abandonOldestSegment(); // A copy could not be verified without its successor.
+    } else {
+      history.reportDamage(number);
+    }
+    return HistoryTask.Progress.DONE;
   }
 
   private boolean isExpired(HistoryContext context, long number) {
+    boolean isTooOld = isTooOld(context, number);
+    firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
     long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
-    if (settings.retentionBytes() > 0 && size > settings.retentionBytes()) {
-      return true;
+    return (settings.retentionBytes() > 0 && size > settings.retentionBytes())
+        || (isTooOld && number < majorityUnexpiredNumber);
+  }
+
+  private boolean isTooOld(HistoryContext context, long number) {
+    if (settings.retentionAgeNs() == 0 || !context.history().isServable(number)) {
+      return false;
     }
-    return settings.retentionAgeNs() > 0
-        && epochClock.time() - context.disk().getModifiedTimeMs(LogFiles.getSegmentName(number))
-            > TimeUnit.NANOSECONDS.toMillis(settings.retentionAgeNs());
+    long ageMs =
+        epochClock.time() - context.disk().getModifiedTimeMs(LogFiles.getSegmentName(number));
+    return ageMs > TimeUnit.NANOSECONDS.toMillis(settings.retentionAgeNs());
   }
 
   private static void deleteSegment(HistoryContext context, long number) {
+    LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(number));
     context.history().raiseFirstRetainedNumber(number + 1);
     SegmentAllocator.recycleSegment(context.disk(), number);
   }

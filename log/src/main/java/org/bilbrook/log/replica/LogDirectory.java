@@ -57,7 +57,7 @@ public final class LogDirectory {
 
   /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
   public static LogCopier.Result createBackup(Path directory, Path backupDirectory) {
-    return copyLog(directory, backupDirectory, 0);
+    return copyLog(directory, backupDirectory);
   }
 
   /**
@@ -69,15 +69,15 @@ public final class LogDirectory {
     if (containsLog(directory)) {
       throw new IllegalArgumentException(directory + " already holds a log; move it aside first");
     }
-    return copyLog(backupDirectory, directory, Metadata.RECOVERY_TERM_INCREMENT);
+    return copyLog(backupDirectory, directory);
   }
 
-  private static LogCopier.Result copyLog(Path source, Path target, long termIncrement) {
+  private static LogCopier.Result copyLog(Path source, Path target) {
     var sourceDisk = new FileDisk(source);
     FileDisk targetDisk = FileDisk.createDirectory(target);
     FileChannel lock = lockDirectory(target);
     try {
-      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog(termIncrement);
+      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog();
     } finally {
       CloseHelper.close(lock);
     }

@@ -11,6 +11,7 @@ import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.consensus.Consensus;
+import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.consensus.StorageHealth;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.HistoryAgent;
@@ -21,6 +22,7 @@ import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.SegmentAllocator;
 import org.bilbrook.log.storage.SegmentReader;
 import org.bilbrook.log.storage.SnapshotWriter;
@@ -48,6 +50,7 @@ public final class LogReplica implements ReplicatedLog {
       int segmentLength,
       Network consensusNetwork,
       Network historyNetwork,
+      ConsensusLimits limits,
       Retention retention,
       RandomGenerator random,
       Runnable writerWakeup,
@@ -78,7 +81,9 @@ public final class LogReplica implements ReplicatedLog {
     maxEntryLength = Math.min(Limits.MAX_ENTRY_LENGTH, segmentLength / 4);
     Network network = environment.consensusNetwork();
     tail = new LogTail(segmentLength, () -> environment.random().nextLong(1, Long.MAX_VALUE));
-    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), network::wakeup);
+    checkClusterIdentity(disk, membership);
+    LogLoader.Result loaded = LogLoader.recoverLog(disk, tail, environment.random());
+    writer = new LogWriter(disk, tail, loaded.metadata(), network::wakeup);
     snapshotWriter = new SnapshotWriter(disk, tail);
     allocator = new SegmentAllocator(disk, tail, network.getClock());
     delivery = new LogDelivery(tail, snapshotWriter);
@@ -97,10 +102,15 @@ public final class LogReplica implements ReplicatedLog {
             tail,
             writer,
             delivery,
+            history,
+            environment.retention(),
             this::checkStorageHealth,
             environment.writerWakeup(),
             environment.deliveryWakeup());
-    consensus = new Consensus(network, membership, settings, storage, environment.random());
+    consensus =
+        new Consensus(
+            network, membership, settings, environment.limits(), storage, environment.random());
+    consensus.reportObservedCommit(loaded.observedPosition() - 1);
   }
 
   /** Returns the agent that replicates and elects. It never blocks. */
@@ -109,7 +119,7 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   /** Returns the agent that writes records. */
-  public Agent getWriter() {
+  public LogWriter getWriter() {
     return writer;
   }
 
@@ -121,6 +131,11 @@ public final class LogReplica implements ReplicatedLog {
   /** Returns the agent that backfills, repairs and expires segments. */
   public HistoryAgent getHistoryAgent() {
     return historyAgent;
+  }
+
+  /** See {@link Consensus#requestTransfer}. */
+  public void requestTransfer(String targetName) {
+    consensus.requestTransfer(targetName);
   }
 
   @Override
@@ -144,7 +159,12 @@ public final class LogReplica implements ReplicatedLog {
 
   @Override
   public long getEpoch() {
-    return tail.getLogId();
+    return delivery.getEpoch().id();
+  }
+
+  @Override
+  public boolean isFirstEpoch() {
+    return delivery.getEpoch().inheritedTerm() == 0;
   }
 
   @Override
@@ -161,15 +181,16 @@ public final class LogReplica implements ReplicatedLog {
   public LogStatus getStatus() {
     Consensus.Summary summary = consensus.getSummary();
     LogVersion version = tail.getVersion();
-    String detail =
-        summary.recoveryDetail().isEmpty() ? history.describeDefect() : summary.recoveryDetail();
+    String detail = summary.detail().isEmpty() ? history.describeDefect() : summary.detail();
     return new LogStatus(
         summary.role(),
+        getEpoch(),
         summary.term(),
         summary.leaderName(),
         history.getFirstPosition(),
         version.lastTerm(),
         version.endPosition(),
+        tail.getDurablePosition(),
         tail.getCommitPosition(),
         consensus.getObservedPosition(),
         tail.getSnapshot().getEndPosition(),
@@ -187,9 +208,22 @@ public final class LogReplica implements ReplicatedLog {
     return new SegmentReader(environment.disk(), environment.segmentLength(), history);
   }
 
+  private static void checkClusterIdentity(Disk disk, LogMembership membership) {
+    String storedIdentity = Metadata.load(disk).clusterIdentity();
+    if (!storedIdentity.isEmpty() && !storedIdentity.equals(membership.getClusterIdentity())) {
+      throw new IllegalArgumentException(
+          "the log in %s belongs to %s, but the cluster file describes %s"
+              .formatted(disk, storedIdentity, membership.getClusterIdentity()));
+    }
+  }
+
   private StorageHealth checkStorageHealth() {
     double threshold = reservedSpaceBytes * (isSpaceLow ? 1 + SPACE_HYSTERESIS : 1);
     isSpaceLow = allocator.getFreeBytes() < threshold;
-    return new StorageHealth(history.isComplete(), isSpaceLow, history.getDamagedSegmentNumber());
+    return new StorageHealth(
+        history.isComplete(),
+        isSpaceLow,
+        history.getDamagedSegmentNumber(),
+        environment.retention().getFirstUnexpiredNumber());
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
@@ -16,10 +17,13 @@ import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.consensus.Consensus;
+import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.history.SegmentExporter;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.DurationHistogram;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -46,10 +50,11 @@ public final class LogService implements AutoCloseable {
       LogMembership membership,
       LogSettings settings,
       Supplier<Network> networkFactory,
+      Function<Path, Disk> diskFactory,
       Runnable wakeup,
       ErrorHandler errorHandler) {
     try {
-      Disk disk = FileDisk.createDirectory(directory);
+      Disk disk = diskFactory.apply(directory);
       resources.push(LogDirectory.lockDirectory(directory));
       var writerThread = new DiskThread("log-writer", WRITER_INTERVAL_NS, errorHandler);
       var maintenanceThread =
@@ -58,15 +63,16 @@ public final class LogService implements AutoCloseable {
       Network historyNetwork = networkFactory.get();
       resources.push(consensusNetwork);
       resources.push(historyNetwork);
-      Supplier<Disk> exportDisk = createExportDiskFactory(settings);
+      SegmentExporter exporter =
+          startExporter(settings, disk, membership.localName(), errorHandler);
       var environment =
           new LogReplica.Environment(
               disk,
               LogFiles.SEGMENT_LENGTH,
               consensusNetwork,
               historyNetwork,
-              new Retention(
-                  settings, SystemEpochClock.INSTANCE, exportDisk, membership.localName()),
+              ConsensusLimits.DEFAULTS,
+              new Retention(settings, SystemEpochClock.INSTANCE, exporter),
               new SecureRandom(),
               writerThread::wakeUp,
               wakeup);
@@ -114,7 +120,14 @@ public final class LogService implements AutoCloseable {
       LogSettings settings,
       Runnable wakeup,
       ErrorHandler errorHandler) {
-    return new LogService(directory, membership, settings, NioNetwork::new, wakeup, errorHandler);
+    return new LogService(
+        directory,
+        membership,
+        settings,
+        NioNetwork::new,
+        FileDisk::createDirectory,
+        wakeup,
+        errorHandler);
   }
 
   public EventLoop getConsensusLoop() {
@@ -125,7 +138,11 @@ public final class LogService implements AutoCloseable {
     return replica.getConsensus().getSummary().isClusterCold();
   }
 
-  public ReplicatedLog getLog() {
+  public DurationHistogram getSyncDurations() {
+    return replica.getWriter().getSyncDurations();
+  }
+
+  public LogReplica getLog() {
     return replica;
   }
 
@@ -147,9 +164,16 @@ public final class LogService implements AutoCloseable {
         || (summary.role() != LogStatus.Role.LEADER && summary.leaderName() != null);
   }
 
-  /** Lets this replica vote for the best reachable log, although a better one may be lost. */
-  public CompletableFuture<Void> forceRecovery() {
-    return CompletableFuture.runAsync(replica.getConsensus()::forceRecovery, consensusLoop);
+  /** See {@link Consensus#forceRecovery}. */
+  public CompletableFuture<Void> forceRecovery(long epochId) {
+    return CompletableFuture.runAsync(
+        () -> replica.getConsensus().forceRecovery(epochId), consensusLoop);
+  }
+
+  /** See {@link Consensus#declareLost}. */
+  public CompletableFuture<Void> declareLost(String name) {
+    return CompletableFuture.runAsync(
+        () -> replica.getConsensus().declareLost(name), consensusLoop);
   }
 
   /** Starts to verify every complete segment, and to repair the damaged ones. */
@@ -164,7 +188,8 @@ public final class LogService implements AutoCloseable {
   }
 
   /** Warns now, since the first export may be weeks away. A missing mount must not stop trading. */
-  private static @Nullable Supplier<Disk> createExportDiskFactory(LogSettings settings) {
+  private @Nullable SegmentExporter startExporter(
+      LogSettings settings, Disk disk, String replicaName, ErrorHandler errorHandler) {
     if (settings.exportDirectory().isEmpty()) {
       return null;
     }
@@ -174,6 +199,12 @@ public final class LogService implements AutoCloseable {
           "export_directory {} is not a writable directory; no segment is deleted until it is",
           directory);
     }
-    return () -> new FileDisk(directory);
+    var exporter =
+        new SegmentExporter(
+            disk, () -> new FileDisk(directory), replicaName, LogFiles.SEGMENT_LENGTH);
+    var thread = new DiskThread("log-export", MAINTENANCE_INTERVAL_NS, errorHandler);
+    thread.start(() -> {}, List.of(exporter));
+    resources.push(thread);
+    return exporter;
   }
 }

@@ -13,6 +13,7 @@ import org.bilbrook.transport.Disk;
 final class CommitScanner {
   private final Disk disk;
   private final int segmentLength;
+  private final long storedCommitPosition;
   private final SegmentBuffer buffer;
   private final ArrayDeque<LastRecord> uncommittedRecords = new ArrayDeque<>();
   private LastRecord lastRecord;
@@ -21,6 +22,7 @@ final class CommitScanner {
   private CommitScanner(Disk disk, int segmentLength, Snapshot snapshot) {
     this.disk = disk;
     this.segmentLength = segmentLength;
+    storedCommitPosition = Metadata.load(disk).commitPosition();
     buffer = new SegmentBuffer(segmentLength);
     lastRecord = snapshot.getLastRecord();
     lastCommittedRecord = lastRecord;
@@ -39,7 +41,7 @@ final class CommitScanner {
   /** Reads only the first block of a segment that does not continue the log. */
   private boolean readSuccessorSegment(long segmentNumber) {
     return buffer
-            .readPreviousChecksum(disk, segmentNumber)
+            .readPreviousChecksum(disk, segmentNumber, segmentLength)
             .equals(OptionalInt.of(lastRecord.checksum()))
         && buffer.readSegment(disk, segmentNumber, 0, segmentLength);
   }
@@ -59,10 +61,12 @@ final class CommitScanner {
               view.getTerm(),
               view.getPosition(),
               view.getEndPosition(),
-              view.getChecksum());
+              view.getChecksum(),
+              view.getSuspensions());
       uncommittedRecords.addLast(lastRecord);
-      // A record's commit position is never beyond its own start, so the queue stays non-empty.
-      while (uncommittedRecords.getFirst().endPosition() <= view.getCommitPosition()) {
+      long commitPosition = Math.max(storedCommitPosition, view.getCommitPosition());
+      while (!uncommittedRecords.isEmpty()
+          && uncommittedRecords.getFirst().endPosition() <= commitPosition) {
         lastCommittedRecord = uncommittedRecords.removeFirst();
       }
       offset += view.getLength();

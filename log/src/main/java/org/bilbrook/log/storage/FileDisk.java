@@ -17,8 +17,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -70,6 +72,11 @@ public final class FileDisk implements Disk {
     return new FileDisk(absolute);
   }
 
+  /** Returns whether the file system is in memory, so that a sync does nothing. */
+  public boolean isInMemory() {
+    return List.of("tmpfs", "ramfs", "devtmpfs").contains(fileStore.type());
+  }
+
   @Override
   public int getBlockLength() {
     return BLOCK_LENGTH;
@@ -77,7 +84,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public @Nullable File openForReading(String name) {
-    return callIfPresent("open", name, path -> new ChannelFile(name, openChannel(path, READ)));
+    return callIfPresent("open", name, path -> new ChannelFile(name, path, READ));
   }
 
   @Override
@@ -86,7 +93,7 @@ public final class FileDisk implements Disk {
     if (!syncedLinkNames.remove(name)) {
       modify("create", name, path -> FileChannel.open(path, CREATE, WRITE).close());
     }
-    return call("open", name, path -> new ChannelFile(name, openChannel(path, WRITE, DSYNC)));
+    return call("open", name, path -> new ChannelFile(name, path, WRITE, DSYNC));
   }
 
   @Override
@@ -96,7 +103,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void writeZeros(String name, int offset, int length) {
-    try (File file = call("open", name, path -> new ChannelFile(name, openChannel(path, WRITE)))) {
+    try (File file = call("open", name, path -> new ChannelFile(name, path, WRITE))) {
       for (int done = 0; done < length; done += ZEROS.capacity()) {
         file.write(offset + done, ZEROS.slice(0, Math.min(ZEROS.capacity(), length - done)));
       }
@@ -218,6 +225,10 @@ public final class FileDisk implements Disk {
     return FileChannel.open(path, options);
   }
 
+  private static @Nullable Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
   private void modify(String verb, String name, PathAction action) {
     try {
       action.run(directory.resolve(name));
@@ -262,11 +273,15 @@ public final class FileDisk implements Disk {
 
   private final class ChannelFile implements File {
     private final String name;
+    private final Path path;
+    private final @Nullable Object fileKey;
     private final FileChannel channel;
 
-    ChannelFile(String name, FileChannel channel) {
+    ChannelFile(String name, Path path, OpenOption... options) throws IOException {
       this.name = name;
-      this.channel = channel;
+      this.path = path;
+      fileKey = readFileKey(path);
+      channel = openChannel(path, options);
     }
 
     @Override
@@ -297,6 +312,9 @@ public final class FileDisk implements Disk {
       try {
         for (long nextOffset = offset; source.hasRemaining(); ) {
           nextOffset += channel.write(source, nextOffset);
+        }
+        if (!Objects.equals(fileKey, readFileKey(path))) {
+          throw new IOException("the file was replaced while it was open");
         }
       } catch (IOException e) {
         throw createFailure("write", name, e);

@@ -1,15 +1,15 @@
 package org.bilbrook.log.storage;
 
-import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.storage.Snapshot.LastRecord;
 import org.bilbrook.transport.Disk;
 
 /**
- * Copies a log directory, which may be in use, and verifies everything that it copies. The copy is
- * a log directory itself. Copying to an earlier copy adds only what is new, and an interrupted copy
- * is completed by the next one.
+ * Copies the committed records of a log directory, which may be in use, and verifies everything
+ * that it copies. The copy is a log directory that starts a new epoch when replicas run on it.
+ * Copying to an earlier copy adds only what is new, and never removes a committed record.
  */
 public final class LogCopier {
   private static final String TEMPORARY_NAME = "copied" + LogFiles.TEMPORARY_SUFFIX;
@@ -35,89 +35,135 @@ public final class LogCopier {
   }
 
   /**
-   * Makes the copy, with its term raised by {@code termIncrement}.
+   * Makes or extends the copy.
    *
-   * @throws IllegalArgumentException if the target holds another log, or a later state of this one
-   * @throws CorruptLogException if the source is damaged
+   * @throws IllegalArgumentException if the target holds records that the source does not continue.
+   *     The target is then unchanged
+   * @throws CorruptLogException if the source or the target is damaged
    */
-  public Result copyLog(long termIncrement) {
+  public Result copyLog() {
     Metadata metadata = Metadata.load(source);
     LogTail tail = new LogTail(segmentLength, () -> 0);
     if (!LogLoader.loadLog(source, tail) || !metadata.isIntact()) {
       throw new CorruptLogException(source + " holds no log, or is damaged or catching up");
     }
-    LogTail previous = new LogTail(segmentLength, () -> 0);
-    LogLoader.loadLog(target, previous);
-    if (previous.getCommitPosition() > 0
-        && (previous.getLogId() != tail.getLogId()
-            || previous.getCommitPosition() > tail.getCommitPosition())) {
-      throw new IllegalArgumentException(
-          target + " holds another cluster's log, or one that is longer than that in " + source);
-    }
+    tail.truncate(tail.getCommitPosition());
     Snapshot snapshot = tail.getSnapshot();
+    long firstNumber =
+        target.hasFile(LogFiles.METADATA_NAME) ? extendHistory(tail) : copyHistory(snapshot);
     copyTail(tail);
-    long firstNumber = copyHistory(snapshot, previous.getSnapshot().getSegmentNumber());
     if (snapshot.getSegmentNumber() > 0) {
       snapshot.withFirstStaleSegmentNumber(snapshot.getSegmentNumber()).storeAsOwn(target);
     }
     LogFiles.storeFirstRetainedNumber(target, firstNumber);
-    long term = Math.max(metadata.term(), tail.getVersion().lastTerm());
-    new Metadata(term + termIncrement, true).store(target);
+    long term = Math.max(1, Math.max(metadata.term(), tail.getVersion().lastTerm()));
+    new Metadata(term, true, new Epoch(0, term, false), "", tail.getEndPosition()).store(target);
     return new Result(firstNumber * segmentLength, tail.getVersion(), copiedSegmentCount);
   }
 
   private void copyTail(LogTail tail) {
     long position = tail.getSnapshot().getSegmentNumber() * segmentLength;
-    for (; position < tail.getEndPosition(); position += segmentLength) {
-      ByteBuffer segment = tail.sliceSegment(position);
-      int length = (int) Math.min(segmentLength, tail.getEndPosition() - position);
-      var content = new UnsafeBuffer(segment);
+    do {
+      int length = Math.clamp(tail.getEndPosition() - position, 0, segmentLength);
+      var content = new UnsafeBuffer(tail.sliceSegment(position));
       content.setMemory(length, segmentLength - length, (byte) 0);
       buffer.putBytes(0, content, 0, segmentLength);
       storeSegment(position / segmentLength);
-    }
+      position += segmentLength;
+    } while (position < tail.getEndPosition());
   }
 
-  /** Follows the checksum chain downwards, and returns the lowest segment that it reaches. */
-  private long copyHistory(Snapshot snapshot, long completeEndNumber) {
+  /** Copies downwards, away from retention, and returns the lowest segment that it reaches. */
+  private long copyHistory(Snapshot snapshot) {
+    if (LogFiles.summarizeSegmentNumbers(target, Long.MAX_VALUE).getCount() > 0) {
+      throw refuseTarget("holds segments but no metadata, like an export or an interrupted copy");
+    }
     int lastChecksum = snapshot.getLastRecord().checksum();
-    long number = snapshot.getSegmentNumber() - 1;
-    for (; number >= 0; number--) {
-      String name = LogFiles.getSegmentName(number);
-      if (number >= completeEndNumber || !target.hasFile(name)) {
-        if (!buffer.readSegment(source, number, 0, segmentLength)
-            || !buffer.verifySegment(number, lastChecksum)) {
-          if (number >= LogFiles.loadFirstRetainedNumber(source)) {
-            throw new CorruptLogException(name + " in " + source + " is damaged or missing");
-          }
-          deleteIncompleteSegments(completeEndNumber, number);
-          break;
+    for (long number = snapshot.getSegmentNumber() - 1; number >= 0; number--) {
+      if (!readSourceSegment(number, lastChecksum)) {
+        if (number >= LogFiles.loadFirstRetainedNumber(source)) {
+          throw createDamageError(source, number);
         }
-        storeSegment(number);
-      } else if (number == completeEndNumber - 1
-          && !(buffer.readSegment(target, number, 0, segmentLength)
-              && buffer.verifySegment(number, lastChecksum))) {
-        throw new IllegalArgumentException(
-            name + " in " + target + " is damaged or from before a recovery; use a new directory");
+        return number + 1;
       }
-      OptionalInt previousChecksum = buffer.readPreviousChecksum(target, number);
-      if (previousChecksum.isEmpty()) {
-        throw new CorruptLogException(name + " in " + target + " is damaged");
-      }
-      lastChecksum = previousChecksum.getAsInt();
+      storeSegment(number);
+      lastChecksum = buffer.getPreviousChecksum();
     }
-    return number + 1;
+    return 0;
   }
 
-  /** Removes the tail of an earlier copy that retention has made impossible to complete. */
-  private void deleteIncompleteSegments(long firstNumber, long lastNumber) {
-    for (long number : LogFiles.listSegmentNumbers(target, firstNumber, lastNumber + 1)) {
-      target.deleteFile(LogFiles.getSegmentName(number));
+  /**
+   * Copies upwards from the end of the earlier copy, so that an interruption leaves no gap, and
+   * returns that copy's lowest segment.
+   */
+  private long extendHistory(LogTail tail) {
+    Snapshot copiedSnapshot = StoredRange.loadLatestSnapshot(target);
+    LastRecord copied =
+        CommitScanner.findLastCommittedRecord(target, segmentLength, copiedSnapshot);
+    if (copied.endPosition() > 0 && copied.logId() != tail.getLogId()) {
+      throw refuseTarget("holds another cluster's log");
     }
+    if (Math.max(copied.endPosition(), Metadata.load(target).commitPosition())
+        > tail.getEndPosition()) {
+      throw refuseTarget("holds a longer log than " + source);
+    }
+    checkSourceContinues(copied);
+    long firstNumber = LogFiles.findRunStart(target, copiedSnapshot.getSegmentNumber());
+    if (firstNumber > LogFiles.loadFirstRetainedNumber(target)) {
+      throw createDamageError(target, firstNumber - 1);
+    }
+    Snapshot snapshot = tail.getSnapshot();
+    for (long number = copied.position() / segmentLength;
+        number < snapshot.getSegmentNumber();
+        number++) {
+      OptionalInt lastChecksum =
+          number + 1 == snapshot.getSegmentNumber()
+              ? OptionalInt.of(snapshot.getLastRecord().checksum())
+              : buffer.readPreviousChecksum(source, number + 1, segmentLength);
+      // A stale segment may link to its stale successor, although its records never committed.
+      if (number >= snapshot.getFirstStaleSegmentNumber()
+          || lastChecksum.isEmpty()
+          || !readSourceSegment(number, lastChecksum.getAsInt())) {
+        throw createDamageError(source, lastChecksum.isEmpty() ? number + 1 : number);
+      }
+      storeSegment(number);
+    }
+    return firstNumber;
+  }
+
+  private void checkSourceContinues(LastRecord copied) {
+    long number = copied.position() / segmentLength;
+    if (number < LogFiles.loadFirstRetainedNumber(source)) {
+      throw refuseTarget(
+          "ends in %s, which retention has deleted from %s"
+              .formatted(LogFiles.getSegmentName(number), source));
+    }
+    if (!buffer.readSegment(source, number, 0, segmentLength)) {
+      throw createDamageError(source, number);
+    }
+    RecordView record = buffer.moveToRecord((int) (copied.position() % segmentLength));
+    if (copied.endPosition() > 0 && record.getChecksum() != copied.checksum()) {
+      throw refuseTarget("holds records that a restore or forced recovery removed from " + source);
+    }
+  }
+
+  private boolean readSourceSegment(long number, int lastChecksum) {
+    return buffer.readSegment(source, number, 0, segmentLength)
+        && buffer.verifySegment(number, lastChecksum);
   }
 
   private void storeSegment(long number) {
     buffer.storeSegment(target, TEMPORARY_NAME, number);
     copiedSegmentCount++;
+  }
+
+  private IllegalArgumentException refuseTarget(String problem) {
+    return new IllegalArgumentException(
+        target + " " + problem + ". It is unchanged; use a new directory");
+  }
+
+  private static CorruptLogException createDamageError(Disk disk, long number) {
+    return new CorruptLogException(
+        LogFiles.getSegmentName(number) + " in " + disk + " is damaged or missing");
   }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.log.storage;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.bilbrook.log.LogListener;
 
 /**
@@ -12,11 +13,13 @@ public final class LogDelivery {
   private final LogTail tail;
   private final SnapshotWriter snapshotWriter;
   private final RecordView view;
+  private final AtomicLong pollCount = new AtomicLong();
 
   private volatile long deliveredPosition;
-  private volatile boolean isPolled;
+  private volatile Epoch epoch = Epoch.NONE;
   private long deliveredSegmentNumber;
   private long deliveredTerm;
+  private int deliveredSuspensions;
   private long announcedTerm;
 
   public LogDelivery(LogTail tail, SnapshotWriter snapshotWriter) {
@@ -30,9 +33,19 @@ public final class LogDelivery {
     return deliveredPosition;
   }
 
-  /** Returns whether the application has started to poll. Thread-safe. */
-  public boolean isPolled() {
-    return isPolled;
+  /** Returns the number of polls, by which another thread detects a hung application. */
+  public long getPollCount() {
+    return pollCount.getOpaque();
+  }
+
+  /** Thread-safe. */
+  public Epoch getEpoch() {
+    return epoch;
+  }
+
+  /** Nothing is delivered before {@code epoch} is committed. Thread-safe. */
+  public void setEpoch(Epoch epoch) {
+    this.epoch = epoch;
   }
 
   /** Replaces the tail's records with a leader's snapshot, between two polls. */
@@ -42,10 +55,9 @@ public final class LogDelivery {
 
   /** Delivers a bounded number of events, and returns how many. */
   public int poll(LogListener listener) {
-    if (!isPolled) {
-      isPolled = true;
-    }
-    return deliveredPosition < tail.getCommitPosition() || hasLostLeadership()
+    pollCount.setOpaque(pollCount.getPlain() + 1);
+    return (deliveredPosition < tail.getCommitPosition() && epoch.isCommitted())
+            || hasLostLeadership()
         ? deliverEvents(listener)
         : 0;
   }
@@ -64,6 +76,7 @@ public final class LogDelivery {
       listener.restoreSnapshot(snapshot.getState());
       deliveredSegmentNumber = snapshot.getSegmentNumber();
       deliveredTerm = snapshot.getLastRecord().term();
+      deliveredSuspensions = snapshot.getLastRecord().suspensions();
       deliveredPosition = snapshot.getEndPosition();
       eventCount++;
     }
@@ -86,7 +99,8 @@ public final class LogDelivery {
               deliveredTerm,
               record.getPreviousPosition(),
               deliveredPosition,
-              record.getPreviousChecksum());
+              record.getPreviousChecksum(),
+              deliveredSuspensions);
       snapshotWriter.submitSnapshot(
           new Snapshot(segmentNumber, segmentNumber, lastRecord, listener.createSnapshot()));
     }
@@ -98,6 +112,7 @@ public final class LogDelivery {
       listener.onLeadershipGained(term);
     }
     deliveredTerm = term;
+    deliveredSuspensions = record.getSuspensions();
     deliveredPosition = endPosition;
   }
 

@@ -32,7 +32,7 @@ public final class LogFiles {
   private static final int DIGIT_COUNT = 12;
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("\\d{" + DIGIT_COUNT + "}" + Pattern.quote(SEGMENT_SUFFIX));
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
 
   private LogFiles() {}
@@ -133,11 +133,16 @@ public final class LogFiles {
       return null;
     }
     int version = buffer.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new CorruptLogException(
-          description + " has format version " + version + "; expected " + FORMAT_VERSION);
+          description + " has format version " + version + "; expected 1 to " + FORMAT_VERSION);
     }
     return buffer;
+  }
+
+  /** Returns the format version of a body from {@link #openContent}. */
+  static int getFormatVersion(ByteBuffer body) {
+    return body.getInt(Integer.BYTES);
   }
 
   private static int computeChecksum(byte[] content) {

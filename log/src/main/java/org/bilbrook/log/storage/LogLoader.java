@@ -3,6 +3,8 @@ package org.bilbrook.log.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.transport.Disk;
@@ -23,38 +25,47 @@ public final class LogLoader {
   private static final int MAX_TORN_LENGTH =
       2 * RecordView.MAX_RECORD_LENGTH + LogWriter.MAX_WRITE_LENGTH;
 
+  /**
+   * What a replica's directory holds beside its records.
+   *
+   * @param observedPosition the highest commit position in the headers beyond the end of the log
+   */
+  public record Result(Metadata metadata, long observedPosition) {}
+
   private final Disk disk;
+  private final Metadata stored;
   private final LogTail tail;
   private final RecordView view;
   private final int segmentLength;
   private final List<String> damagedSnapshotNames = new ArrayList<>();
   private long commitPosition;
+  private long observedPosition;
   private boolean hasLostRecords;
 
   private LogLoader(Disk disk, LogTail tail) {
     this.disk = disk;
     this.tail = tail;
+    stored = Metadata.load(disk);
     view = tail.createView();
     segmentLength = tail.getSegmentLength();
   }
 
-  /** Loads a replica's directory for writing, and returns its metadata. */
-  public static Metadata recoverLog(Disk disk, LogTail tail) {
-    Metadata stored = Metadata.load(disk);
+  /** Loads a replica's directory for writing. */
+  public static Result recoverLog(Disk disk, LogTail tail, RandomGenerator random) {
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});
     if (!isComplete) {
       LOGGER.warn("{} is damaged; the usable log ends at {}", disk, tail.getVersion());
     }
-    var metadata =
-        new Metadata(
-            Math.max(stored.term(), tail.getVersion().lastTerm()), stored.isIntact() && isComplete);
-    if (!metadata.equals(stored)) {
+    Metadata metadata = loader.deriveMetadata(random);
+    // Stored even if unchanged, since the last process may have failed to sync it.
+    if (!metadata.equals(Metadata.WIPED)) {
       metadata.store(disk);
     }
+    loader.repeatLastWrite();
     loader.damagedSnapshotNames.forEach(disk::deleteFile);
-    return metadata;
+    return new Result(metadata, loader.observedPosition);
   }
 
   /** Loads without modifying the disk, and returns false if committed records are missing. */
@@ -66,6 +77,41 @@ public final class LogLoader {
     loadSnapshot();
     loadRecords();
     return !hasLostRecords;
+  }
+
+  private Metadata deriveMetadata(RandomGenerator random) {
+    Epoch epoch = stored.epoch();
+    if (epoch.equals(Epoch.NONE) && stored.isIntact() && tail.getCommitPosition() > 0) {
+      epoch = Epoch.deriveFromLogId(tail.getLogId());
+    }
+    long term = Math.max(stored.term(), tail.getVersion().lastTerm());
+    if (epoch.isRestoring() && term == epoch.inheritedTerm()) {
+      term = epoch.selectInitialTerm(random.nextLong());
+    }
+    return new Metadata(
+        term,
+        stored.isIntact() && !hasLostRecords,
+        epoch,
+        stored.clusterIdentity(),
+        Math.min(stored.commitPosition(), tail.getEndPosition()));
+  }
+
+  /**
+   * A write that failed, or whose process was killed, can be readable without being durable. Every
+   * earlier write was synced before that one began.
+   */
+  private void repeatLastWrite() {
+    long endPosition = tail.getEndPosition();
+    if (endPosition == tail.getSnapshot().getEndPosition()) {
+      return;
+    }
+    long segmentStart = (endPosition - 1) & -segmentLength;
+    int endOffset = BitUtil.align((int) (endPosition - segmentStart), disk.getBlockLength());
+    int offset = Math.max(0, endOffset - LogWriter.MAX_WRITE_LENGTH);
+    try (Disk.File file =
+        disk.openForWriting(LogFiles.getSegmentName(segmentStart / segmentLength))) {
+      file.write(offset, tail.sliceSegment(segmentStart).slice(offset, endOffset - offset));
+    }
   }
 
   private void loadSnapshot() {
@@ -88,19 +134,21 @@ public final class LogLoader {
 
   private void loadRecords() {
     long segmentStart = tail.getSnapshot().getSegmentNumber() * segmentLength;
-    long provenCommitPosition = 0;
+    // This file is created before the snapshot, or the first metadata, is stored.
+    hasLostRecords |=
+        stored.isIntact() && !disk.hasFile(LogFiles.getSegmentName(segmentStart / segmentLength));
     boolean isContinuous = true;
     for (; segmentStart < tail.getLimit(); segmentStart += segmentLength) {
       ByteBuffer segment = readSegment(segmentStart, isContinuous);
       int offset = isContinuous && segment.hasRemaining() ? acceptRecords(segmentStart) : 0;
       isContinuous = offset > 0 && isZero(new UnsafeBuffer(segment), offset);
       if (!isContinuous) {
-        provenCommitPosition =
-            Math.max(provenCommitPosition, findCommitPosition(segment, segmentStart));
+        scanHeadersBeyondEnd(segment, segmentStart);
       }
     }
-    hasLostRecords |= provenCommitPosition > tail.getEndPosition();
+    hasLostRecords |= stored.commitPosition() > tail.getEndPosition();
     tail.advanceCommit(commitPosition);
+    tail.advanceCommit(Math.min(stored.commitPosition(), tail.getEndPosition()));
     tail.advanceDurable(tail.getGeneration(), tail.getEndPosition());
   }
 
@@ -137,21 +185,25 @@ public final class LogLoader {
     return offset;
   }
 
-  /** Returns the highest commit position in the headers that a torn write cannot have left. */
-  private long findCommitPosition(ByteBuffer segment, long segmentStart) {
-    long tornEndPosition = tail.getEndPosition() + Math.min(MAX_TORN_LENGTH, 2 * segmentLength);
-    int startOffset = Math.clamp(tornEndPosition - segmentStart, 0, segmentLength);
+  /**
+   * Finds headers that prove a commit beyond the end of the log. Some replica must then hold it,
+   * and this disk is damaged unless a torn write can have left the header.
+   */
+  private void scanHeadersBeyondEnd(ByteBuffer segment, long segmentStart) {
+    long endPosition = tail.getEndPosition();
+    long tornEndPosition = endPosition + Math.min(MAX_TORN_LENGTH, 2 * segmentLength);
     var scanner = new RecordView(segment);
-    long position = 0;
-    for (int offset = startOffset;
+    for (int offset = Math.clamp(endPosition - segmentStart, 0, segmentLength);
         offset < segment.capacity();
         offset += RecordView.HEADER_LENGTH) {
       if (scanner.moveTo(offset).hasValidHeader(segmentStart + offset)
-          && (tail.getEndPosition() == 0 || scanner.getLogId() == tail.getLogId())) {
-        position = Math.max(position, scanner.getCommitPosition());
+          && (endPosition == 0 || scanner.getLogId() == tail.getLogId())
+          && scanner.getTerm() > stored.epoch().inheritedTerm()
+          && scanner.getCommitPosition() > endPosition) {
+        observedPosition = Math.max(observedPosition, scanner.getCommitPosition());
+        hasLostRecords |= segmentStart + offset >= tornEndPosition;
       }
     }
-    return position;
   }
 
   /** Returns whether {@code segment} holds only zeros from {@code startOffset} on. */

@@ -44,7 +44,12 @@ public final class LogTail {
   private volatile long writableTerm;
   private volatile long generation;
   private volatile long logId;
-  private boolean isSuspended;
+  private volatile int suspensions;
+
+  /** The suspensions of the record that ends at the first boundary. */
+  private int firstBoundarySuspensions;
+
+  private boolean isAppendBlocked;
   private long lastPosition;
   private int lastChecksum;
 
@@ -78,21 +83,21 @@ public final class LogTail {
   /** Selects the only term in which {@link #appendEntry} succeeds; 0 for none. */
   public synchronized void setWritableTerm(long term) {
     writableTerm = term;
-    isSuspended = false;
+    isAppendBlocked = false;
   }
 
   /** Makes {@link #appendEntry} fail without ending the term. */
-  public synchronized void setSuspended(boolean isSuspended) {
-    this.isSuspended = isSuspended;
+  public synchronized void setAppendBlocked(boolean isAppendBlocked) {
+    this.isAppendBlocked = isAppendBlocked;
   }
 
   /** Appends an application entry on the leader, and returns false if it cannot be accepted. */
   public synchronized boolean appendEntry(long term, DirectBuffer source, int offset, int length) {
     return term == writableTerm
         && term == terms.getLastTerm()
-        && !isSuspended
+        && !isAppendBlocked
         && endPosition - commitPosition < segmentLength / 2
-        && appendRecord(false, source, offset, length);
+        && appendRecord(false, suspensions, source, offset, length);
   }
 
   /**
@@ -101,7 +106,12 @@ public final class LogTail {
    * @param startsSegment whether to leave the rest of the current segment empty
    */
   public synchronized boolean appendMarker(boolean startsSegment) {
-    return appendRecord(startsSegment, EMPTY_PAYLOAD, 0, 0);
+    return appendRecord(startsSegment, suspensions, EMPTY_PAYLOAD, 0, 0);
+  }
+
+  /** Like {@link #appendMarker}; this record and later ones carry {@code newSuspensions}. */
+  public synchronized boolean appendSuspensions(int newSuspensions) {
+    return appendRecord(false, newSuspensions, EMPTY_PAYLOAD, 0, 0);
   }
 
   /**
@@ -146,6 +156,8 @@ public final class LogTail {
       moveToRecordAfter(boundary, view);
       lastPosition = view.getPreviousPosition();
       lastChecksum = view.getPreviousChecksum();
+      suspensions =
+          boundary == firstBoundary ? firstBoundarySuspensions : readSuspensions(lastPosition);
       terms.truncate(boundary);
       generation = generation + 1;
       durablePosition = Math.min(durablePosition, boundary);
@@ -171,6 +183,8 @@ public final class LogTail {
     logId = last.logId();
     lastPosition = last.position();
     lastChecksum = last.checksum();
+    suspensions = last.suspensions();
+    firstBoundarySuspensions = last.suspensions();
     terms.reset(last.term());
     durablePosition = Math.min(durablePosition, commitPosition);
     firstPosition = base.getSegmentNumber() * segmentLength;
@@ -196,6 +210,7 @@ public final class LogTail {
       synchronized (this) {
         long nextPosition = firstPosition + segmentLength;
         firstBoundary = view.moveTo(getOffset(nextPosition)).getPreviousEndPosition();
+        firstBoundarySuspensions = readSuspensions(view.getPreviousPosition());
         firstPosition = nextPosition;
         terms.discardBefore(firstBoundary);
       }
@@ -245,6 +260,16 @@ public final class LogTail {
     return durablePosition < firstBoundary
         ? LogVersion.EMPTY
         : new LogVersion(terms.getTermEndingAt(durablePosition), durablePosition);
+  }
+
+  /** Returns the term of the last record that is known to be committed. */
+  public synchronized long getCommittedTerm() {
+    return terms.getTermEndingAt(commitPosition);
+  }
+
+  /** Returns the {@link Suspensions} of the last record. */
+  public int getSuspensions() {
+    return suspensions;
   }
 
   /** Returns the snapshot that the records in memory continue. */
@@ -310,7 +335,8 @@ public final class LogTail {
     target.putBytes(0, ringBuffer, getOffset(position), length);
   }
 
-  private boolean appendRecord(boolean startsSegment, DirectBuffer source, int offset, int length) {
+  private boolean appendRecord(
+      boolean startsSegment, int recordSuspensions, DirectBuffer source, int offset, int length) {
     int recordLength = RecordView.getRecordLength(length);
     long position = Math.max(endPosition, firstPosition);
     long segmentStart = getSegmentStart(position);
@@ -326,10 +352,15 @@ public final class LogTail {
     clearGap(position);
     view.moveTo(getOffset(position)).putPayload(source, offset, length);
     view.putPrevious(lastChecksum, (int) (position - lastPosition), (int) (position - endPosition));
+    view.putSuspensions(recordSuspensions);
     view.finishHeader(
         position == 0 ? logIdSource.getAsLong() : logId, position, writableTerm, commitPosition);
     publishRecord();
     return true;
+  }
+
+  private int readSuspensions(long position) {
+    return view.moveTo(getOffset(position)).getSuspensions();
   }
 
   private void clearGap(long nextPosition) {
@@ -343,6 +374,7 @@ public final class LogTail {
     logId = view.getLogId();
     lastPosition = view.getPosition();
     lastChecksum = view.getChecksum();
+    suspensions = view.getSuspensions();
     endPosition = view.getEndPosition();
   }
 

@@ -7,6 +7,7 @@ import org.agrona.BufferUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.transport.Disk;
+import org.bilbrook.transport.DurationHistogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,11 @@ public final class LogWriter implements Agent {
   private final UnsafeBuffer blockBuffer;
 
   private final AtomicLong writeCount = new AtomicLong();
+  private final DurationHistogram syncDurations = new DurationHistogram();
 
   private volatile Metadata requestedMetadata;
   private volatile Metadata durableMetadata;
+  private volatile boolean isProbeRequested;
   private Disk.@Nullable File file;
   private long fileSegmentNumber = -1;
 
@@ -53,6 +56,11 @@ public final class LogWriter implements Agent {
     requestedMetadata = metadata;
   }
 
+  /** Requests a write that changes nothing, to test the disk of an idle log. Thread-safe. */
+  public void requestProbe() {
+    isProbeRequested = true;
+  }
+
   public Metadata getDurableMetadata() {
     return durableMetadata;
   }
@@ -60,12 +68,18 @@ public final class LogWriter implements Agent {
   /** Returns whether anything is waiting to be written. Thread-safe. */
   public boolean hasPendingWrites() {
     return tail.getDurablePosition() < tail.getEndPosition()
+        || isProbeRequested
         || !requestedMetadata.equals(durableMetadata);
   }
 
   /** Returns the number of completed writes, by which another thread detects a hung disk. */
   public long getWriteCount() {
     return writeCount.get();
+  }
+
+  /** Returns the durations of the synchronous writes of records. */
+  public DurationHistogram getSyncDurations() {
+    return syncDurations;
   }
 
   @Override
@@ -85,9 +99,10 @@ public final class LogWriter implements Agent {
     }
     // Read after the records were selected, so that a term is durable before its records are.
     Metadata metadata = requestedMetadata;
-    if (!metadata.equals(durableMetadata)) {
+    if (isProbeRequested || !metadata.equals(durableMetadata)) {
       metadata.store(disk);
       durableMetadata = metadata;
+      isProbeRequested = false;
       countWrite();
     } else if (startBoundary < snapshot.getEndPosition()) {
       installSnapshot(snapshot);
@@ -134,7 +149,7 @@ public final class LogWriter implements Agent {
    * Stores the snapshot first: the stale segments hold confirmed records until it replaces them.
    */
   private void installSnapshot(Snapshot snapshot) {
-    onClose();
+    openSegment(snapshot.getSegmentNumber());
     snapshot.storeAsInstalled(disk);
     countWrite();
     snapshot.deleteStaleSegments(disk, this::countWrite);
@@ -156,7 +171,9 @@ public final class LogWriter implements Agent {
           return; // The ring may have been overwritten during the copy.
         }
       }
+      long startNs = System.nanoTime();
       openSegment(position / segmentLength).write(fileOffset, block.clear().limit(alignedLength));
+      syncDurations.recordDuration(System.nanoTime() - startNs);
       countWrite();
       position += length;
     }

@@ -20,9 +20,10 @@ public final class RecordView {
   /** Length of the largest record. */
   public static final int MAX_RECORD_LENGTH = HEADER_LENGTH + Limits.MAX_ENTRY_LENGTH;
 
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int CHECKSUM_OFFSET = 0;
   private static final int VERSION_OFFSET = 4;
+  private static final int SUSPENSIONS_OFFSET = 6;
   private static final int LOG_ID_OFFSET = 8;
   private static final int POSITION_OFFSET = 16;
   private static final int TERM_OFFSET = 24;
@@ -79,7 +80,7 @@ public final class RecordView {
   /** Returns whether an undamaged header for {@code position} is here. */
   public boolean hasValidHeader(long position) {
     return getPosition() == position
-        && buffer.getByte(offset + VERSION_OFFSET) == FORMAT_VERSION
+        && hasSupportedVersion()
         && getChecksum() == computeHeaderChecksum()
         && getPayloadLength() >= 0
         && getPayloadLength() <= Limits.MAX_ENTRY_LENGTH;
@@ -110,13 +111,12 @@ public final class RecordView {
    *     that as the end of the log would let an older release overwrite a newer one's records
    */
   boolean isValidRecord(long position) {
-    int version = Byte.toUnsignedInt(buffer.getByte(offset + VERSION_OFFSET));
-    if (version != FORMAT_VERSION
+    if (!hasSupportedVersion()
         && getPosition() == position
         && getChecksum() == computeHeaderChecksum()) {
       throw new CorruptLogException(
-          "the record at log position %d has format version %d; expected %d"
-              .formatted(position, version, FORMAT_VERSION));
+          "the record at log position %d has format version %d; expected 1 to %d"
+              .formatted(position, getFormatVersion(), FORMAT_VERSION));
     }
     return hasValidHeader(position) && hasValidPayload();
   }
@@ -124,6 +124,11 @@ public final class RecordView {
   /** Returns the header checksum, which covers the payload and all earlier records indirectly. */
   public int getChecksum() {
     return buffer.getInt(offset + CHECKSUM_OFFSET);
+  }
+
+  /** Returns the value that {@link Suspensions} interprets; none in format version 1. */
+  int getSuspensions() {
+    return Short.toUnsignedInt(buffer.getShort(offset + SUSPENSIONS_OFFSET));
   }
 
   public long getLogId() {
@@ -189,6 +194,10 @@ public final class RecordView {
     buffer.putInt(offset + GAP_LENGTH_OFFSET, gapLength);
   }
 
+  void putSuspensions(int suspensions) {
+    buffer.putShort(offset + SUSPENSIONS_OFFSET, (short) suspensions);
+  }
+
   /** Writes the remaining header fields and both checksums. */
   void finishHeader(long logId, long position, long term, long commitPosition) {
     buffer.putByte(offset + VERSION_OFFSET, FORMAT_VERSION);
@@ -198,6 +207,14 @@ public final class RecordView {
     buffer.putLong(offset + COMMIT_POSITION_OFFSET, commitPosition);
     buffer.putInt(offset + PAYLOAD_CHECKSUM_OFFSET, computePayloadChecksum());
     buffer.putInt(offset + CHECKSUM_OFFSET, computeHeaderChecksum());
+  }
+
+  private int getFormatVersion() {
+    return Byte.toUnsignedInt(buffer.getByte(offset + VERSION_OFFSET));
+  }
+
+  private boolean hasSupportedVersion() {
+    return getFormatVersion() >= 1 && getFormatVersion() <= FORMAT_VERSION;
   }
 
   private int computeHeaderChecksum() {

@@ -23,11 +23,11 @@ public final class SegmentBuffer {
 
   /**
    * Returns the checksum of the last record before a segment, from that segment's first header;
-   * empty if the header is missing or damaged.
+   * empty if the header is missing or damaged. A buffer of one block suffices.
    */
-  public OptionalInt readPreviousChecksum(Disk disk, long segmentNumber) {
+  public OptionalInt readPreviousChecksum(Disk disk, long segmentNumber, int segmentLength) {
     return readSegment(disk, segmentNumber, 0, disk.getBlockLength())
-            && view.moveTo(0).hasValidHeader(segmentNumber * content.capacity())
+            && view.moveTo(0).hasValidHeader(segmentNumber * segmentLength)
         ? OptionalInt.of(view.getPreviousChecksum())
         : OptionalInt.empty();
   }
@@ -68,8 +68,13 @@ public final class SegmentBuffer {
 
   /** Returns whether the buffer holds the complete segment that ends in {@code lastChecksum}. */
   public boolean verifySegment(long segmentNumber, int lastChecksum) {
+    return findLastChecksum(segmentNumber).equals(OptionalInt.of(lastChecksum));
+  }
+
+  /** Returns the checksum of the buffer's last record; empty if any record is damaged. */
+  public OptionalInt findLastChecksum(long segmentNumber) {
     RecordView last = findLastRecord(segmentNumber);
-    return last != null && last.getChecksum() == lastChecksum;
+    return last == null ? OptionalInt.empty() : OptionalInt.of(last.getChecksum());
   }
 
   /** Returns the buffer's one view, at {@code offset}. */

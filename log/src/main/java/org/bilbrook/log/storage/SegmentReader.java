@@ -9,7 +9,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.transport.Disk;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads entries from segment files.
@@ -32,6 +31,9 @@ public final class SegmentReader implements LogReader {
     /** Returns the position of the last record that is committed and on disk, or -1. */
     long getLastPosition();
 
+    /** Returns whether retained segments below the first position are still missing. */
+    boolean isBackfilling();
+
     void reportDamage(long segmentNumber);
   }
 
@@ -49,8 +51,6 @@ public final class SegmentReader implements LogReader {
   /** The range's last position when the window was read; later bytes may have changed since. */
   private long windowLastPosition;
 
-  private Disk.@Nullable File file;
-  private long fileSegmentNumber;
   private long entryPosition = -1;
   private long entryEndPosition = -1;
   private long entryTerm;
@@ -69,6 +69,11 @@ public final class SegmentReader implements LogReader {
   @Override
   public long getLastIndex() {
     return range.getLastPosition();
+  }
+
+  @Override
+  public boolean isBackfilling() {
+    return range.isBackfilling();
   }
 
   @Override
@@ -109,10 +114,7 @@ public final class SegmentReader implements LogReader {
 
   @Override
   public void close() {
-    if (file != null) {
-      file.close();
-      file = null;
-    }
+    windowLength = 0;
   }
 
   /** Moves the view to the first record at or after {@code startPosition}, and verifies it. */
@@ -168,31 +170,22 @@ public final class SegmentReader implements LogReader {
       window = BufferUtil.allocateDirectAligned(capacity, Disk.BUFFER_ALIGNMENT);
       view = new RecordView(window);
     }
-    try {
-      openSegment(position).read(fileOffset, window.clear().limit(length));
+    // A file that stayed open could be one that a snapshot installation has deleted, and hold
+    // records that never committed.
+    try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(position / segmentLength))) {
+      if (file == null) {
+        throw reportDamage(position, "is missing");
+      }
+      file.read(fileOffset, window.clear().limit(length));
     } catch (UncheckedIOException e) {
       throw reportDamage(position, "is unreadable (" + e.getMessage() + ")");
     }
     windowLength = length;
   }
 
-  private Disk.File openSegment(long position) {
-    long segmentNumber = position / segmentLength;
-    if (file == null || segmentNumber != fileSegmentNumber) {
-      close();
-      file = disk.openForReading(LogFiles.getSegmentName(segmentNumber));
-      fileSegmentNumber = segmentNumber;
-    }
-    if (file == null) {
-      throw reportDamage(position, "is missing");
-    }
-    return file;
-  }
-
-  /** Also drops the window and the file, so that the next call sees a repaired segment. */
+  /** Also drops the window, so that the next call sees a repaired segment. */
   private CorruptLogException reportDamage(long position, String problem) {
     windowLength = 0;
-    close();
     long segmentNumber = position / segmentLength;
     range.reportDamage(segmentNumber);
     String name = LogFiles.getSegmentName(segmentNumber);

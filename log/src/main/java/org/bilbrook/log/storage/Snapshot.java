@@ -12,7 +12,7 @@ public final class Snapshot {
   /** The start of every log. */
   public static final Snapshot INITIAL = new Snapshot(0, 0, LastRecord.NONE, new byte[0]);
 
-  private static final int FIXED_LENGTH = 6 * Long.BYTES + Integer.BYTES;
+  private static final int FIXED_LENGTH = 6 * Long.BYTES + 2 * Integer.BYTES;
 
   /**
    * The record that the next one must follow.
@@ -20,8 +20,9 @@ public final class Snapshot {
    * @param logId the random identifier that all records of a log share
    * @param checksum the header checksum
    */
-  public record LastRecord(long logId, long term, long position, long endPosition, int checksum) {
-    static final LastRecord NONE = new LastRecord(0, 0, 0, 0, 0);
+  public record LastRecord(
+      long logId, long term, long position, long endPosition, int checksum, int suspensions) {
+    static final LastRecord NONE = new LastRecord(0, 0, 0, 0, 0, Suspensions.NONE);
   }
 
   private final long segmentNumber;
@@ -53,7 +54,12 @@ public final class Snapshot {
     long firstStaleSegmentNumber = body.getLong();
     var lastRecord =
         new LastRecord(
-            body.getLong(), body.getLong(), body.getLong(), body.getLong(), body.getInt());
+            body.getLong(),
+            body.getLong(),
+            body.getLong(),
+            body.getLong(),
+            body.getInt(),
+            LogFiles.getFormatVersion(body) == 1 ? Suspensions.NONE : body.getInt());
     byte[] state = new byte[body.remaining()];
     body.get(state);
     return new Snapshot(segmentNumber, firstStaleSegmentNumber, lastRecord, state);
@@ -69,6 +75,7 @@ public final class Snapshot {
             .putLong(lastRecord.position())
             .putLong(lastRecord.endPosition())
             .putInt(lastRecord.checksum())
+            .putInt(lastRecord.suspensions())
             .put(state));
   }
 

@@ -55,11 +55,16 @@ public final class StoredRange implements SegmentReader.Range {
   }
 
   @Override
+  public boolean isBackfilling() {
+    return false;
+  }
+
+  @Override
   public void reportDamage(long segmentNumber) {
     // Without a running replica there is no repair; the reader's exception is the report.
   }
 
-  private static Snapshot loadLatestSnapshot(Disk disk) {
+  static Snapshot loadLatestSnapshot(Disk disk) {
     Optional<Snapshot> latest =
         LogFiles.SNAPSHOT_NAMES.stream()
             .map(disk::readAll)

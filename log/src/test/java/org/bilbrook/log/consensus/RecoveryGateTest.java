@@ -7,13 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.Suspensions;
 import org.junit.jupiter.api.Test;
 
 class RecoveryGateTest {
   private static final LogVersion FLOOR = new LogVersion(3, 640);
 
-  private final RecoveryGate gate = new RecoveryGate(2, 2);
+  private final RecoveryGate gate = new RecoveryGate(2);
 
   @Test
   void needsTwoRoundsFromTheSameIncarnations() {
@@ -28,17 +30,18 @@ class RecoveryGateTest {
     gate.addReport(0, gate.getRound(), createReport(1, 1, FLOOR));
     gate.addReport(1, gate.getRound() - 1, createReport(2, 1, FLOOR));
 
-    assertNull(gate.pollStableReports());
+    assertNull(gate.pollStableReports(createReport(0, 1, FLOOR), 0));
   }
 
   @Test
   void selectsHighestTermAndMostCompleteLog() {
     RecoveryGate.Decision decision =
-        gate.decideRecovery(
-            createReport(1, 2, new LogVersion(2, 6400)),
-            List.of(createReport(2, 3, FLOOR), createReport(3, 7, LogVersion.EMPTY)));
+        new ReportSet(
+                createReport(1, 2, new LogVersion(2, 6400)),
+                List.of(createReport(2, 3, FLOOR), createReport(3, 7, LogVersion.EMPTY)))
+            .decideRecovery(2);
 
-    assertEquals(new RecoveryGate.Decision(7, FLOOR, ""), decision);
+    assertEquals(new RecoveryGate.Decision(7, FLOOR, Epoch.NONE, ""), decision);
   }
 
   @Test
@@ -59,14 +62,26 @@ class RecoveryGateTest {
     assertTrue(gate.permitsVote(FLOOR));
   }
 
-  private List<ReplicaReport> completeRound(long firstIncarnation, long secondIncarnation) {
+  private ReportSet completeRound(long firstIncarnation, long secondIncarnation) {
     gate.addReport(0, gate.getRound(), createReport(firstIncarnation, 1, FLOOR));
     gate.addReport(1, gate.getRound(), createReport(secondIncarnation, 1, FLOOR));
-    return gate.pollStableReports();
+    return gate.pollStableReports(createReport(0, 1, FLOOR), 0);
   }
 
   private static ReplicaReport createReport(long incarnation, long term, LogVersion version) {
     return new ReplicaReport(
-        incarnation, term, version, 0, true, false, false, new StorageHealth(true, false, -1));
+        1 << incarnation,
+        incarnation,
+        Epoch.NONE,
+        0,
+        term,
+        version,
+        Suspensions.NONE,
+        0,
+        true,
+        false,
+        false,
+        false,
+        new StorageHealth(true, false, -1, 0));
   }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +34,9 @@ class SegmentFilesTest {
   void createLog() {
     LogDirectory.createLog(directory);
     disk = new FileDisk(directory);
-    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail), () -> {});
+    writer =
+        new LogWriter(
+            disk, tail, LogLoader.recoverLog(disk, tail, new Random(1)).metadata(), () -> {});
     tail.setWritableTerm(1);
     tail.appendMarker(false);
   }
@@ -87,9 +90,20 @@ class SegmentFilesTest {
     assertThrows(IllegalArgumentException.class, () -> LogDirectory.createLog(directory));
 
     disk.replaceFile(
-        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 2)));
+        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 3)));
     var error = assertThrows(CorruptLogException.class, () -> Metadata.load(disk));
-    assertTrue(error.getMessage().endsWith("has format version 2; expected 1"));
+    assertTrue(error.getMessage().endsWith("has format version 3; expected 1 to 2"));
+  }
+
+  @Test
+  void writeFailsAfterSegmentFileIsDeleted() {
+    writeAll();
+    disk.deleteFile(LogFiles.getSegmentName(0));
+    long expectedPosition = tail.getDurablePosition();
+    tail.appendMarker(false);
+
+    assertThrows(UncheckedIOException.class, this::writeAll);
+    assertEquals(expectedPosition, tail.getDurablePosition());
   }
 
   @Test

@@ -49,7 +49,7 @@ final class CommitLoad implements LogListener {
     while (term == 0 || System.nanoTime() - measurementStartNs < durationNs) {
       int eventCount = log.poll(this);
       if (term == 0 && eventCount == 0) {
-        LockSupport.park();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
       } else if (term != 0 && System.nanoTime() >= nextAppendNs) {
         entry.putLong(0, nextAppendNs);
         if (log.append(term, entry, 0, entry.capacity())) {

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica.log;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -12,29 +13,37 @@ import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.log.replica.LogService;
+import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts the log within a replica node, with its status, metrics and admin commands. */
 public final class LogNodeService {
   static final String STATUS_COMMAND = "log.status";
   static final String TRANSFER_COMMAND = "log.transfer";
   static final String RECOVER_COMMAND = "log.recover";
+  static final String DECLARE_LOST_COMMAND = "log.declare-lost";
   static final String SCRUB_COMMAND = "log.scrub";
   static final String TARGET_ARGUMENT = "target";
+  static final String EPOCH_ARGUMENT = "epoch";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogNodeService.class);
   private static final long COMMAND_TIMEOUT_SECONDS = 5;
 
   private LogNodeService() {}
 
   /** Starts the log; {@code wakeup} wakes the thread that polls it when events are ready. */
-  public static ReplicatedLog start(NodeContext context, Runnable wakeup) {
+  public static LogReplica start(NodeContext context, Runnable wakeup) {
     Path directory = context.getNode().getLogDirectory();
+    checkDurability(context.getCluster(), directory);
     if (context.isCreatingCluster()) {
       LogDirectory.createLog(directory);
     }
@@ -46,23 +55,37 @@ public final class LogNodeService {
                 context.getCluster(), context.getNode().name(), context.getTlsMaterial()),
             settings.resolveExportDirectory(context.getCluster().getDirectory()),
             context::createNetwork,
+            context::openDisk,
             wakeup,
             error -> context.failNode("log", error));
     context.closeOnShutdown(service);
     context.addPollingLoop(service.getConsensusLoop());
     // Nobody trades until the replicas have compiled their code, so they take every CPU for that.
     context.suspendPinningWhile(service::isClusterCold);
-    ReplicatedLog log = service.getLog();
+    LogReplica log = service.getLog();
     context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
     context.addStatus("log", log::getStatus);
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     addMetrics(context, log);
+    context
+        .getMetrics()
+        .addHistogram(
+            "log_sync_seconds",
+            "Duration of a synchronous write of records",
+            service.getSyncDurations());
     context.addAdminCommand(STATUS_COMMAND, _ -> log.getStatus());
     context.addAdminCommand(
         TRANSFER_COMMAND,
         arguments ->
             awaitStart(service.transferLeadership(arguments.getOrDefault(TARGET_ARGUMENT, ""))));
-    context.addAdminCommand(RECOVER_COMMAND, _ -> awaitStart(service.forceRecovery()));
+    context.addAdminCommand(
+        RECOVER_COMMAND,
+        arguments ->
+            awaitStart(
+                service.forceRecovery(Long.parseLong(arguments.getOrDefault(EPOCH_ARGUMENT, "")))));
+    context.addAdminCommand(
+        DECLARE_LOST_COMMAND,
+        arguments -> awaitStart(service.declareLost(arguments.getOrDefault(TARGET_ARGUMENT, ""))));
     context.addAdminCommand(
         SCRUB_COMMAND,
         _ -> {
@@ -72,10 +95,30 @@ public final class LogNodeService {
     return log;
   }
 
+  /**
+   * Creates {@code directory}, and refuses it if its file system is in memory. A cluster whose
+   * replicas are all on loopback is a trial that survives no loss of its host anyway, so it gets a
+   * warning.
+   */
+  public static void checkDurability(ClusterConfig cluster, Path directory) {
+    if (!FileDisk.createDirectory(directory).isInMemory()) {
+      return;
+    }
+    String problem = directory + " is on a file system in memory, where fsync saves nothing";
+    for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
+      InetAddress address = new InetSocketAddress(replica.host(), 0).getAddress();
+      if (address == null || !address.isLoopbackAddress()) {
+        throw new IllegalArgumentException(problem + "; use a directory on a disk");
+      }
+    }
+    LOGGER.warn("{}", problem);
+  }
+
   /** Returns the replicas of {@code cluster}, as seen from {@code localName}. */
   public static LogMembership createMembership(
       ClusterConfig cluster, String localName, TlsMaterial material) {
     return new LogMembership(
+        cluster.getName(),
         localName,
         cluster.getNodes(NodeRole.REPLICA).stream()
             .map(node -> createMember(node, node.name().equals(localName)))

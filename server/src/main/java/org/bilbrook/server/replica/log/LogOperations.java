@@ -2,6 +2,7 @@ package org.bilbrook.server.replica.log;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -77,9 +78,7 @@ public final class LogOperations {
    * leadership away from it.
    */
   public void prepareReplacement(String name) throws IOException {
-    if (replicas.stream().noneMatch(replica -> replica.name().equals(name))) {
-      throw new IOException("'" + name + "' is not a replica");
-    }
+    checkReplicaName(name);
     Map<String, LogStatus> others = collectStatus();
     LogStatus replaced = others.remove(name);
     for (var other : others.entrySet()) {
@@ -113,6 +112,7 @@ public final class LogOperations {
       throw new IOException(
           "only " + statusByName.keySet() + " answer; start a majority, on empty disks if need be");
     }
+    checkSingleEpoch(statusByName, text);
     var best =
         statusByName.entrySet().stream()
             .max(Comparator.comparing(entry -> getVersion(entry.getValue())))
@@ -124,7 +124,7 @@ public final class LogOperations {
         "Recovery keeps the log of %s, to position %d.\n".formatted(best.getKey(), endPosition));
     text.append(
         observedPosition > endPosition
-            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress has seen a commit at position %d.\n"
+            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress or a stored record has seen a commit at position %d.\n"
                 .formatted(observedPosition - 1)
             : "Any later entry that was only on a lost or unreachable disk will be lost, with its"
                 + " acknowledged orders.\n");
@@ -133,7 +133,13 @@ public final class LogOperations {
 
   /** Recovers from the replicas that answer, and returns the new leader's name. */
   public String forceRecovery() throws IOException {
-    var replies = callReplicas(LogNodeService.RECOVER_COMMAND);
+    String epochId = Long.toString(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    var replies =
+        client.callNodes(
+            replicas,
+            LogNodeService.RECOVER_COMMAND,
+            Map.of(LogNodeService.EPOCH_ARGUMENT, epochId),
+            CALL_TIMEOUT);
     try {
       return client.findLeader(ELECTION_TIMEOUT).name();
     } catch (IOException e) {
@@ -144,6 +150,38 @@ public final class LogOperations {
                   .map(reply -> reply.getKey().name() + ": " + reply.getValue().error())
                   .toList(),
           e);
+    }
+  }
+
+  /**
+   * Lets the other replicas restart without the lost replica {@code name}, and returns the new
+   * leader's name.
+   */
+  public String declareLost(String name) throws IOException {
+    checkReplicaName(name);
+    Map<String, LogStatus> statusByName = collectStatus();
+    if (statusByName.containsKey(name)) {
+      throw new IOException(name + " is running, so it is not lost");
+    }
+    for (String otherName : statusByName.keySet()) {
+      client.callNode(
+          client.getCluster().getNode(otherName),
+          LogNodeService.DECLARE_LOST_COMMAND,
+          Map.of(LogNodeService.TARGET_ARGUMENT, name),
+          CALL_TIMEOUT);
+    }
+    try {
+      return client.findLeader(ELECTION_TIMEOUT).name();
+    } catch (IOException e) {
+      var message = new StringBuilder(name + " now counts as an empty disk, but no replica leads");
+      collectStatus()
+          .forEach(
+              (otherName, status) ->
+                  message.append(
+                      "\n%s: %s"
+                          .formatted(
+                              otherName, status.restored() ? "ready to vote" : status.detail())));
+      throw new IOException(message.toString(), e);
     }
   }
 
@@ -159,6 +197,30 @@ public final class LogOperations {
     return client.callNodes(replicas, command, Map.of(), CALL_TIMEOUT);
   }
 
+  private void checkReplicaName(String name) throws IOException {
+    if (replicas.stream().noneMatch(replica -> replica.name().equals(name))) {
+      throw new IOException("'" + name + "' is not a replica");
+    }
+  }
+
+  /** Terms and positions say nothing about which of two epochs is the right one. */
+  private static void checkSingleEpoch(
+      Map<String, LogStatus> statusByName, CharSequence description) throws IOException {
+    long epochCount =
+        statusByName.values().stream()
+            .filter(status -> status.lastIndex() > 0 && (status.epoch() != 0 || status.intact()))
+            .mapToLong(LogStatus::epoch)
+            .distinct()
+            .count();
+    if (epochCount > 1) {
+      throw new IOException(
+          "the logs are from different epochs:\n"
+              + description
+              + "Move aside each log that is from another cluster, or from before a restore or"
+              + " forced recovery");
+    }
+  }
+
   private static LogStatus parseStatus(JsonNode result) throws IOException {
     return AdminJson.MAPPER.treeToValue(result, LogStatus.class);
   }
@@ -167,7 +229,11 @@ public final class LogOperations {
     if (status == null) {
       return "unreachable";
     }
-    return (status.intact() ? "intact" : "wiped or damaged") + ", ends at " + getVersion(status);
+    return (status.intact() ? "intact" : "wiped or damaged")
+        + ", epoch "
+        + status.epoch()
+        + ", ends at "
+        + getVersion(status);
   }
 
   private static LogVersion getVersion(LogStatus status) {

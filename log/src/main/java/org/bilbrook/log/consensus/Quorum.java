@@ -1,0 +1,47 @@
+package org.bilbrook.log.consensus;
+
+import java.util.Arrays;
+import org.bilbrook.log.storage.Suspensions;
+
+/** The leader's majorities, in which a suspended replica never counts. */
+final class Quorum {
+  private final ConsensusContext context;
+  private final Replicator[] replicators;
+  private final long[] matchPositions;
+
+  Quorum(ConsensusContext context, Replicator[] replicators) {
+    this.context = context;
+    this.replicators = replicators;
+    matchPositions = new long[replicators.length + 1];
+  }
+
+  /**
+   * Returns the position that is durable on a majority without the replicas in {@code ignoredSet}.
+   */
+  long findDurablePosition(int ignoredSet) {
+    int excludedSet = getExcludedSet() | ignoredSet;
+    for (int index = 0; index < replicators.length; index++) {
+      Replicator replicator = replicators[index];
+      matchPositions[index] =
+          (replicator.getPeer().bit & excludedSet) == 0 ? replicator.getMatchPosition() : 0;
+    }
+    matchPositions[replicators.length] = context.tail().getDurablePosition();
+    Arrays.sort(matchPositions);
+    return matchPositions[matchPositions.length - context.quorumSize()];
+  }
+
+  boolean hasRepliedSince(long timeNs) {
+    int liveCount = 1;
+    for (Replicator replicator : replicators) {
+      if (replicator.getLastReplyNs() > timeNs
+          && (replicator.getPeer().bit & getExcludedSet()) == 0) {
+        liveCount++;
+      }
+    }
+    return liveCount >= context.quorumSize();
+  }
+
+  int getExcludedSet() {
+    return Suspensions.getExcludedSet(context.tail().getSuspensions());
+  }
+}

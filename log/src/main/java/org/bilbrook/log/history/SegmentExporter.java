@@ -1,0 +1,107 @@
+package org.bilbrook.log.history;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.SegmentBuffer;
+import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies one segment at a time to the export directory. It has its own thread, so that a hung mount
+ * delays no repair or backfill.
+ */
+public final class SegmentExporter implements Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentExporter.class);
+
+  enum Result {
+    EXPORTED,
+    /** The local segment fails verification. */
+    DAMAGED,
+    FAILED
+  }
+
+  /**
+   * One request.
+   *
+   * @param lastChecksum that of the segment's last record; empty if the next segment cannot tell
+   */
+  record Export(long segmentNumber, OptionalInt lastChecksum, CompletableFuture<Result> result) {}
+
+  private final Disk disk;
+  private final Supplier<Disk> exportDisk;
+  private final String temporaryName;
+  private final int segmentLength;
+  private final SegmentBuffer buffer;
+  private volatile @Nullable Export latestExport;
+
+  /** Creates an exporter; {@code exportDisk} opens the directory, which replicas may share. */
+  public SegmentExporter(
+      Disk disk, Supplier<Disk> exportDisk, String replicaName, int segmentLength) {
+    this.disk = disk;
+    this.exportDisk = exportDisk;
+    this.segmentLength = segmentLength;
+    temporaryName = replicaName + LogFiles.TEMPORARY_SUFFIX;
+    buffer = new SegmentBuffer(segmentLength);
+  }
+
+  /** Starts an export, after the previous one has its result. Thread-safe. */
+  Export startExport(long segmentNumber, OptionalInt lastChecksum) {
+    var export = new Export(segmentNumber, lastChecksum, new CompletableFuture<>());
+    latestExport = export;
+    return export;
+  }
+
+  @Override
+  public int doWork() {
+    Export export = latestExport;
+    if (export == null || export.result().isDone()) {
+      return 0;
+    }
+    try {
+      export.result().complete(exportSegment(export.segmentNumber(), export.lastChecksum()));
+    } catch (UncheckedIOException e) {
+      LOGGER.error("History maintenance failed and will be retried: {}", e.getMessage());
+      export.result().complete(Result.FAILED);
+    }
+    return 1;
+  }
+
+  @Override
+  public String roleName() {
+    return "segment-exporter";
+  }
+
+  private Result exportSegment(long number, OptionalInt lastChecksum) {
+    String name = LogFiles.getSegmentName(number);
+    Disk target = exportDisk.get();
+    OptionalInt expected = lastChecksum.isPresent() ? lastChecksum : readLastChecksum(disk, number);
+    if (expected.isEmpty()) {
+      return Result.DAMAGED;
+    }
+    if (!target.hasFile(name)) {
+      if (!readLastChecksum(disk, number).equals(expected)) {
+        return Result.DAMAGED;
+      }
+      buffer.storeSegment(target, temporaryName, number);
+    } else if (!readLastChecksum(target, number).equals(expected)) {
+      String message =
+          "%s in %s is damaged or from another log; move it away, or use a new export_directory"
+              .formatted(name, target);
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+    return Result.EXPORTED;
+  }
+
+  private OptionalInt readLastChecksum(Disk source, long number) {
+    return buffer.readSegment(source, number, 0, segmentLength)
+        ? buffer.findLastChecksum(number)
+        : OptionalInt.empty();
+  }
+}
