@@ -9,6 +9,8 @@ public final class ToolsMain {
       List.of(
           DemoCommand.class,
           BenchCommand.class,
+          BenchDeployCommand.class,
+          BenchHostCommand.class,
           BenchCoordinatorCommand.class,
           BenchLoadCommand.class,
           BenchReleaseCommand.class,

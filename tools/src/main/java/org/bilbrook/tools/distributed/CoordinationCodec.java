@@ -7,6 +7,7 @@ import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.server.node.admin.AdminJson;
+import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.transport.Connection;
 
 /**
@@ -15,7 +16,7 @@ import org.bilbrook.transport.Connection;
  */
 final class CoordinationCodec {
   static final int HEADER_LENGTH = 2;
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
 
   /** A {@link Probe}, in either direction. */
   static final byte PROBE = 1;
@@ -37,6 +38,15 @@ final class CoordinationCodec {
 
   /** Why a load process gives up, as a JSON string; its last message. */
   static final byte FAILURE = 7;
+
+  /** A load process's assignment as JSON, or in reply the {@link Firms} of its clients. */
+  static final byte FIRMS = 8;
+
+  /** The credentials of a thousand firms that each list a thousand endpoints. */
+  static final int MAX_MESSAGE_LENGTH = 64 << 20;
+
+  /** The text of a credentials file for each gateway identifier and participant index. */
+  record Firms(Map<Integer, String> gateways, Map<Integer, String> participants) {}
 
   /**
    * A time probe or its reply. It also tells how far the sender, or in a reply all load processes,
@@ -70,7 +80,7 @@ final class CoordinationCodec {
       List<String> hostedNodeNames) {}
 
   /** What a load process adds to the report. */
-  record Summary(long timeUncertaintyNs, List<String> lines, List<String> failures) {}
+  record Summary(long timeUncertaintyNs, List<String> failures, HostReport host) {}
 
   private CoordinationCodec() {}
 

@@ -7,15 +7,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.recording.RecordingSet;
+import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.FirmManager;
@@ -27,6 +30,7 @@ import org.bilbrook.tools.distributed.CoordinatorServer.Upload;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.run.HarnessSettings;
+import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.tools.run.RunResult;
@@ -65,8 +69,11 @@ public final class Coordinator {
       throw new IOException("[misbehaviour] requires the local cluster of bilbrook bench");
     }
     output.println("Waiting for the cluster, and registering the scenario's firms");
+    List<Credentials> credentials;
     try (AdminClient adminClient = AdminClient.open(cluster)) {
-      ScenarioFirms.registerMissing(workload, new FirmManager(adminClient, Futures.START_TIMEOUT));
+      credentials =
+          ScenarioFirms.registerFirms(
+              workload, new FirmManager(adminClient, Futures.START_TIMEOUT));
     }
     var clock = new TrueClock();
     Security security =
@@ -76,7 +83,13 @@ public final class Coordinator {
         var marketTime = new MarketTimeFollower(cluster, clock)) {
       marketTime.awaitLock();
       try (var server =
-          new CoordinatorServer(address, security, processCount, clock, directory.getPath())) {
+          new CoordinatorServer(
+              address,
+              security,
+              processCount,
+              clock,
+              directory.getPath(),
+              assignment -> assignment.selectFirms(credentials, scenario.load().gatewayCount()))) {
         output.println("Waiting for " + processCount + " load processes");
         List<Logons> logons =
             Futures.awaitResult(server.getAllLogons(), Futures.START_TIMEOUT, "the load processes");
@@ -88,7 +101,8 @@ public final class Coordinator {
             Futures.awaitResult(
                 server.getAllUploads(), runDuration.plus(Futures.UPLOAD_TIMEOUT), "the recordings");
         output.println("Checking the recordings");
-        return checkRecordings(plan, uploads, marketTime.getUncertaintyNs(), sampleFile);
+        return checkRecordings(
+            plan, uploads, server.getFailures(), marketTime.getUncertaintyNs(), sampleFile);
       }
     }
   }
@@ -158,8 +172,15 @@ public final class Coordinator {
   }
 
   private RunResult checkRecordings(
-      RunPlan plan, List<Upload> uploads, long marketUncertaintyNs, @Nullable Path sampleFile)
+      RunPlan plan,
+      List<Upload> uploads,
+      List<String> failures,
+      long marketUncertaintyNs,
+      @Nullable Path sampleFile)
       throws IOException, InterruptedException {
+    if (uploads.isEmpty()) {
+      throw new IOException("no recording has arrived: " + failures);
+    }
     List<Long> uncertaintiesNs =
         uploads.stream()
             .map(upload -> upload.summary().timeUncertaintyNs())
@@ -175,22 +196,36 @@ public final class Coordinator {
       RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
       uploads.forEach(upload -> upload.summary().failures().forEach(checker::reportFailure));
+      failures.forEach(checker::reportFailure);
       List<String> lines = new ArrayList<>();
-      uploads.forEach(upload -> describeUpload(upload, lines));
+      Map<String, HostReport> hosts = new LinkedHashMap<>();
+      for (Upload upload : uploads.stream().sorted(Comparator.comparing(Upload::host)).toList()) {
+        String name =
+            hosts.containsKey(upload.host()) ? upload.host() + "/" + hosts.size() : upload.host();
+        hosts.put(name, upload.summary().host());
+        lines.add(
+            "%s: %s, true time known to %s"
+                .formatted(
+                    name,
+                    upload.summary().host().formatLine(),
+                    formatMicroseconds(upload.summary().timeUncertaintyNs())));
+      }
       lines.add("Market time is known to " + formatMicroseconds(marketUncertaintyNs));
-      return new RunResult(
-          scenario,
-          checker.finish(),
-          lines,
-          Map.of("harness", HarnessSettings.collectSettings(workload, cluster, null)));
+      Map<String, Object> extraKeys =
+          new TreeMap<>(
+              Map.of(
+                  "hosts",
+                  hosts,
+                  "harness",
+                  HarnessSettings.collectSettings(workload, cluster, null)));
+      SlowestStage.findSlowest(hosts)
+          .ifPresent(
+              slowest -> {
+                lines.add(slowest.formatLine());
+                extraKeys.put("slowest", slowest);
+              });
+      return new RunResult(scenario, checker.finish(), lines, extraKeys);
     }
-  }
-
-  private static void describeUpload(Upload upload, List<String> lines) {
-    lines.add(
-        "Load process on %s; true time is known to %s"
-            .formatted(upload.host(), formatMicroseconds(upload.summary().timeUncertaintyNs())));
-    upload.summary().lines().forEach(line -> lines.add("  " + line));
   }
 
   private static String formatMicroseconds(long durationNs) {

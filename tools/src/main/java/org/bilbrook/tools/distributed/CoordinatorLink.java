@@ -16,11 +16,13 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.tools.distributed.CoordinationCodec.Firms;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinationCodec.Probe;
 import org.bilbrook.tools.distributed.CoordinationCodec.Summary;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.tools.run.LoadSession;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.transport.Connection;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * connection is established; losing that one ends the run.
  */
 final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
-  private static final long PROBE_INTERVAL_NS = 5_000_000;
+  private static final long PROBE_INTERVAL_NS = 10_000_000;
   private static final int CHUNK_LENGTH = 256 * 1024;
   private static final int MAX_QUEUED_UPLOAD_BYTES = 4 << 20;
   private static final long FAILURE_REPORT_TIMEOUT_S = 10;
@@ -46,6 +48,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   private final ReconnectingLink link;
   private final EventLoop eventLoop;
   private final CompletableFuture<Void> clockLocked = new CompletableFuture<>();
+  private final CompletableFuture<Firms> firms = new CompletableFuture<>();
   private final CompletableFuture<RunPlan> plan = new CompletableFuture<>();
   private final CompletableFuture<Void> completed = new CompletableFuture<>();
   private final Deque<Path> pendingFiles = new ArrayDeque<>();
@@ -73,6 +76,16 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   void awaitClockLock(Futures.Check check) throws IOException, InterruptedException {
     Futures.awaitResult(
         clockLocked, Futures.START_TIMEOUT, "the coordinator at " + link.getAddress(), check);
+  }
+
+  /** Returns the credentials of the clients in {@code assignment}. */
+  Firms fetchFirms(LoadProcess.Assignment assignment) throws IOException, InterruptedException {
+    withConnection(
+        connection -> {
+          connection.setMaxMessageLength(CoordinationCodec.MAX_MESSAGE_LENGTH);
+          CoordinationCodec.sendJson(connection, CoordinationCodec.FIRMS, assignment);
+        });
+    return Futures.awaitResult(firms, Futures.START_TIMEOUT, "the credentials");
   }
 
   /** Reports this process's clients, and waits until those of all processes have logged on. */
@@ -106,9 +119,9 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   }
 
   /** Sends the recordings and the summary, and waits until the coordinator has them. */
-  void uploadRecordings(List<Path> files, List<String> summaryLines, List<String> failures)
+  void uploadRecordings(List<Path> files, List<String> failures, HostReport host)
       throws IOException, InterruptedException {
-    var summary = new Summary(steering.getUncertaintyNs(), summaryLines, failures);
+    var summary = new Summary(steering.getUncertaintyNs(), failures, host);
     withConnection(
         _ -> {
           pendingFiles.addAll(files);
@@ -158,7 +171,8 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   }
 
   private void failLink(Throwable cause) {
-    List.of(clockLocked, plan, completed).forEach(future -> future.completeExceptionally(cause));
+    List.of(clockLocked, firms, plan, completed)
+        .forEach(future -> future.completeExceptionally(cause));
   }
 
   private final class Session implements Agent, ConnectionHandler {
@@ -206,6 +220,8 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
             clockLocked.complete(null);
           }
         }
+        case CoordinationCodec.FIRMS ->
+            firms.complete(CoordinationCodec.readJson(buffer, offset, length, Firms.class));
         case CoordinationCodec.PLAN ->
             plan.complete(CoordinationCodec.readJson(buffer, offset, length, RunPlan.class));
         case CoordinationCodec.SUMMARY -> completed.complete(null);

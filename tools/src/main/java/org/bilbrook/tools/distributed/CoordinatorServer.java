@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.bilbrook.server.node.admin.CertificateStore;
+import org.bilbrook.tools.distributed.CoordinationCodec.Firms;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinationCodec.Probe;
 import org.bilbrook.tools.distributed.CoordinationCodec.Summary;
@@ -37,6 +40,8 @@ final class CoordinatorServer implements AutoCloseable {
   private final int processCount;
   private final TrueClock clock;
   private final Path directory;
+  private final Function<LoadProcess.Assignment, Firms> firmSelector;
+  private final List<String> failures = new CopyOnWriteArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final CompletableFuture<List<Logons>> allLogons = new CompletableFuture<>();
   private final CompletableFuture<List<Upload>> allUploads = new CompletableFuture<>();
@@ -48,7 +53,9 @@ final class CoordinatorServer implements AutoCloseable {
       Security security,
       int processCount,
       TrueClock clock,
-      Path directory) {
+      Path directory,
+      Function<LoadProcess.Assignment, Firms> firmSelector) {
+    this.firmSelector = firmSelector;
     this.processCount = processCount;
     this.clock = clock;
     this.directory = directory;
@@ -67,6 +74,12 @@ final class CoordinatorServer implements AutoCloseable {
     return allLogons;
   }
 
+  /** Returns a message for each load process that has ended during the load. */
+  List<String> getFailures() {
+    return List.copyOf(failures);
+  }
+
+  /** Completes when every load process has sent its results or has ended. */
   CompletableFuture<List<Upload>> getAllUploads() {
     return allUploads;
   }
@@ -107,6 +120,7 @@ final class CoordinatorServer implements AutoCloseable {
     private Probe progress = Probe.INITIAL;
     private @Nullable Logons logons;
     private @Nullable Upload upload;
+    private boolean hasEnded;
     private OutputStream fileOutput = OutputStream.nullOutputStream();
 
     Peer(Connection connection, int index) {
@@ -125,6 +139,13 @@ final class CoordinatorServer implements AutoCloseable {
               answerProbe(CoordinationCodec.readProbe(buffer, offset, length));
           case CoordinationCodec.LOGONS ->
               addLogons(CoordinationCodec.readJson(buffer, offset, length, Logons.class));
+          case CoordinationCodec.FIRMS ->
+              CoordinationCodec.sendJson(
+                  source,
+                  CoordinationCodec.FIRMS,
+                  firmSelector.apply(
+                      CoordinationCodec.readJson(
+                          buffer, offset, length, LoadProcess.Assignment.class)));
           case CoordinationCodec.FILE_NAME ->
               startFile(CoordinationCodec.readJson(buffer, offset, length, String.class));
           case CoordinationCodec.FILE_DATA ->
@@ -144,13 +165,25 @@ final class CoordinatorServer implements AutoCloseable {
 
     @Override
     public void onClosed(Connection source, String reason) {
-      if (upload == null) {
+      if (!hasEnded) {
         reportFailure("has ended early: " + reason);
       }
     }
 
     private void reportFailure(String description) {
-      failRun(new IOException("the load process on " + host + " " + description));
+      String message = "the load process on " + host + " " + description;
+      failures.add(message);
+      allLogons.completeExceptionally(new IOException(message));
+      connection.close(message);
+      recordEnd();
+    }
+
+    private void recordEnd() {
+      hasEnded = true;
+      if (peers.stream().allMatch(peer -> peer.hasEnded)) {
+        allUploads.complete(
+            peers.stream().map(peer -> peer.upload).filter(Objects::nonNull).toList());
+      }
     }
 
     private void answerProbe(Probe probe) {
@@ -203,10 +236,7 @@ final class CoordinatorServer implements AutoCloseable {
       upload = new Upload(host, summary, List.copyOf(files));
       CoordinationCodec.sendJson(connection, CoordinationCodec.SUMMARY, summary);
       connection.flush();
-      List<Upload> all = peers.stream().map(peer -> peer.upload).filter(Objects::nonNull).toList();
-      if (all.size() == processCount) {
-        allUploads.complete(all);
-      }
+      recordEnd();
     }
   }
 }

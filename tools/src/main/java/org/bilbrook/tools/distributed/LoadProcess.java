@@ -4,22 +4,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.bilbrook.checker.recording.RecordingSet;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.server.node.admin.CertificateStore;
-import org.bilbrook.server.node.admin.FirmManager;
-import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.tools.distributed.CoordinationCodec.Firms;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
@@ -30,9 +26,9 @@ import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.ThreadedClientGroup;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.tools.run.LoadSession;
 import org.bilbrook.tools.run.RunPlan;
-import org.bilbrook.tools.run.ScenarioFirms;
 import org.bilbrook.tools.run.ThreadedSelection;
 import org.bilbrook.tools.run.WorkDirectory;
 import org.bilbrook.tools.scenario.Scenario;
@@ -73,7 +69,26 @@ public final class LoadProcess {
       List<String> participantRelays,
       List<String> hostedNodeNames,
       boolean isCreatingCluster,
-      int threadCount) {}
+      int threadCount) {
+
+    /** Selects from the credentials of all gateways, followed by those of all participants. */
+    Firms selectFirms(List<Credentials> credentials, int gatewayCount) {
+      var firms = new Firms(new HashMap<>(), new HashMap<>());
+      for (int gatewayId = 0; gatewayId < gatewayCount; gatewayId++) {
+        if (gateways != null && gateways.includes(gatewayId)) {
+          firms.gateways().put(gatewayId, credentials.get(gatewayId).toFileText());
+        }
+      }
+      for (int index = 0; index < credentials.size() - gatewayCount; index++) {
+        Credentials firm = credentials.get(gatewayCount + index);
+        if (participantRelays.contains(firm.relays().getFirst().node())
+            || (participants != null && participants.includes(index))) {
+          firms.participants().put(index, firm.toFileText());
+        }
+      }
+      return firms;
+    }
+  }
 
   private final Workload workload;
   private final Scenario scenario;
@@ -124,8 +139,14 @@ public final class LoadProcess {
 
   private void runLoad(CoordinatorLink link, TrueClock clock, NodeControl control, Path directory)
       throws IOException, InterruptedException {
-    LoadGenerator.Clients clients =
-        createClients(new FirmManager(control.adminClient(), Futures.START_TIMEOUT));
+    Firms firms = link.fetchFirms(assignment);
+    var clients =
+        new LoadGenerator.Clients(
+            parseCredentials(firms.gateways()),
+            parseCredentials(firms.participants()),
+            FaultPlan.drawNamedParticipants(workload),
+            Set.of(),
+            ParticipantSettings.LIVE_END);
     output.printf(
         "Logging on %d gateways and %d participants%n",
         clients.gateways().size(), clients.participants().size());
@@ -151,56 +172,21 @@ public final class LoadProcess {
                   mapNodeNames(status.gateways()),
                   mapNodeNames(status.participants()),
                   assignment.hostedNodeNames()));
+      HostReport hostReport;
       try (load) {
         // Recordings are checked against the scheduled times.
-        session.runLoad(plan, link, (_, _) -> {});
+        hostReport = session.runLoad(plan, link, (_, _) -> {});
       }
+      session.getSummaryLines().forEach(output::println);
+      output.println(hostReport.formatLine());
       output.println("Sending the recordings");
-      link.uploadRecordings(recordings.finish(), session.getSummaryLines(), session.getFailures());
+      link.uploadRecordings(recordings.finish(), session.getFailures(), hostReport);
     }
   }
 
-  /** Issues new tokens to this process's firms, so that no secret passes between processes. */
-  private LoadGenerator.Clients createClients(FirmManager manager) throws IOException {
-    FirmRegistry registry = manager.getRegistry();
-    List<Integer> gatewayIds =
-        IntStream.range(0, scenario.load().gatewayCount())
-            .filter(id -> assignment.gateways() != null && assignment.gateways().includes(id))
-            .boxed()
-            .toList();
-    List<Integer> participantIndexes =
-        IntStream.range(0, scenario.participants().count())
-            .filter(index -> drivesParticipant(index, registry))
-            .boxed()
-            .toList();
-    List<String> names = new ArrayList<>();
-    gatewayIds.forEach(id -> names.add(ScenarioFirms.getGatewayName(id)));
-    participantIndexes.forEach(index -> names.add(ScenarioFirms.getParticipantName(index)));
-    List<Credentials> credentials = manager.rotateTokens(names);
-    manager.awaitPropagation();
-    return new LoadGenerator.Clients(
-        zipEntries(gatewayIds, credentials),
-        zipEntries(participantIndexes, credentials.subList(gatewayIds.size(), credentials.size())),
-        FaultPlan.drawNamedParticipants(workload),
-        Set.of(),
-        ParticipantSettings.LIVE_END);
-  }
-
-  private boolean drivesParticipant(int index, FirmRegistry registry) {
-    int firmId =
-        Objects.requireNonNull(registry.findFirm(ScenarioFirms.getParticipantName(index))).id();
-    String relayName = cluster.getRelayEndpoints(firmId).getFirst().node();
-    return assignment.participantRelays().contains(relayName)
-        || (assignment.participants() != null && assignment.participants().includes(index));
-  }
-
-  private static Map<Integer, Credentials> zipEntries(
-      List<Integer> keys, List<Credentials> values) {
-    Map<Integer, Credentials> map = new HashMap<>();
-    for (int position = 0; position < keys.size(); position++) {
-      map.put(keys.get(position), values.get(position));
-    }
-    return map;
+  private static Map<Integer, Credentials> parseCredentials(Map<Integer, String> texts) {
+    return texts.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> Credentials.parse(entry.getValue())));
   }
 
   private static Map<Integer, String> mapNodeNames(List<ClientStatus> statuses) {

@@ -101,7 +101,10 @@ public record FaultPlan(List<Entry> entries) {
   private static List<String> drawNames(
       Workload workload, int faultIndex, Collection<String> candidates) {
     List<String> names = List.copyOf(new TreeSet<>(candidates));
-    return drawIndexes(workload, faultIndex, names.size()).stream().map(names::get).toList();
+    // One node is spared if possible, because figures need some healthy clients.
+    int victimCount = workload.getScenario().faults().get(faultIndex).count();
+    int candidateCount = Math.min(names.size(), Math.max(victimCount, names.size() - 1));
+    return drawIndexes(workload, faultIndex, candidateCount).stream().map(names::get).toList();
   }
 
   /** Takes the next entries of one cyclic permutation per target. */

@@ -1,6 +1,8 @@
 package org.bilbrook.tools.load;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /** The state of all clients of one load process at one moment, each list sorted by index. */
@@ -42,6 +44,14 @@ public record LoadStatus(List<ClientStatus> gateways, List<ClientStatus> partici
   /** Returns the number of participants that have not received {@code sequence}. */
   public long countParticipantsBefore(long sequence) {
     return participants.stream().filter(status -> status.lastSequence() < sequence).count();
+  }
+
+  /** Returns the age of the newest order at the slowest participant that passes {@code filter}. */
+  public OptionalLong findFeedLagMs(IntPredicate filter, long trueTimeNs) {
+    return participants.stream()
+        .filter(status -> filter.test(status.index()) && status.lastOrderTimeNs() != 0)
+        .mapToLong(status -> Math.max(0, trueTimeNs - status.lastOrderTimeNs()) / 1_000_000)
+        .max();
   }
 
   /** Returns a count that grows with every outcome and every delivery. */

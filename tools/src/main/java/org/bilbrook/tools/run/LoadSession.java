@@ -8,18 +8,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.HdrHistogram.Histogram;
+import java.util.function.Consumer;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.tools.fault.FaultInjector;
+import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
 import org.bilbrook.tools.fault.NodeFaults;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.TrueClock;
-import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
-import org.jspecify.annotations.Nullable;
 
 /** One process's part of a run: logon, load with faults and progress, and the final drain. */
 public final class LoadSession {
@@ -29,6 +28,9 @@ public final class LoadSession {
 
   /** Draining ends without success after this long without a new outcome or delivery. */
   private static final Duration DRAIN_IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Draining ends after this long in any case, so that a collapsed run gives a report. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
   /** Tells a draining process what the other load processes have reached. */
   @FunctionalInterface
@@ -45,26 +47,26 @@ public final class LoadSession {
   private final Workload workload;
   private final TrueClock clock;
   private final LoadGenerator load;
-  private final @Nullable NodeControl nodeControl;
+  private final NodeControl nodeControl;
   private final List<LocalNode> nodes;
   private final PrintWriter output;
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> summaryLines = new ArrayList<>();
   private long measurementStartNs;
 
-  /** {@code nodeControl} is null if this process has started no node. */
+  /** {@code output} receives the progress. */
   public LoadSession(
       Workload workload,
       TrueClock clock,
       LoadGenerator load,
-      @Nullable NodeControl nodeControl,
+      NodeControl nodeControl,
       PrintWriter output) {
     this.workload = workload;
     this.clock = clock;
     this.load = load;
     this.nodeControl = nodeControl;
     this.output = output;
-    nodes = nodeControl == null ? List.of() : nodeControl.nodes();
+    nodes = nodeControl.nodes();
   }
 
   /** Waits until every gateway is logged on and every participant is live. */
@@ -88,12 +90,13 @@ public final class LoadSession {
   }
 
   /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
-  public void runLoad(
+  public HostReport runLoad(
       RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();
-    NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
+    NodeFaults nodeFaults = new NodeFaults(workload, nodeControl);
     load.startLoad(measurementStartNs);
+    HostMonitor monitor;
     try (var injector =
         new FaultInjector(
             plan.drawFaultPlan(workload),
@@ -103,19 +106,18 @@ public final class LoadSession {
             nodeFaults,
             faultListener,
             this::printEvent)) {
-      reportProgress(injector);
-      while (!injector.isFinished()) {
-        Thread.sleep(POLL_INTERVAL);
-      }
-    }
-    if (nodeControl != null) {
-      summaryLines.add(StageMonitor.describeIngressWorkers(nodeControl));
+      reportProgress(-workload.getScenario().warmupNs(), 0, _ -> {});
+      monitor = new HostMonitor(nodeControl, FaultPlan.drawNamedParticipants(workload));
+      reportProgress(
+          0,
+          workload.getScenario().durationNs(),
+          status -> monitor.addSample(status, clock.nanoTime()));
+      summaryLines.addAll(monitor.finishMeasurement(load.getFrameLateness()));
+      awaitFaults(injector);
     }
     drainClients(drainTarget);
-    if (nodeControl != null) {
-      summaryLines.add(StageMonitor.drainStages(nodeControl));
-    }
     collectProblems();
+    return monitor.createReport(load.getStatus());
   }
 
   /** Returns lines about processor use and the service's stages. */
@@ -128,45 +130,36 @@ public final class LoadSession {
     return List.copyOf(problems);
   }
 
-  private void reportProgress(FaultInjector injector) throws IOException, InterruptedException {
-    Scenario scenario = workload.getScenario();
+  /** Prints the status, and passes it to {@code listener}, at each second of scenario time. */
+  private void reportProgress(long startNs, long endNs, Consumer<LoadStatus> listener)
+      throws IOException, InterruptedException {
     LoadStatus previous = load.getStatus();
-    long previousNs = -scenario.warmupNs();
-    CpuMonitor cpuMonitor = null;
-    while (previousNs < scenario.durationNs()) {
-      if (previousNs == 0) {
-        cpuMonitor = new CpuMonitor(nodes);
-        if (nodeControl != null) {
-          StageMonitor.drainStages(nodeControl);
-        }
-      }
-      long nextSecondNs = (Math.floorDiv(previousNs, SECOND_NS) + 1) * SECOND_NS;
-      long timeNs = Math.min(nextSecondNs, scenario.durationNs());
+    long previousNs = startNs;
+    while (previousNs < endNs) {
+      long timeNs = Math.min((Math.floorDiv(previousNs, SECOND_NS) + 1) * SECOND_NS, endNs);
       clock.sleepUntil(measurementStartNs + timeNs);
       LoadStatus status = load.getStatus();
-      if (cpuMonitor != null) {
-        cpuMonitor.sampleUsage();
-      }
-      printProgress(previous, status, timeNs - previousNs, timeNs <= 0 ? " (warm-up)" : "");
+      listener.accept(status);
+      long lagMs = status.findFeedLagMs(_ -> true, clock.nanoTime()).orElse(0);
+      printProgress(
+          previous,
+          status,
+          timeNs - previousNs,
+          ", lag " + lagMs + " ms" + (timeNs <= 0 ? " (warm-up)" : ""));
       collectProblems();
-      injector.isFinished();
       previous = status;
       previousNs = timeNs;
     }
-    if (cpuMonitor != null) {
-      summaryLines.add(cpuMonitor.describeUsage());
-    }
-    Histogram lateness = load.getFrameLateness();
-    if (lateness.getTotalCount() > 0) {
-      summaryLines.add(
-          String.format(
-              Locale.ROOT,
-              "Load generator: %,.0f frames/s, late by p50 %.0f, p99 %.0f, p99.9 %.0f, max %.0f us",
-              lateness.getTotalCount() * 1e9 / scenario.durationNs(),
-              lateness.getValueAtPercentile(50) / 1e3,
-              lateness.getValueAtPercentile(99) / 1e3,
-              lateness.getValueAtPercentile(99.9) / 1e3,
-              lateness.getMaxValue() / 1e3));
+  }
+
+  /** A fault fails if the cluster has collapsed, for example if it has no leader to hit. */
+  private void awaitFaults(FaultInjector injector) throws InterruptedException {
+    try {
+      while (!injector.isFinished()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (IOException e) {
+      problems.add(String.valueOf(e.getMessage()));
     }
   }
 
@@ -174,6 +167,7 @@ public final class LoadSession {
     LoadStatus status = load.getStatus();
     long progressCount = target.getProgressCount(status);
     long deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
+    long finalDeadlineNs = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     LoadStatus printedStatus = status;
     long printTimeNs = clock.nanoTime();
     while (!target.isDrained(status)) {
@@ -188,13 +182,13 @@ public final class LoadSession {
       if (target.getProgressCount(status) != progressCount) {
         progressCount = target.getProgressCount(status);
         deadlineNs = System.nanoTime() + DRAIN_IDLE_TIMEOUT.toNanos();
-      } else if (System.nanoTime() - deadlineNs > 0) {
+      }
+      if (System.nanoTime() > Math.min(deadlineNs, finalDeadlineNs)) {
         // After the loss of a majority of the disks, the service halts by design.
         (workload.getScenario().destroysMajority() ? summaryLines : problems)
             .add(
-                "no progress for %d s after the load: %d orders have no outcome, %d participants lack the last batch, %s"
+                "timeout after the load: %d orders have no outcome, %d participants lack the last batch, %s"
                     .formatted(
-                        DRAIN_IDLE_TIMEOUT.toSeconds(),
                         status.sumGateways(ClientStatus::outstandingCount),
                         status.countParticipantsBefore(status.getLastSequence()),
                         describeReadiness(status)));

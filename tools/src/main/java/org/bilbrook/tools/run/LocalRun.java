@@ -156,9 +156,10 @@ public final class LocalRun {
               .describeRun(RunDescriptionBuilder.readSettings(cluster.getConfig()), 0, 0);
       var faults = new FaultTimeline(description.faults());
       try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
+        HostReport hostReport;
         try (load) {
           load.startRecording(checker);
-          session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
+          hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
         }
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
@@ -168,7 +169,10 @@ public final class LocalRun {
             checker.finish(),
             summaryLines,
             Map.of(
-                "harness", HarnessSettings.collectSettings(workload, cluster.getConfig(), layout)));
+                "hosts",
+                Map.of("localhost", hostReport),
+                "harness",
+                HarnessSettings.collectSettings(workload, cluster.getConfig(), layout)));
       }
     }
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmManager;
@@ -69,12 +70,14 @@ public final class ScenarioFirms {
   }
 
   /**
-   * Adds the firms that no earlier run has added.
+   * Adds the firms that no earlier run has added, and returns new credentials for the gateways in
+   * order of rank, followed by those for the participants.
    *
    * @throws IOException if the cluster has another firm with a gateway: the checker must know the
    *     true time of every order, and a benchmark must not run on a cluster that trades
    */
-  public static void registerMissing(Workload workload, FirmManager manager) throws IOException {
+  public static List<Credentials> registerFirms(Workload workload, FirmManager manager)
+      throws IOException {
     FirmRegistry registry = manager.getRegistry();
     for (Firm firm : registry.getFirms()) {
       if (firm.gatewayIds().stream().anyMatch(id -> !firm.name().equals(getGatewayName(id)))) {
@@ -86,5 +89,9 @@ public final class ScenarioFirms {
         createSpecs(workload).stream()
             .filter(spec -> registry.findFirm(spec.name()) == null)
             .toList());
+    List<Credentials> credentials =
+        manager.rotateTokens(createSpecs(workload).stream().map(FirmSpec::name).toList());
+    manager.awaitPropagation();
+    return credentials;
   }
 }

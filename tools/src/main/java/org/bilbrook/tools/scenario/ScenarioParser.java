@@ -2,6 +2,7 @@ package org.bilbrook.tools.scenario;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ public final class ScenarioParser {
             new Participants(
                 participantCount,
                 root.getTable("participants").getBoolean("use_clock_groups", false)),
-            root.getTables("faults").stream().map(this::readFault).toList(),
+            readFaults(),
             root.hasKey("misbehaviour")
                 ? readMisbehaviour(root.getTable("misbehaviour"))
                 : Misbehaviour.NONE);
@@ -182,6 +183,19 @@ public final class ScenarioParser {
     List<Long> ranks = table.getLongs(key);
     ranks.forEach(rank -> checkLimits(table, key, (double) rank, 0, gatewayCount - 1));
     return ranks.stream().map(Long::intValue).toList();
+  }
+
+  private List<Fault> readFaults() {
+    List<Fault> faults =
+        new ArrayList<>(root.getTables("faults").stream().map(this::readFault).toList());
+    if (root.hasKey("random_faults")) {
+      TomlTable table = root.getTable("random_faults");
+      long meanGapNs = Math.round(readNumber(table, "mean_gap_s", 1, MAX_SECONDS) * SECOND_NS);
+      faults.addAll(
+          FaultSchedule.drawFaults(
+              table.getLong("seed"), Math.round(durationSeconds * SECOND_NS), meanGapNs));
+    }
+    return List.copyOf(faults);
   }
 
   private Fault readFault(TomlTable table) {

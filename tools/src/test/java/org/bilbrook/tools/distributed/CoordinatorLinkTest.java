@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.setup.LocalTopology;
@@ -29,7 +30,12 @@ class CoordinatorLinkTest {
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.allocatePorts(1));
       var server =
           new CoordinatorServer(
-              address, Security.forMutualServer(material), 1, new TrueClock(), directory);
+              address,
+              Security.forMutualServer(material),
+              1,
+              new TrueClock(),
+              directory,
+              assignment -> assignment.selectFirms(List.of(), 0));
       try (server;
           var link =
               new CoordinatorLink(

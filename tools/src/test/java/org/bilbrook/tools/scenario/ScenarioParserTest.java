@@ -91,6 +91,25 @@ class ScenarioParserTest {
   }
 
   @Test
+  void drawsRandomFaultsThatLeaveAMajorityOfReplicas() {
+    String text =
+        createText("", "", "[random_faults]\nseed = 5\nmean_gap_s = 1\n")
+            .replace("duration_s = 20", "duration_s = 300");
+
+    List<Fault> faults = ScenarioParser.parseScenario(text, "test.toml").faults();
+
+    assertEquals(faults, ScenarioParser.parseScenario(text, "test.toml").faults());
+    List<Fault> replicaFaults =
+        faults.stream().filter(fault -> fault.target().isReplica()).toList();
+    for (int index = 1; index < replicaFaults.size(); index++) {
+      assertTrue(replicaFaults.get(index).startNs() > replicaFaults.get(index - 1).getEndNs());
+    }
+    List<Fault.Kind> diskLosses = List.of(Fault.Kind.WIPE_DISK, Fault.Kind.RESTORE_OLD_DISK);
+    assertEquals(1, replicaFaults.stream().map(Fault::kind).filter(diskLosses::contains).count());
+    assertEquals(4, faults.stream().map(Fault::target).distinct().count());
+  }
+
+  @Test
   void parsesMutatedScenario() {
     fuzzParser(
         TEXT.getBytes(UTF_8),

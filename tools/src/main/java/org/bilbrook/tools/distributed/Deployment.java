@@ -1,0 +1,135 @@
+package org.bilbrook.tools.distributed;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.server.node.admin.AdminJson;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.setup.ClusterInitializer;
+import org.bilbrook.server.setup.RetentionLimits;
+import org.bilbrook.tools.scenario.Scenario;
+
+/**
+ * A benchmark's cluster and the hosts of its load, in a directory of which every host has a copy.
+ * Each edge relay shares its host with its participants.
+ */
+public record Deployment(
+    int version, String coordinatorHost, int coordinatorPort, List<String> gatewayHosts) {
+  private static final int FORMAT_VERSION = 1;
+  private static final String FILE_NAME = "deployment.json";
+  private static final int MIN_NODE_COUNT = 2;
+  private static final int GATEWAYS_PER_HOST = 120;
+
+  /** Ingresses take at most one host in this many, and so do gateways. */
+  private static final int HOSTS_PER_INGRESS = 5;
+
+  /** A replica's log then fits a disk of 32 GB. */
+  private static final RetentionLimits RETENTION = new RetentionLimits(0, 16L << 30);
+
+  /**
+   * Writes {@code directory}. In order, {@code hosts} become the coordinator, the replicas, the
+   * ingresses, the gateways' hosts and the relays from the roots down.
+   *
+   * @param basePort the first port on every host
+   * @param settings values by {@code table.key} that replace the service's defaults
+   */
+  public static Deployment createDeployment(
+      Scenario scenario,
+      List<String> hosts,
+      int basePort,
+      Map<String, String> settings,
+      Path directory)
+      throws IOException {
+    int replicaCount = scenario.service().replicaCount();
+    int minHostCount = 1 + replicaCount + 3 * MIN_NODE_COUNT;
+    if (hosts.size() < minHostCount || Set.copyOf(hosts).size() < hosts.size()) {
+      throw new IllegalArgumentException(
+          "expected at least %d hosts, all different, but got %s".formatted(minHostCount, hosts));
+    }
+    int ingressCount =
+        Math.max(
+            MIN_NODE_COUNT,
+            Math.min(
+                hosts.size() / HOSTS_PER_INGRESS,
+                Math.ceilDiv(scenario.load().gatewayCount(), GATEWAYS_PER_HOST)));
+    int firstIngressIndex = 1 + replicaCount;
+    int firstGatewayIndex = firstIngressIndex + ingressCount;
+    int firstRelayIndex = firstGatewayIndex + ingressCount;
+    List<NodeConfig> nodes = new ArrayList<>();
+    nodes.addAll(createNodes(NodeRole.REPLICA, hosts.subList(1, firstIngressIndex), basePort, 1));
+    nodes.addAll(
+        createNodes(
+            NodeRole.INGRESS, hosts.subList(firstIngressIndex, firstGatewayIndex), basePort, 2));
+    nodes.addAll(
+        createNodes(NodeRole.RELAY, hosts.subList(firstRelayIndex, hosts.size()), basePort, 1));
+    ClusterInitializer.initializeCluster(directory, "benchmark", nodes, RETENTION, settings);
+    var deployment =
+        new Deployment(
+            FORMAT_VERSION,
+            hosts.getFirst(),
+            basePort,
+            List.copyOf(hosts.subList(firstGatewayIndex, firstRelayIndex)));
+    AdminJson.MAPPER.writeValue(directory.resolve(FILE_NAME).toFile(), deployment);
+    return deployment;
+  }
+
+  /** Reads what {@link #createDeployment} has written to {@code directory}. */
+  static Deployment readDeployment(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    Deployment deployment = AdminJson.MAPPER.readValue(Files.readString(file), Deployment.class);
+    if (deployment.version() != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has version %d, but this release reads version %d"
+              .formatted(file, deployment.version(), FORMAT_VERSION));
+    }
+    return deployment;
+  }
+
+  /** Returns what the load process on {@code host} does. */
+  LoadProcess.Assignment createAssignment(ClusterConfig cluster, String host, int coreCount) {
+    List<String> nodeNames = selectNames(cluster.getNodes(), host);
+    int gatewayIndex = gatewayHosts.indexOf(host);
+    if (nodeNames.isEmpty() && gatewayIndex < 0) {
+      throw new IllegalArgumentException("the deployment has no host named " + host);
+    }
+    // Polling on every core would starve the network stack.
+    return new LoadProcess.Assignment(
+        gatewayIndex < 0 ? null : new LoadProcess.Share(gatewayIndex, gatewayHosts.size()),
+        null,
+        selectNames(cluster.getEdgeRelays(), host),
+        nodeNames,
+        true,
+        Math.max(1, coreCount / 4));
+  }
+
+  private static List<String> selectNames(List<NodeConfig> nodes, String host) {
+    return nodes.stream().filter(node -> node.host().equals(host)).map(NodeConfig::name).toList();
+  }
+
+  private static List<NodeConfig> createNodes(
+      NodeRole role, List<String> hosts, int basePort, int threadCount) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String host : hosts) {
+      String name = role + "-" + (nodes.size() + 1);
+      nodes.add(
+          new NodeConfig(
+              name,
+              role,
+              host,
+              host,
+              new NodePorts(basePort),
+              name,
+              threadCount,
+              List.of(),
+              Path.of("data", name)));
+    }
+    return nodes;
+  }
+}
