@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -123,7 +124,14 @@ class OrderEntryClusterTest {
     List<Long> gatewaySequences = new ArrayList<>();
     try (var client = GatewayClient.connect(addFirm("threads"), listener);
         var executor = Executors.newFixedThreadPool(4)) {
-      Callable<Long> submission = () -> client.submit(new byte[40]);
+      Callable<Long> submission =
+          () -> {
+            long gatewaySequence;
+            while ((gatewaySequence = client.submit(new byte[40])) == GatewayClient.BACKPRESSURE) {
+              Thread.sleep(1);
+            }
+            return gatewaySequence;
+          };
       for (Future<Long> result : executor.invokeAll(Collections.nCopies(10_000, submission))) {
         gatewaySequences.add(result.get());
       }
@@ -136,6 +144,36 @@ class OrderEntryClusterTest {
     for (long sequence : listener.sequences.values()) {
       assertTrue(sequence > previousSequence, sequence + " follows " + previousSequence);
       previousSequence = sequence;
+    }
+  }
+
+  @Test
+  void signalsBackpressureWhileItsThreadCannotSend() throws Exception {
+    var listenerEntered = new Semaphore(0);
+    var listenerReleased = new Semaphore(0);
+    var listener =
+        new GatewayListener() {
+          @Override
+          public void onAcknowledged(long gatewaySequence, long sequence, long boundNs) {
+            listenerEntered.release();
+            listenerReleased.acquireUninterruptibly();
+          }
+
+          @Override
+          public void onRefused(long gatewaySequence, RefusalReason reason) {}
+        };
+    try (var client = GatewayClient.connect(addFirm("burst"), listener)) {
+      client.submit(new byte[32]);
+      listenerEntered.acquire();
+      int acceptedCount = 0;
+      for (int count = 0; count < 100_000; count++) {
+        acceptedCount += client.submit(new byte[32]) == GatewayClient.BACKPRESSURE ? 0 : 1;
+      }
+      listenerReleased.release(Integer.MAX_VALUE);
+      client.awaitOutcomes(TIMEOUT);
+
+      assertEquals(Math.ceilDiv(4096, 40), acceptedCount);
+      assertEquals(acceptedCount + 2, client.submit(new byte[32]));
     }
   }
 

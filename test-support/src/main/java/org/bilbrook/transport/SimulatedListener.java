@@ -11,6 +11,12 @@ record SimulatedListener(SimulatedNetwork network, InetSocketAddress address, Ac
   }
 
   @Override
+  public boolean receiveDatagrams(DatagramHandler handler) {
+    network.getDatagrams().setHandler(this, handler);
+    return true;
+  }
+
+  @Override
   public void close() {
     network.removeListener(this);
   }

@@ -22,6 +22,7 @@ public final class SimulatedNetwork implements Network {
   private final List<SimulatedListener> listeners = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final List<Agent> agents = new ArrayList<>();
+  private final SimulatedDatagrams datagrams;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -31,6 +32,7 @@ public final class SimulatedNetwork implements Network {
     this.host = host;
     this.certificateName = certificateName;
     this.clock = clock;
+    datagrams = new SimulatedDatagrams(simulation, host, clock);
     this.scheduler = new ConnectionScheduler(simulation.getHandlerErrors()::add);
   }
 
@@ -78,7 +80,7 @@ public final class SimulatedNetwork implements Network {
 
   @Override
   public int poll() {
-    int workCount = 0;
+    int workCount = datagrams.deliverDatagrams();
     for (int i = 0; i < connections.size() && !isClosed; i++) {
       workCount += connections.get(i).poll();
     }
@@ -118,6 +120,11 @@ public final class SimulatedNetwork implements Network {
 
   @Nullable String getCertificateName() {
     return certificateName;
+  }
+
+  /** Returns the datagrams on their way to this network, for a test to impair. */
+  public SimulatedDatagrams getDatagrams() {
+    return datagrams;
   }
 
   ConnectionScheduler getScheduler() {

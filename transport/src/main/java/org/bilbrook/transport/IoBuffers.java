@@ -15,6 +15,7 @@ final class IoBuffers {
   /** Upper bound of a TLS record, with its header and tag. */
   static final int MAX_TLS_RECORD_LENGTH = 33 * 1024;
 
+  final ByteBuffer datagramOutput = ByteBuffer.allocateDirect(DatagramSender.MAX_DATAGRAM_LENGTH);
   final ByteBuffer socketInput = ByteBuffer.allocateDirect(CAPACITY);
   final UnsafeBuffer socketInputView = new UnsafeBuffer(socketInput);
   final ByteBuffer socketOutput = ByteBuffer.allocateDirect(CAPACITY);

@@ -7,6 +7,11 @@ public interface Listener extends AutoCloseable {
   /** Returns the bound address, with the actual port if port 0 was requested. */
   InetSocketAddress getLocalAddress();
 
+  /** Also receives the datagrams to this address; returns false if that is not possible. */
+  default boolean receiveDatagrams(DatagramHandler handler) {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -5,6 +5,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} on a non-blocking socket, with or without TLS. */
-final class NioConnection extends FramedConnection {
+final class NioConnection extends FramedConnection implements DatagramSender {
   static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
   static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -39,6 +40,7 @@ final class NioConnection extends FramedConnection {
 
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
+  private @Nullable DatagramChannel datagramChannel;
   private boolean isHandshakeStepRunning;
   private boolean isAcknowledgementDelayed;
   private boolean isOutputShutDown;
@@ -195,7 +197,29 @@ final class NioConnection extends FramedConnection {
   }
 
   @Override
+  public void sendDatagram(DirectBuffer buffer, int length) {
+    if (!isConnected()) {
+      return;
+    }
+    try {
+      if (datagramChannel == null) {
+        datagramChannel = DatagramChannel.open();
+        datagramChannel.configureBlocking(false);
+        datagramChannel.connect(channel.getRemoteAddress());
+      }
+      ByteBuffer output = buffers.datagramOutput.clear();
+      buffer.getBytes(0, output, length);
+      datagramChannel.write(output.flip());
+    } catch (IOException e) {
+      // Such as an unreachable port. The datagram is lost, and the next one gets a new socket.
+      CloseHelper.quietClose(datagramChannel);
+      datagramChannel = null;
+    }
+  }
+
+  @Override
   void closeStream() {
+    CloseHelper.quietClose(datagramChannel);
     hasDeadline = false;
     writer.discardUnsentRecords();
     if (handshake != null) {

@@ -3,11 +3,13 @@ package org.bilbrook.transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ final class NioListener implements Listener {
   private final InetSocketAddress localAddress;
   private final Security security;
   private final Acceptor acceptor;
+  private @Nullable DatagramChannel datagramChannel;
 
   NioListener(
       NioNetwork network,
@@ -56,7 +59,21 @@ final class NioListener implements Listener {
   }
 
   @Override
+  public boolean receiveDatagrams(DatagramHandler handler) {
+    try {
+      datagramChannel = DatagramChannel.open();
+      new DatagramReceiver(network, datagramChannel, localAddress, handler);
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("cannot receive datagrams on {}: {}", localAddress, e.getMessage());
+      CloseHelper.quietClose(datagramChannel);
+      return false;
+    }
+  }
+
+  @Override
   public void close() {
+    CloseHelper.quietClose(datagramChannel);
     CloseHelper.quietClose(channel);
   }
 

@@ -246,6 +246,8 @@ public final class NioNetwork implements Network {
       Object attachment = readyKeys.get(i).attachment();
       if (attachment instanceof NioConnection connection) {
         connection.processReadiness();
+      } else if (attachment instanceof DatagramReceiver receiver) {
+        receiver.receiveDatagrams();
       } else {
         ((NioListener) attachment).acceptConnections();
       }
@@ -276,8 +278,8 @@ public final class NioNetwork implements Network {
     for (SelectionKey key : selector.keys()) {
       if (key.attachment() instanceof NioConnection connection) {
         connection.checkDeadline(nowNs);
-      } else {
-        ((NioListener) key.attachment()).runMaintenance();
+      } else if (key.attachment() instanceof NioListener listener) {
+        listener.runMaintenance();
       }
     }
   }

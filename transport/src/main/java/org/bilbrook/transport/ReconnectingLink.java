@@ -28,6 +28,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
 
   private final Network network;
   private final ConnectionHandler handler;
+  private final TimeoutClock timeoutClock;
   private final ConnectionHandler eventForwarder = new EventForwarder();
   private InetSocketAddress address;
   private Security security;
@@ -38,7 +39,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
 
   private @Nullable Connection connection;
   private boolean isEstablished;
-  private boolean isIdleTimeoutSuspected;
+
   private boolean isClosed;
   private long lastEventTimeNs;
   private long connectedTimeNs;
@@ -55,6 +56,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     this.security = security;
     this.handler = handler;
     this.lastEventTimeNs = network.getClock().nanoTime();
+    timeoutClock = new TimeoutClock(lastEventTimeNs);
   }
 
   /** Reconnects when no message arrives for {@code idleTimeoutNs}. By default there is no limit. */
@@ -134,18 +136,13 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       if (elapsedNs < retryDelayNs) {
         return 0;
       }
-      lastEventTimeNs = nowNs;
+      recordEvent(nowNs);
       connection = network.connect(address, security, eventForwarder);
       return 1;
     }
     long timeoutNs = isEstablished ? idleTimeoutNs : connectTimeoutNs;
-    if (elapsedNs < timeoutNs || connection.isClosed()) {
+    if (!timeoutClock.checkExpiry(nowNs, timeoutNs) || connection.isClosed()) {
       return 0;
-    }
-    // This thread may have been paused since its last poll, so confirm after one more poll.
-    if (!isIdleTimeoutSuspected) {
-      isIdleTimeoutSuspected = true;
-      return 1;
     }
     connection.close(
         (isEstablished ? "no message from " : "no connection to ")
@@ -181,7 +178,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
 
   private void recordEvent(long timeNs) {
     lastEventTimeNs = timeNs;
-    isIdleTimeoutSuspected = false;
+    timeoutClock.restartAt(timeNs);
   }
 
   private final class EventForwarder implements ConnectionHandler {

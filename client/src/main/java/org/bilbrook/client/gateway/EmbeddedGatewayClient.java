@@ -197,6 +197,16 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     stopClient(GatewayState.CLOSED, "closed by the application");
   }
 
+  /** Returns whether an order waits for a frame, or for room in the socket. */
+  boolean hasUnsentOrders() {
+    Connection connection = connector.getConnection();
+    return orders.hasUnsentOrders() || (connection != null && connection.getQueuedBytes() > 0);
+  }
+
+  long getLingerNs() {
+    return sender.getLingerNs();
+  }
+
   static void checkPayloadLength(int length) {
     if (length < 0 || length > Limits.MAX_PAYLOAD_LENGTH) {
       throw new IllegalArgumentException(

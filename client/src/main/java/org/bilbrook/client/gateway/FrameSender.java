@@ -66,6 +66,10 @@ final class FrameSender {
     return dueNs;
   }
 
+  long getLingerNs() {
+    return lingerNs;
+  }
+
   /** Makes a frame due now, for a new session. */
   void startSession(long nowNs) {
     isCaughtUp = false;

@@ -29,7 +29,10 @@ import org.bilbrook.transport.NioNetwork;
  * rejected.
  */
 public final class GatewayClient implements AutoCloseable {
-  /** Result of {@code submit} while the send buffer is full. The order was not accepted. */
+  /**
+   * Result of {@code submit} while the client could not send the order in time. The order was not
+   * accepted.
+   */
   public static final long BACKPRESSURE = EmbeddedGatewayClient.BACKPRESSURE;
 
   /** The thread blocks for whole milliseconds, so it polls this long before a frame is due. */
@@ -55,7 +58,20 @@ public final class GatewayClient implements AutoCloseable {
   private final EmbeddedGatewayClient client;
   private final EventLoop loop;
 
+  /** The length of the orders that the client's thread has taken. Only that thread uses it. */
+  private long transferredLength;
+
+  private final boolean isPublisher;
+
+  /**
+   * Read without the lock, so that callers that retry in a loop cannot starve the client's thread.
+   */
+  private volatile boolean isLimitReached;
+
   // Guarded by lock.
+  private final SendLimit sendLimit = new SendLimit();
+  private long submittedLength;
+  private long sentLength;
   private GatewayState state = GatewayState.CONNECTING;
   private String stateReason = "no connection attempt has ended";
   private long nextSequence;
@@ -66,6 +82,7 @@ public final class GatewayClient implements AutoCloseable {
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
     this.network = network;
     clockSource = settings.clockSource();
+    isPublisher = settings.isPublisher();
     var driver = new Driver(listener);
     client = new EmbeddedGatewayClient(settings, network, driver, new SecureRandom());
     client.setOrderSupplier(this::transferStampedOrders);
@@ -88,7 +105,14 @@ public final class GatewayClient implements AutoCloseable {
    */
   public static GatewayClient connect(GatewaySettings settings, GatewayListener listener)
       throws GatewayException, InterruptedException {
-    var gateway = new GatewayClient(settings, listener, new NioNetwork());
+    return connect(settings, listener, new NioNetwork());
+  }
+
+  /** Like {@link #connect(GatewaySettings, GatewayListener)}; the client owns {@code network}. */
+  public static GatewayClient connect(
+      GatewaySettings settings, GatewayListener listener, Network network)
+      throws GatewayException, InterruptedException {
+    var gateway = new GatewayClient(settings, listener, network);
     try {
       gateway.awaitLogon(settings.logonTimeout());
       return gateway;
@@ -111,6 +135,9 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Like {@link #submit(byte[])}, without allocation. */
   public long submit(DirectBuffer payload, int offset, int length) throws GatewayException {
+    if (isLimitReached) {
+      return BACKPRESSURE;
+    }
     long gatewaySequence;
     synchronized (lock) {
       gatewaySequence = enqueueOrder(clockSource.getTimeNs(), payload, offset, length);
@@ -125,6 +152,9 @@ public final class GatewayClient implements AutoCloseable {
    */
   public long submit(long stampNs, DirectBuffer payload, int offset, int length)
       throws GatewayException {
+    if (isLimitReached) {
+      return BACKPRESSURE;
+    }
     long gatewaySequence;
     synchronized (lock) {
       gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
@@ -225,7 +255,20 @@ public final class GatewayClient implements AutoCloseable {
     handoff.buffer().putLong(index, stampNs);
     handoff.buffer().putBytes(index + Long.BYTES, payload, offset, length);
     handoff.commit(index);
+    submittedLength += Long.BYTES + length;
+    updateLimit();
     return nextSequence++;
+  }
+
+  /**
+   * Results have no window, and the market waits for a gateway that moves. The caller holds the
+   * lock.
+   */
+  private void updateLimit() {
+    isLimitReached =
+        !isPublisher
+            && state == GatewayState.LOGGED_ON
+            && submittedLength - sentLength >= sendLimit.getMaxLength();
   }
 
   /** Orders are stamped under the lock, so holding it makes every stamped order visible. */
@@ -244,6 +287,7 @@ public final class GatewayClient implements AutoCloseable {
       int typeId, DirectBuffer buffer, int index, int length) {
     long result =
         client.submit(buffer.getLong(index), buffer, index + Long.BYTES, length - Long.BYTES);
+    transferredLength += result < 0 ? 0 : length;
     return result < 0
         ? ControlledMessageHandler.Action.ABORT
         : ControlledMessageHandler.Action.CONTINUE;
@@ -261,7 +305,7 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public int doWork() {
-      int workCount = handoff.controlledRead(handoffHandler) + client.doWork();
+      int workCount = handoff.controlledRead(handoffHandler) + sendDueFrame();
       long outcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
       String failure = client.getLastFailure();
       if (outcomeSequence != publishedOutcomeSequence || !failure.equals(publishedFailure)) {
@@ -289,6 +333,21 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void onClose() {
       client.close();
+    }
+
+    private int sendDueFrame() {
+      long dueNs = client.getNextDeadlineNs();
+      int workCount = client.doWork();
+      if (workCount > 0 && !client.hasUnsentOrders()) {
+        long delayNs = network.getClock().nanoTime() - dueNs;
+        synchronized (lock) {
+          sendLimit.recordFrame(
+              (int) (transferredLength - sentLength), delayNs, client.getLingerNs());
+          sentLength = transferredLength;
+          updateLimit();
+        }
+      }
+      return workCount;
     }
 
     void onError(Throwable error) {
@@ -326,6 +385,7 @@ public final class GatewayClient implements AutoCloseable {
           return;
         }
         state = newState;
+        updateLimit();
         stateReason = reason;
         lock.notifyAll();
       }

@@ -56,6 +56,12 @@ public final class PeerHealth {
       this.capacity = capacity;
     }
 
+    /** Forgets the node's lag and ends its exclusion, as after its restart. */
+    public void clearVerdict() {
+      lagNs = 0;
+      isExcluded = false;
+    }
+
     /** Returns whether the node's work should move to its peers, and none should move to it. */
     public boolean isExcluded() {
       return isExcluded;

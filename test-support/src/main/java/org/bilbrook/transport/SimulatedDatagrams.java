@@ -1,0 +1,67 @@
+package org.bilbrook.transport;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.BiFunction;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The datagrams on their way to one {@link SimulatedNetwork}. Jitter reorders them, and a partition
+ * or a full receive queue loses them.
+ */
+public final class SimulatedDatagrams {
+  private static final int MAX_QUEUED_COUNT = 256;
+
+  private record Datagram(long arrivalTimeNs, DatagramHandler handler, UnsafeBuffer bytes) {}
+
+  private final PriorityQueue<Datagram> queue =
+      new PriorityQueue<>(Comparator.comparingLong(Datagram::arrivalTimeNs));
+  private final Map<Integer, DatagramHandler> handlersByPort = new HashMap<>();
+  private final Simulation simulation;
+  private final String host;
+  private final NanoClock clock;
+  private BiFunction<String, byte[], List<byte[]>> filter = (_, bytes) -> List.of(bytes);
+
+  SimulatedDatagrams(Simulation simulation, String host, NanoClock clock) {
+    this.simulation = simulation;
+    this.host = host;
+    this.clock = clock;
+  }
+
+  /** Replaces each datagram by those that {@code filter} returns for its source host and bytes. */
+  public void setFilter(BiFunction<String, byte[], List<byte[]>> filter) {
+    this.filter = filter;
+  }
+
+  void setHandler(Listener listener, DatagramHandler handler) {
+    handlersByPort.put(listener.getLocalAddress().getPort(), handler);
+  }
+
+  void addDatagram(String sourceHost, int port, byte[] sentBytes) {
+    DatagramHandler handler = handlersByPort.get(port);
+    if (handler == null || simulation.isBlocked(sourceHost, host)) {
+      return;
+    }
+    for (byte[] bytes : filter.apply(sourceHost, sentBytes)) {
+      if (queue.size() < MAX_QUEUED_COUNT) {
+        long arrivalTimeNs = simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host);
+        queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
+      }
+    }
+  }
+
+  int deliverDatagrams() {
+    int count = 0;
+    for (; !queue.isEmpty() && queue.element().arrivalTimeNs() <= simulation.getTimeNs(); count++) {
+      Datagram datagram = queue.remove();
+      datagram
+          .handler()
+          .onDatagram(datagram.bytes(), datagram.bytes().capacity(), clock.nanoTime());
+    }
+    return count;
+  }
+}
