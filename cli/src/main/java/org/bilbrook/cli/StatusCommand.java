@@ -1,5 +1,9 @@
 package org.bilbrook.cli;
 
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.setup.ClusterValues;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -43,18 +47,37 @@ final class StatusCommand implements Callable<Integer> {
         Thread.sleep(POLL_INTERVAL);
         status = fetchStatus(client);
       }
-      System.out.print(
-          isJson
-              ? AdminJson.MAPPER.valueToTree(status).toPrettyString() + "\n"
-              : status.formatText());
+      printStatus(status, fetchDifferences(client, status));
       return status.ready() ? 0 : 1;
+    }
+  }
+
+  private void printStatus(ClusterStatus status, List<String> differences) {
+    if (isJson) {
+      ObjectNode json = AdminJson.MAPPER.valueToTree(status);
+      differences.forEach(json.putArray("configuration_differences")::add);
+      System.out.println(json.toPrettyString());
+      return;
+    }
+    System.out.print(status.formatText());
+    if (!differences.isEmpty()) {
+      System.out.println("Some nodes started with another cluster file:");
+      differences.forEach(difference -> System.out.println("  " + difference));
     }
   }
 
   private static ClusterStatus fetchStatus(AdminClient client) throws IOException {
     ClusterConfig cluster = client.getCluster();
-    return ClusterStatus.summarizeCluster(
-        cluster.getName(),
-        client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT));
+    var statuses = client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+    ClusterComparison.addReachabilityConditions(statuses);
+    return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
+  }
+
+  private static List<String> fetchDifferences(AdminClient client, ClusterStatus status) throws IOException {
+    ClusterConfig cluster = client.getCluster();
+    List<NodeConfig> runningNodes =
+        status.nodes().stream().filter(node -> !node.details().isMissingNode()).map(node -> cluster.getNode(node.name())).toList();
+    return ClusterComparison.findDifferences(
+        cluster, client.callNodes(runningNodes, ClusterValues.COMMAND, Map.of(), REPLY_TIMEOUT));
   }
 }

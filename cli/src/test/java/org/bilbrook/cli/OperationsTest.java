@@ -1,5 +1,8 @@
 package org.bilbrook.cli;
 
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.setup.PortAllocator;
+import java.nio.file.Files;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -118,6 +121,30 @@ class OperationsTest {
     assertEquals("0", status.path("committed_sequence").asText());
     assertEquals(
         2, status.findValues("replica_lag_bytes").stream().filter(JsonNode::isNumber).count());
+  }
+
+  @Test
+  void statusNamesDifferentFileAndUnreachableReplica() throws Exception {
+    startCluster(1);
+    Path file = cluster.getConfig().getFile();
+    String text = Files.readString(file);
+    String follower = cluster.findLeader().getName().equals("replica-1") ? "replica-2" : "replica-1";
+    int basePort = cluster.getConfig().getNode(follower).ports().basePort();
+    try (var ports = new PortAllocator()) {
+      int unusedPort = ports.allocatePorts(NodePorts.REPLICA_PORT_COUNT);
+      Files.writeString(file, text.replace("base_port = " + basePort, "base_port = " + unusedPort));
+      cluster.getNode("ingress-1").kill();
+      cluster.getNode("ingress-1").start();
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      Files.writeString(file, text);
+
+      CommandResult result = runCommand("status", configOption);
+
+      assertEquals(1, result.exitStatus(), result.output());
+      assertTrue(result.output().contains("it reaches " + follower), result.output());
+      String difference = "(?s).*node %s is .*:%d .* in this file, but .*:%d .* on ingress-1\n";
+      assertTrue(result.output().matches(difference.formatted(follower, basePort, unusedPort)), result.output());
+    }
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.bilbrook.local.node;
 
+import org.bilbrook.server.setup.SettingsTables;
+import org.bilbrook.server.setup.ClusterValues;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
@@ -15,6 +19,8 @@ import org.bilbrook.server.replica.ReplicaService;
 
 /** Starts the services of a node's role. */
 final class NodeServices {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServices.class);
+
   private NodeServices() {}
 
   static void startServices(NodeRuntime runtime, HostClock clock) throws IOException {
@@ -24,6 +30,10 @@ final class NodeServices {
       case REPLICA -> store = ReplicaService.start(runtime);
       case INGRESS -> startIngress(runtime);
       case RELAY -> startRelay(runtime);
+    }
+    runtime.addAdminCommand(ClusterValues.COMMAND, _ -> ClusterValues.describeCluster(runtime.getCluster()));
+    for (String key : SettingsTables.findRemovedKeys(runtime.getCluster())) {
+      LOG.warn("{} has no effect in this release; remove it from the cluster file", key);
     }
     ControlService.start(runtime, store);
   }

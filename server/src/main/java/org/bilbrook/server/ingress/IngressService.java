@@ -47,7 +47,7 @@ public final class IngressService {
               Security.forClient(context.getTlsMaterial(), replica.name())));
     }
     return new IngressConfig(
-        context.getCluster().getGlobalWorkerIndex(node, workerIndex),
+        context.getCluster().getSourceId(node, workerIndex),
         node.threadCount(),
         node.getBindAddress(node.ports().getFirmPort(workerIndex)),
         Security.forServer(context.getTlsMaterial()),

@@ -8,8 +8,7 @@ import org.bilbrook.server.node.config.HostSize;
 import org.bilbrook.transport.Processors;
 
 /**
- * The {@code [ingress]} table of the cluster file. On a host with fewer than 8 cores, where threads
- * wait for a core for milliseconds, the default durations are up to four times as long. The
+ * The {@code [ingress]} table of the cluster file. The
  * measurements behind the defaults are in journal/frame-interval.md and journal/window-closing.md.
  *
  * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
@@ -32,7 +31,7 @@ public record IngressSettings(
     long maxSharedStallNs,
     long silenceTimeoutNs,
     long maxRetainedBytes) {
-  public static final IngressSettings DEFAULTS = createDefaults(Processors.getCount());
+  public static final IngressSettings DEFAULTS = createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
   private static final int SMALL_HOST_FACTOR = 4;
 
@@ -57,7 +56,7 @@ public record IngressSettings(
     checkRange("max_retained_bytes", maxRetainedBytes, 1 << 20, 1L << 36, "");
   }
 
-  /** Returns the defaults for a host with {@code coreCount} cores. */
+  /** Returns the defaults, or the small-host profile if {@code coreCount} is below 8. */
   public static IngressSettings createDefaults(int coreCount) {
     int factor = HostSize.isSmall(coreCount) ? SMALL_HOST_FACTOR : 1;
     return new IngressSettings(

@@ -16,7 +16,7 @@ import org.bilbrook.transport.Processors;
  */
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
-  public static final SequencerSettings DEFAULTS = createDefaults(Processors.getCount());
+  public static final SequencerSettings DEFAULTS = createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
   public SequencerSettings {
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
@@ -25,9 +25,7 @@ public record SequencerSettings(
   }
 
   /**
-   * Returns the defaults for a host with {@code coreCount} cores. The eviction timeout exceeds the
-   * ingresses' default {@code silence_timeout} on such a host, so that gateways leave a silent
-   * ingress before it is evicted.
+   * Returns the defaults, or the small-host profile if {@code coreCount} is below 8.
    */
   public static SequencerSettings createDefaults(int coreCount) {
     return new SequencerSettings(

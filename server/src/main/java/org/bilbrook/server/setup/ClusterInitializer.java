@@ -1,5 +1,6 @@
 package org.bilbrook.server.setup;
 
+import org.bilbrook.transport.Processors;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import org.tomlj.Toml;
 public final class ClusterInitializer {
   /** Name of the cluster file in a cluster's directory. */
   public static final String CLUSTER_FILE_NAME = "cluster.toml";
+
+  private static final String LOCAL_HOST = "127.0.0.1";
 
   private static final String HEADER =
       """
@@ -54,8 +57,8 @@ public final class ClusterInitializer {
           "When a gateway's clock counts as degraded, and the longest wait for an order.",
           "ingress",
           """
-          Slots, sessions and limits of order entry. The defaults depend on a host's core count, and
-          # those shown are for the host that wrote this file. Set slot if ingress hosts differ.\
+          Slots, sessions and limits of order entry. Hosts with fewer than 8 cores need the
+          # small-host profile of docs/configuration.md.\
           """,
           "sequencer",
           "Merging and model fitting on the leader.",
@@ -90,6 +93,10 @@ public final class ClusterInitializer {
     Map<String, String> values = new TreeMap<>(settings);
     values.putIfAbsent("log.retention_age", '"' + Units.formatDuration(retention.ageNs()) + '"');
     values.putIfAbsent("log.retention_bytes", '"' + Units.formatSize(retention.sizeBytes()) + '"');
+    if (nodes.stream().allMatch(node -> node.host().equals(LOCAL_HOST))) {
+      // Only then is the host that writes the file known to be the one that runs the nodes.
+      SmallHostProfile.createSettings(Processors.getCount()).forEach(values::putIfAbsent);
+    }
     String text = formatCluster(name, nodes, values);
     ClusterConfig cluster = SettingsTables.validateCluster(ClusterConfig.parse(text, file));
 

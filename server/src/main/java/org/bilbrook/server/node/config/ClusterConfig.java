@@ -91,6 +91,14 @@ public final class ClusterConfig {
     return earlierNodes.stream().mapToInt(NodeConfig::threadCount).sum() + workerIndex;
   }
 
+  /**
+   * Returns the identifier of an ingress worker in the log. It depends on no node's thread count, so
+   * it stays unique while a rolling restart changes one.
+   */
+  public int getSourceId(NodeConfig ingress, int workerIndex) {
+    return getRoleIndex(ingress) * MAX_THREAD_COUNT + workerIndex;
+  }
+
   /** Returns the relays that serve participants: those that are no relay's parent. */
   public List<NodeConfig> getEdgeRelays() {
     return getNodes(NodeRole.RELAY).stream()

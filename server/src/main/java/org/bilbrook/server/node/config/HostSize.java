@@ -1,8 +1,8 @@
 package org.bilbrook.server.node.config;
 
-/** Selects the defaults of the timeouts that must scale together. */
+/** Decides which hosts need the small-host profile of docs/configuration.md. */
 public final class HostSize {
-  private static final int MIN_LARGE_HOST_CORE_COUNT = 8;
+  public static final int MIN_LARGE_HOST_CORE_COUNT = 8;
 
   private HostSize() {}
 

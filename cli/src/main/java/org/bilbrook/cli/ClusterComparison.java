@@ -1,0 +1,70 @@
+package org.bilbrook.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.bilbrook.server.node.admin.AdminClient.Reply;
+import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.setup.ClusterValues;
+
+/** Finds the faults that no node can see alone, by comparing the replies of all nodes. */
+final class ClusterComparison {
+  private static final String ABSENT = "absent";
+
+  private ClusterComparison() {}
+
+  /**
+   * Adds an unmet condition to the status of each node that cannot reach a running replica. Such a
+   * node works only until that replica leads.
+   */
+  static void addReachabilityConditions(Map<NodeConfig, Reply> statuses) {
+    List<String> runningNames =
+        statuses.entrySet().stream()
+            .filter(entry -> entry.getValue().result() != null)
+            .map(entry -> entry.getKey().name())
+            .toList();
+    for (Reply reply : statuses.values()) {
+      JsonNode status = reply.result();
+      if (status == null) {
+        continue;
+      }
+      for (var replica : status.path(RegistrySubscriber.STATUS_SECTION).properties()) {
+        if (runningNames.contains(replica.getKey())) {
+          status.withObjectProperty("health").withArrayProperty("unmet_conditions")
+              .add("it reaches " + replica.getKey() + " (" + replica.getValue().asText() + ")");
+        }
+      }
+    }
+  }
+
+  /** Describes each difference between {@code cluster} and the nodes' {@link ClusterValues}. */
+  static List<String> findDifferences(ClusterConfig cluster, Map<NodeConfig, Reply> replies) {
+    Map<String, String> expectedValues = ClusterValues.describeCluster(cluster);
+    Map<String, List<String>> nodesByDifference = new TreeMap<>();
+    for (var entry : replies.entrySet()) {
+      JsonNode values = entry.getValue().result();
+      if (values == null) {
+        continue;
+      }
+      Set<String> keys = new TreeSet<>(expectedValues.keySet());
+      values.fieldNames().forEachRemaining(keys::add);
+      for (String key : keys) {
+        String expected = expectedValues.getOrDefault(key, ABSENT);
+        String actual = values.has(key) ? values.path(key).asText() : ABSENT;
+        if (!actual.equals(expected)) {
+          String difference = "%s is %s in this file, but %s".formatted(key, expected, actual);
+          nodesByDifference.computeIfAbsent(difference, _ -> new ArrayList<>()).add(entry.getKey().name());
+        }
+      }
+    }
+    return nodesByDifference.entrySet().stream()
+        .map(entry -> entry.getKey() + " on " + String.join(", ", entry.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,40 @@
+package org.bilbrook.server.setup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.SettingsBinder;
+
+/** The values in effect that should be equal in every copy of the cluster file. */
+public final class ClusterValues {
+  /** The admin command that returns the values with which a node started. */
+  public static final String COMMAND = "node.configuration";
+
+  private ClusterValues() {}
+
+  /** Returns the name, each setting and each node, without the keys that only its host reads. */
+  public static Map<String, String> describeCluster(ClusterConfig cluster) {
+    Map<String, String> values =
+        formatSettings(SettingsTables.DEFAULTS.stream().map(cluster::getSettings).toList());
+    values.put("name", cluster.getName());
+    for (NodeConfig node : cluster.getNodes()) {
+      values.put(
+          "node " + node.name(),
+          "%s %d at %s:%d (zone %s, threads %d, parents %s)"
+              .formatted(node.role(), cluster.getRoleIndex(node) + 1, node.host(), node.ports().basePort(), node.zone(), node.threadCount(), node.parents()));
+    }
+    return values;
+  }
+
+  /** Returns each key of {@code tables}, written {@code table.key}, with its value in TOML syntax. */
+  static Map<String, String> formatSettings(List<Record> tables) {
+    Map<String, String> values = new TreeMap<>();
+    for (Record table : tables) {
+      SettingsBinder.formatValues(table)
+          .forEach((key, value) -> values.put(SettingsBinder.getTableName(table) + "." + key, value));
+    }
+    return values;
+  }
+}

@@ -1,0 +1,33 @@
+package org.bilbrook.server.setup;
+
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.server.ingress.IngressSettings;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.ConfigException;
+import org.bilbrook.server.node.config.Units;
+import org.bilbrook.server.replica.SequencerSettings;
+
+/** Checks every relation between settings of different tables. Each record checks its own table. */
+final class SettingRelations {
+  private SettingRelations() {}
+
+  /** Throws {@link ConfigException} for the first relation that {@code cluster} violates. */
+  static void checkRelations(ClusterConfig cluster) {
+    IngressSettings ingress = cluster.getSettings(IngressSettings.DEFAULTS);
+    ClockSettings clock = cluster.getSettings(ClockSettings.DEFAULTS);
+    checkWithinEvictionTimeout(cluster, "ingress.silence_timeout", ingress.silenceTimeoutNs());
+    checkWithinEvictionTimeout(cluster, "ingress.max_shared_stall", ingress.maxSharedStallNs());
+    checkWithinEvictionTimeout(cluster, "ingress.slack", ingress.slackNs());
+    checkWithinEvictionTimeout(cluster, "clock.max_window", clock.maxWindowNs());
+  }
+
+  private static void checkWithinEvictionTimeout(ClusterConfig cluster, String key, long waitNs) {
+    long timeoutNs = cluster.getSettings(SequencerSettings.DEFAULTS).evictionTimeoutNs();
+    if (waitNs > timeoutNs) {
+      throw new ConfigException(
+          "%s: %s (%s) exceeds sequencer.eviction_timeout (%s)"
+                  .formatted(cluster.getFile(), key, Units.formatDuration(waitNs), Units.formatDuration(timeoutNs))
+              + ", so an ingress would be evicted before that wait ends; raise eviction_timeout");
+    }
+  }
+}
