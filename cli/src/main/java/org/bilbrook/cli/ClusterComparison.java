@@ -36,7 +36,9 @@ final class ClusterComparison {
       }
       for (var replica : status.path(RegistrySubscriber.STATUS_SECTION).properties()) {
         if (runningNames.contains(replica.getKey())) {
-          status.withObjectProperty("health").withArrayProperty("unmet_conditions")
+          status
+              .withObjectProperty("health")
+              .withArrayProperty("unmet_conditions")
               .add("it reaches " + replica.getKey() + " (" + replica.getValue().asText() + ")");
         }
       }
@@ -59,7 +61,9 @@ final class ClusterComparison {
         String actual = values.has(key) ? values.path(key).asText() : ABSENT;
         if (!actual.equals(expected)) {
           String difference = "%s is %s in this file, but %s".formatted(key, expected, actual);
-          nodesByDifference.computeIfAbsent(difference, _ -> new ArrayList<>()).add(entry.getKey().name());
+          nodesByDifference
+              .computeIfAbsent(difference, _ -> new ArrayList<>())
+              .add(entry.getKey().name());
         }
       }
     }

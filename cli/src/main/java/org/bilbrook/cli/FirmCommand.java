@@ -1,20 +1,18 @@
 package org.bilbrook.cli;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
-import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmManager;
@@ -47,9 +45,13 @@ final class FirmCommand {
       }
     }
 
+    Path getFile(String firmName) {
+      return directory.resolve(firmName + ".credentials").normalize();
+    }
+
     void writeCredentials(List<Credentials> firms) throws IOException {
       for (Credentials credentials : firms) {
-        Path file = directory.resolve(credentials.firm() + ".credentials").normalize();
+        Path file = getFile(credentials.firm());
         SecretFiles.writeSecret(file, credentials.toFileText());
         System.out.printf("Wrote %s (gateway ids %s)%n", file, credentials.gatewayIds());
       }
@@ -69,7 +71,7 @@ final class FirmCommand {
               names = "--roles",
               split = ",",
               paramLabel = "ROLE",
-              defaultValue = "gateway,participant",
+              defaultValue = FirmCsvReader.DEFAULT_ROLES,
               description =
                   "Of gateway, participant, results and publisher (default: ${DEFAULT-VALUE}).")
           Set<FirmRole> roles,
@@ -101,8 +103,46 @@ final class FirmCommand {
             .mapToObj(index -> firmCount == null ? name : name + "-" + index)
             .map(firmName -> new FirmSpec(firmName, roles, idCount, zone, limits))
             .toList();
-    output.checkWritable();
-    applyChange(cluster, manager -> output.writeCredentials(manager.addFirms(specs)));
+    addFirms(cluster, output, specs);
+  }
+
+  @Command(
+      name = "import",
+      description = {
+        "Add every firm of a CSV file, or none, and write their credentials files.",
+        "Columns: name, and optionally zone, roles, gateways, rate, pinned_delay, max_uplink_delay."
+      })
+  void importFirms(
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(
+              names = "--encoding",
+              paramLabel = "CHARSET",
+              defaultValue = "UTF-8",
+              description = "Such as windows-1252 or UTF-16 (default: ${DEFAULT-VALUE}).")
+          Charset charset,
+      @Option(names = "--ignore-column", paramLabel = "HEADING", description = "Skip this column.")
+          @Nullable List<String> ignoredColumns,
+      @Option(names = "--dry-run", description = "Only print the firms; needs no cluster.")
+          boolean isDryRun)
+      throws IOException {
+    List<FirmSpec> specs;
+    try {
+      specs =
+          FirmCsvReader.readFirms(
+              Files.readString(file, charset), ignoredColumns == null ? List.of() : ignoredColumns);
+    } catch (CharacterCodingException e) {
+      throw new IOException(
+          file + " is not " + charset + " text; save it as UTF-8 CSV, or give --encoding", e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+    if (isDryRun) {
+      System.out.print(FirmPrinter.formatSpecs(specs));
+    } else {
+      addFirms(cluster, output, specs);
+    }
   }
 
   @Command(name = "rotate", description = "Replace the credentials of one or more firms.")
@@ -200,53 +240,7 @@ final class FirmCommand {
     try (AdminClient client = cluster.openAdminClient()) {
       firms = new FirmManager(client, TIMEOUT).getRegistry().getFirms();
     }
-    if (isJson) {
-      System.out.println(
-          AdminJson.MAPPER
-              .valueToTree(firms.stream().map(FirmCommand::convertToJson).toList())
-              .toPrettyString());
-      return;
-    }
-    TextTable table =
-        new TextTable(
-            "ID",
-            "FIRM",
-            "STATE",
-            "ROLES",
-            "GATEWAYS",
-            "ZONE",
-            "RATE LIMIT",
-            "DELAY",
-            "UPLINK LIMIT",
-            "OLD TOKEN UNTIL");
-    for (Firm firm : firms) {
-      table.addRow(
-          firm.id(),
-          firm.name(),
-          firm.describeState(),
-          firm.roles().stream()
-              .sorted()
-              .map(role -> role.name().toLowerCase(Locale.ROOT))
-              .collect(Collectors.joining(",")),
-          formatGatewayIds(firm.gatewayIds()),
-          firm.zone().isEmpty() ? "-" : firm.zone(),
-          FirmLimitOptions.formatRate(firm.limits()),
-          FirmLimitOptions.formatPinnedDelay(firm.limits()),
-          FirmLimitOptions.formatMaxUplinkDelay(firm.limits()),
-          firm.access().hasOverlap(System.currentTimeMillis())
-              ? Instant.ofEpochMilli(firm.access().overlapEndMs()).toString()
-              : "-");
-    }
-    System.out.print(table);
-  }
-
-  /** Returns one flat object, with the fields of the firm's limits and access at its top level. */
-  private static ObjectNode convertToJson(Firm firm) {
-    ObjectNode json = AdminJson.MAPPER.valueToTree(firm);
-    json.retain("id", "name", "roles", "gateway_ids", "zone");
-    json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.limits()));
-    json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.access()));
-    return json;
+    System.out.print(isJson ? FirmPrinter.formatJson(firms) : FirmPrinter.formatFirms(firms));
   }
 
   private static List<String> getUnrevokedNames(FirmManager manager) throws IOException {
@@ -256,14 +250,16 @@ final class FirmCommand {
         .toList();
   }
 
-  private static String formatGatewayIds(List<Integer> ids) {
-    if (ids.isEmpty()) {
-      return "-";
+  private static void addFirms(ClusterOptions cluster, OutputOptions output, List<FirmSpec> specs)
+      throws IOException {
+    output.checkWritable();
+    for (FirmSpec spec : specs) {
+      // The file may hold the only copy of a token, also of another cluster.
+      if (Files.exists(output.getFile(spec.name()))) {
+        throw new FileAlreadyExistsException(output.getFile(spec.name()).toString());
+      }
     }
-    boolean isRange = ids.size() > 2 && ids.getLast() - ids.getFirst() == ids.size() - 1;
-    return isRange
-        ? ids.getFirst() + "-" + ids.getLast()
-        : ids.stream().map(String::valueOf).collect(Collectors.joining(","));
+    applyChange(cluster, manager -> output.writeCredentials(manager.addFirms(specs)));
   }
 
   private static void applyChange(ClusterOptions cluster, Change change) throws IOException {

@@ -77,7 +77,7 @@ final class FirmLimitOptions {
     }
     if (!text.matches("0*[1-9][0-9]{0,11}")) {
       throw new IllegalArgumentException(
-          "the rate must be a positive integer, but is \""
+          "the rate must be a positive integer without separators, but is \""
               + text
               + "\"; 'none' removes the limit, and 'firm suspend' stops a firm's orders");
     }

@@ -1,17 +1,17 @@
 package org.bilbrook.cli;
 
-import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.setup.ClusterValues;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.setup.ClusterValues;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,15 +68,20 @@ final class StatusCommand implements Callable<Integer> {
 
   private static ClusterStatus fetchStatus(AdminClient client) throws IOException {
     ClusterConfig cluster = client.getCluster();
-    var statuses = client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+    var statuses =
+        client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
     ClusterComparison.addReachabilityConditions(statuses);
     return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
   }
 
-  private static List<String> fetchDifferences(AdminClient client, ClusterStatus status) throws IOException {
+  private static List<String> fetchDifferences(AdminClient client, ClusterStatus status)
+      throws IOException {
     ClusterConfig cluster = client.getCluster();
     List<NodeConfig> runningNodes =
-        status.nodes().stream().filter(node -> !node.details().isMissingNode()).map(node -> cluster.getNode(node.name())).toList();
+        status.nodes().stream()
+            .filter(node -> !node.details().isMissingNode())
+            .map(node -> cluster.getNode(node.name()))
+            .toList();
     return ClusterComparison.findDifferences(
         cluster, client.callNodes(runningNodes, ClusterValues.COMMAND, Map.of(), REPLY_TIMEOUT));
   }

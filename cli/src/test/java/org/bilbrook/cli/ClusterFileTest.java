@@ -30,8 +30,15 @@ class ClusterFileTest {
     for (int coreCount : List.of(2, 32)) {
       Path outputDirectory = directory.resolve("cores-" + coreCount);
       Process process =
-          JavaProcess.createBuilder("-XX:ActiveProcessorCount=" + coreCount, BilbrookCommand.class.getName(),
-                  "init", "127.0.0.1", "127.0.0.2", "127.0.0.3", "--retention=keep", "--directory=" + outputDirectory)
+          JavaProcess.createBuilder(
+                  "-XX:ActiveProcessorCount=" + coreCount,
+                  BilbrookCommand.class.getName(),
+                  "init",
+                  "127.0.0.1",
+                  "127.0.0.2",
+                  "127.0.0.3",
+                  "--retention=keep",
+                  "--directory=" + outputDirectory)
               .start();
       assertEquals(0, process.waitFor());
       texts.add(Files.readString(outputDirectory.resolve("cluster.toml")));
@@ -42,7 +49,9 @@ class ClusterFileTest {
   @Test
   void refusesSilenceTimeoutAboveEvictionTimeout() {
     var error =
-        assertThrows(ConfigException.class, () -> loadEditedFile("# silence_timeout = .*", "silence_timeout = '600ms'"));
+        assertThrows(
+            ConfigException.class,
+            () -> loadEditedFile("# silence_timeout = .*", "silence_timeout = '600ms'"));
 
     String expected = "ingress.silence_timeout (600ms) exceeds sequencer.eviction_timeout";
     assertTrue(error.getMessage().contains(expected), error.getMessage());
@@ -52,15 +61,20 @@ class ClusterFileTest {
   void sourceIdsStayUniqueWhileThreadCountChanges() throws IOException {
     ClusterConfig before = SettingsTables.loadCluster(STORED_FILE);
     ClusterConfig after =
-        loadEditedFile("(?s)(name = .ingress-1.*?host = ).127.0.0.1.(.*?threads = )1", "$1'127.0.0.2'$2 2");
+        loadEditedFile(
+            "(?s)(name = .ingress-1.*?host = ).127.0.0.1.(.*?threads = )1", "$1'127.0.0.2'$2 2");
 
     assertEquals(2, after.getNode("ingress-1").threadCount());
-    assertNotEquals(before.getSourceId(before.getNode("ingress-2"), 0), after.getSourceId(after.getNode("ingress-1"), 1));
+    assertNotEquals(
+        before.getSourceId(before.getNode("ingress-2"), 0),
+        after.getSourceId(after.getNode("ingress-1"), 1));
   }
 
   @Test
   void opensStoredFileWithEverySetting() throws IOException {
-    for (ClusterConfig cluster : List.of(SettingsTables.loadCluster(STORED_FILE), loadEditedFile("(?m)^# (\\w+ = )", "$1"))) {
+    for (ClusterConfig cluster :
+        List.of(
+            SettingsTables.loadCluster(STORED_FILE), loadEditedFile("(?m)^# (\\w+ = )", "$1"))) {
       assertEquals(7, cluster.getNodes().size());
       assertEquals(25_000_000, cluster.getSettings(IngressSettings.DEFAULTS).slackNs());
     }
@@ -72,7 +86,8 @@ class ClusterFileTest {
     ClusterConfig cluster = SettingsTables.loadCluster(STORED_FILE);
 
     assertEquals(List.of(0, 1), credentials.gatewayIds());
-    for (Endpoint endpoint : List.of(credentials.ingresses().getFirst(), credentials.relays().getFirst())) {
+    for (Endpoint endpoint :
+        List.of(credentials.ingresses().getFirst(), credentials.relays().getFirst())) {
       assertEquals(cluster.getNode(endpoint.node()).ports().getFirmPort(0), endpoint.port());
     }
   }

@@ -1,8 +1,5 @@
 package org.bilbrook.cli;
 
-import org.bilbrook.server.node.config.NodePorts;
-import org.bilbrook.server.setup.PortAllocator;
-import java.nio.file.Files;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -17,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +26,10 @@ import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.AdminJson;
+import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -128,7 +128,8 @@ class OperationsTest {
     startCluster(1);
     Path file = cluster.getConfig().getFile();
     String text = Files.readString(file);
-    String follower = cluster.findLeader().getName().equals("replica-1") ? "replica-2" : "replica-1";
+    String follower =
+        cluster.findLeader().getName().equals("replica-1") ? "replica-2" : "replica-1";
     int basePort = cluster.getConfig().getNode(follower).ports().basePort();
     try (var ports = new PortAllocator()) {
       int unusedPort = ports.allocatePorts(NodePorts.REPLICA_PORT_COUNT);
@@ -142,8 +143,10 @@ class OperationsTest {
 
       assertEquals(1, result.exitStatus(), result.output());
       assertTrue(result.output().contains("it reaches " + follower), result.output());
-      String difference = "(?s).*node %s is .*:%d .* in this file, but .*:%d .* on ingress-1\n";
-      assertTrue(result.output().matches(difference.formatted(follower, basePort, unusedPort)), result.output());
+      String difference =
+          "(?s).*node %s is .*:%d .* in this file, but .*:%d .* on ingress-1\n"
+              .formatted(follower, basePort, unusedPort);
+      assertTrue(result.output().matches(difference), result.output());
     }
   }
 

@@ -1,9 +1,5 @@
 package org.bilbrook.local.node;
 
-import org.bilbrook.server.setup.SettingsTables;
-import org.bilbrook.server.setup.ClusterValues;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.io.IOException;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
@@ -16,6 +12,10 @@ import org.bilbrook.server.node.affinity.DescriptorTable;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.server.replica.ReplicaService;
+import org.bilbrook.server.setup.ClusterValues;
+import org.bilbrook.server.setup.SettingsTables;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts the services of a node's role. */
 final class NodeServices {
@@ -31,7 +31,8 @@ final class NodeServices {
       case INGRESS -> startIngress(runtime);
       case RELAY -> startRelay(runtime);
     }
-    runtime.addAdminCommand(ClusterValues.COMMAND, _ -> ClusterValues.describeCluster(runtime.getCluster()));
+    runtime.addAdminCommand(
+        ClusterValues.COMMAND, _ -> ClusterValues.describeCluster(runtime.getCluster()));
     for (String key : SettingsTables.findRemovedKeys(runtime.getCluster())) {
       LOG.warn("{} has no effect in this release; remove it from the cluster file", key);
     }

@@ -5,11 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.bilbrook.protocol.SettingRanges.checkRange;
 
 import org.bilbrook.server.node.config.HostSize;
-import org.bilbrook.transport.Processors;
 
 /**
- * The {@code [ingress]} table of the cluster file. The
- * measurements behind the defaults are in journal/frame-interval.md and journal/window-closing.md.
+ * The {@code [ingress]} table of the cluster file. The measurements behind the defaults are in
+ * journal/frame-interval.md and journal/window-closing.md.
  *
  * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
  * @param frameIntervalNs time between the frames of a trading gateway. A worker lengthens it when

@@ -3,7 +3,6 @@ package org.bilbrook.server.replica;
 import static org.bilbrook.protocol.SettingRanges.checkMinimum;
 
 import org.bilbrook.server.node.config.HostSize;
-import org.bilbrook.transport.Processors;
 
 /**
  * Settings of the leader.
@@ -16,7 +15,8 @@ import org.bilbrook.transport.Processors;
  */
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
-  public static final SequencerSettings DEFAULTS = createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
+  public static final SequencerSettings DEFAULTS =
+      createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
   public SequencerSettings {
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
@@ -24,9 +24,7 @@ public record SequencerSettings(
     checkMinimum("max_entries_in_flight", maxEntriesInFlight, 1, "");
   }
 
-  /**
-   * Returns the defaults, or the small-host profile if {@code coreCount} is below 8.
-   */
+  /** Returns the defaults, or the small-host profile if {@code coreCount} is below 8. */
   public static SequencerSettings createDefaults(int coreCount) {
     return new SequencerSettings(
         HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 8);

@@ -1,6 +1,5 @@
 package org.bilbrook.server.setup;
 
-import org.bilbrook.transport.Processors;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.config.SettingsBinder;
 import org.bilbrook.server.node.config.Units;
+import org.bilbrook.transport.Processors;
 import org.tomlj.Toml;
 
 /** Writes the commented cluster file and the certificates of a new cluster. */

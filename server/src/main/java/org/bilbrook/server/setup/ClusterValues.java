@@ -23,17 +23,27 @@ public final class ClusterValues {
       values.put(
           "node " + node.name(),
           "%s %d at %s:%d (zone %s, threads %d, parents %s)"
-              .formatted(node.role(), cluster.getRoleIndex(node) + 1, node.host(), node.ports().basePort(), node.zone(), node.threadCount(), node.parents()));
+              .formatted(
+                  node.role(),
+                  cluster.getRoleIndex(node) + 1,
+                  node.host(),
+                  node.ports().basePort(),
+                  node.zone(),
+                  node.threadCount(),
+                  node.parents()));
     }
     return values;
   }
 
-  /** Returns each key of {@code tables}, written {@code table.key}, with its value in TOML syntax. */
+  /**
+   * Returns each key of {@code tables}, written {@code table.key}, with its value in TOML syntax.
+   */
   static Map<String, String> formatSettings(List<Record> tables) {
     Map<String, String> values = new TreeMap<>();
     for (Record table : tables) {
       SettingsBinder.formatValues(table)
-          .forEach((key, value) -> values.put(SettingsBinder.getTableName(table) + "." + key, value));
+          .forEach(
+              (key, value) -> values.put(SettingsBinder.getTableName(table) + "." + key, value));
     }
     return values;
   }

@@ -26,7 +26,11 @@ final class SettingRelations {
     if (waitNs > timeoutNs) {
       throw new ConfigException(
           "%s: %s (%s) exceeds sequencer.eviction_timeout (%s)"
-                  .formatted(cluster.getFile(), key, Units.formatDuration(waitNs), Units.formatDuration(timeoutNs))
+                  .formatted(
+                      cluster.getFile(),
+                      key,
+                      Units.formatDuration(waitNs),
+                      Units.formatDuration(timeoutNs))
               + ", so an ingress would be evicted before that wait ends; raise eviction_timeout");
     }
   }

@@ -44,6 +44,7 @@ public final class SettingsTables {
     DEFAULTS.forEach(cluster::getSettings);
     REMOVED_KEYS.forEach(cluster::hasSetting);
     cluster.rejectUnknownKeys();
+    SettingRelations.checkRelations(cluster);
     return cluster;
   }
 }

@@ -13,7 +13,9 @@ public final class SmallHostProfile {
   public static Map<String, String> createSettings(int coreCount) {
     Map<String, String> settings =
         ClusterValues.formatSettings(
-            List.of(IngressSettings.createDefaults(coreCount), SequencerSettings.createDefaults(coreCount)));
+            List.of(
+                IngressSettings.createDefaults(coreCount),
+                SequencerSettings.createDefaults(coreCount)));
     settings.entrySet().removeAll(ClusterValues.formatSettings(SettingsTables.DEFAULTS).entrySet());
     return settings;
   }

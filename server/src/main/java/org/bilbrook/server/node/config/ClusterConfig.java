@@ -92,8 +92,8 @@ public final class ClusterConfig {
   }
 
   /**
-   * Returns the identifier of an ingress worker in the log. It depends on no node's thread count, so
-   * it stays unique while a rolling restart changes one.
+   * Returns the identifier of an ingress worker in the log. It depends on no node's thread count,
+   * so it stays unique while a rolling restart changes one.
    */
   public int getSourceId(NodeConfig ingress, int workerIndex) {
     return getRoleIndex(ingress) * MAX_THREAD_COUNT + workerIndex;

@@ -1,0 +1,175 @@
+package org.bilbrook.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.admin.FirmSpec;
+import org.jspecify.annotations.Nullable;
+
+/** Reads firms from a table that a spreadsheet saved with commas, semicolons or tabs. */
+final class FirmCsvReader {
+  static final String DEFAULT_ROLES = "gateway,participant";
+
+  private static final List<String> COLUMNS =
+      List.of("name", "zone", "roles", "gateways", "rate", "pinned_delay", "max_uplink_delay");
+  private static final Pattern SEPARATOR = Pattern.compile("[,;\t]");
+
+  /** The header is the first line with a cell "name"; any lines above it are a title. */
+  private static final Pattern HEADER_LINE =
+      Pattern.compile("(?im)^(.*[,;\t])?[\\h\"]*name[\\h\"]*([,;\t].*)?$");
+
+  private final List<String> ignoredColumns;
+  private final List<String> columns = new ArrayList<>();
+  private final List<FirmSpec> firms = new ArrayList<>();
+  private final Map<String, Integer> lineNumbersByName = new HashMap<>();
+
+  private FirmCsvReader(List<String> ignoredColumns) {
+    this.ignoredColumns = ignoredColumns.stream().map(FirmCsvReader::normalizeColumn).toList();
+  }
+
+  /**
+   * Returns the firms of {@code text} in row order.
+   *
+   * @throws IllegalArgumentException with the line number, if any row is invalid
+   */
+  static List<FirmSpec> readFirms(String text, List<String> ignoredColumns) throws IOException {
+    String content = text.replaceFirst("^\uFEFF", "");
+    Matcher header = HEADER_LINE.matcher(content);
+    if (!header.find()) {
+      throw new IllegalArgumentException(
+          "expected a header with the column \"name\", separated by commas, semicolons or tabs");
+    }
+    Matcher separator = SEPARATOR.matcher(header.group());
+    var reader = new FirmCsvReader(ignoredColumns);
+    try (CsvParser parser = new CsvFactory().createParser(content.substring(header.start()))) {
+      parser.setSchema(
+          CsvSchema.emptySchema()
+              .withColumnSeparator(separator.find() ? separator.group().charAt(0) : ','));
+      parser.enable(CsvParser.Feature.TRIM_SPACES);
+      reader.readRows(parser, (int) content.substring(0, header.start()).lines().count());
+    }
+    if (reader.firms.isEmpty()) {
+      throw new IllegalArgumentException("no firm follows the header");
+    }
+    return reader.firms;
+  }
+
+  private void readRows(CsvParser parser, int titleLineCount) throws IOException {
+    int lineNumber = titleLineCount + 1;
+    try {
+      while (parser.nextToken() == JsonToken.START_ARRAY) {
+        lineNumber = titleLineCount + parser.currentLocation().getLineNr();
+        List<String> cells = new ArrayList<>();
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+          cells.add(parser.getText().replaceAll("\\h", " ").strip());
+        }
+        if (columns.isEmpty()) {
+          cells.forEach(this::addColumn);
+        } else if (!cells.stream().allMatch(String::isEmpty)) {
+          addFirm(mapCells(cells), lineNumber);
+        }
+      }
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("line " + lineNumber + ": " + e.getOriginalMessage(), e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("line " + lineNumber + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void addColumn(String heading) {
+    String column = normalizeColumn(heading);
+    if (!column.isEmpty() && !ignoredColumns.contains(column)) {
+      if (!COLUMNS.contains(column)) {
+        throw new IllegalArgumentException(
+            "column \"%s\" is not one of %s; rename it, or skip it with --ignore-column"
+                .formatted(heading, COLUMNS));
+      }
+      if (columns.contains(column)) {
+        throw new IllegalArgumentException("column \"" + heading + "\" occurs twice");
+      }
+    }
+    columns.add(column);
+  }
+
+  /** Returns the cells that are not empty, by column. */
+  private Map<String, String> mapCells(List<String> cells) {
+    if (cells.stream().map(FirmCsvReader::normalizeColumn).toList().equals(columns)) {
+      throw new IllegalArgumentException("the header is repeated; delete this line");
+    }
+    Map<String, String> values = new HashMap<>();
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      if (cell.isEmpty()) {
+        continue;
+      }
+      if (index >= columns.size() || columns.get(index).isEmpty()) {
+        throw new IllegalArgumentException(
+            "\"%s\" is in column %d, which has no heading".formatted(cell, index + 1));
+      }
+      values.put(columns.get(index), cell);
+    }
+    ignoredColumns.forEach(values::remove);
+    return values;
+  }
+
+  private void addFirm(Map<String, String> values, int lineNumber) {
+    String name = values.getOrDefault("name", "");
+    Integer earlierLineNumber = lineNumbersByName.put(name.toLowerCase(Locale.ROOT), lineNumber);
+    if (earlierLineNumber != null) {
+      throw new IllegalArgumentException("firm " + name + " is also on line " + earlierLineNumber);
+    }
+    Set<FirmRole> roles = parseRoles(values.getOrDefault("roles", DEFAULT_ROLES));
+    var limits =
+        new FirmLimitOptions(
+            values.get("rate"), values.get("pinned_delay"), values.get("max_uplink_delay"));
+    firms.add(
+        new FirmSpec(
+            name,
+            roles,
+            parseGatewayCount(values.get("gateways"), roles),
+            values.getOrDefault("zone", Firm.NO_ZONE),
+            limits.applyOptions(FirmLimits.NONE)));
+  }
+
+  private static Set<FirmRole> parseRoles(String text) {
+    Set<FirmRole> roles = EnumSet.noneOf(FirmRole.class);
+    for (String role : text.split("[\\s,;+]+", -1)) {
+      try {
+        roles.add(FirmRole.valueOf(role.toUpperCase(Locale.ROOT)));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "a role is gateway, participant, results or publisher, but got \"" + role + "\"", e);
+      }
+    }
+    return roles;
+  }
+
+  private static int parseGatewayCount(@Nullable String text, Set<FirmRole> roles) {
+    if (text == null) {
+      return FirmSpec.getDefaultGatewayCount(roles);
+    }
+    if (!text.matches("[0-9]{1,9}")) {
+      throw new IllegalArgumentException("gateways must have only digits, but is \"" + text + "\"");
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static String normalizeColumn(String heading) {
+    return heading.toLowerCase(Locale.ROOT).replaceAll("[\\s-]+", "_");
+  }
+}
