@@ -37,6 +37,8 @@ public final class BilbrookCommand {
     InitCommand.class,
     NodeCommand.class,
     StatusCommand.class,
+    TradingCommand.Halt.class,
+    TradingCommand.Resume.class,
     FirmCommand.class,
     LogCommand.class,
     CertificateCommand.class,
