@@ -4,7 +4,8 @@ from bilbrook.batch import Batch, Record
 from bilbrook.credentials import Credentials
 from bilbrook.gateway import Gateway
 from bilbrook.gateway_messages import Acknowledgement, Outcome, Refusal, RefusalReason
-from bilbrook.participant import Delivery, read_feed
+from bilbrook.participant import Delivery, FeedPosition, read_feed
+from bilbrook.relay_session import HistoryChangedError
 from bilbrook.wire import ServiceError
 
 __all__ = [
@@ -12,7 +13,9 @@ __all__ = [
     "Batch",
     "Credentials",
     "Delivery",
+    "FeedPosition",
     "Gateway",
+    "HistoryChangedError",
     "Outcome",
     "Record",
     "Refusal",

@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+import zlib
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ from bilbrook.wire import ServiceError, unpack_checked
 _HEADER_LENGTHS = {1: 56, 2: 72}
 _HEADER = struct.Struct("<iiiiqqqqq")
 _RECORD = struct.Struct("<HHii")
+_HISTORY_FIELDS = struct.Struct("<qQ")
+_HASH_MULTIPLIER = 0x9E3779B97F4A7C15
 _NONCE = bytes(12)
 
 
@@ -34,6 +37,9 @@ class Batch:
     model_version: int
     encoded_model: bytes
     records: tuple[Record, ...]
+    first_sequence: int
+    epoch: int
+    previous_hash: int
 
 
 class Ciphertext:
@@ -82,4 +88,16 @@ def decode_batch(encoded: bytes) -> Batch:
     if offset > len(encoded):
         raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
     model = encoded[_HEADER_LENGTHS[version] : records_offset]
-    return Batch(batch_number, model_version, model, tuple(records))
+    epoch, previous_hash = (
+        (0, 0) if version == 1 else _HISTORY_FIELDS.unpack_from(encoded, _HEADER.size)
+    )
+    return Batch(
+        batch_number, model_version, model, tuple(records), first_sequence, epoch, previous_hash
+    )
+
+
+def compute_hash(batch: Batch, encoded: bytes) -> int:
+    """Returns the running hash of the history through `batch`; 0 in format version 1."""
+    if encoded[0] == 1:
+        return 0
+    return (batch.previous_hash * _HASH_MULTIPLIER + zlib.crc32(encoded)) % 2**64

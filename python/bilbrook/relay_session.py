@@ -1,4 +1,4 @@
-"""The three connections of a participant to one relay."""
+"""The control and data connections of a participant to one relay."""
 
 import asyncio
 import contextlib
@@ -7,195 +7,245 @@ import time
 from collections import deque
 from collections.abc import Coroutine
 from dataclasses import dataclass
-from typing import TypeVar
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch import Ciphertext
 from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.wire import (
+    CONNECTION_ERRORS,
     PROBE_FORMAT,
     Connection,
     Message,
     Prober,
     ServiceError,
+    decode_message,
     encode_message,
     encode_text,
 )
 
 SCHEMA_ID = 3
-KEY_VERSION = 2  # Also of the Logon; all other messages have version 1.
-_LOGON, _REJECT, _ATTACH, _KEY, _PROGRESS, _REPLAY_REQUEST, _REPLAY_BATCH = 1, 3, 4, 6, 8, 9, 10
+VERSION = 3
+_LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
+_LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
 _RETRYABLE_STATUSES = (1, 5)
-_BEYOND_END = 7
-_FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED = 1, 2, 4
+_BEYOND_END, _HISTORY_CHANGED = 7, 8
+_FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED, _FLAG_REPLAYED, _FLAG_MODEL_ONLY = 1, 2, 4, 8, 16
 _SILENCE_TIMEOUT_S = 1.0
 _REPLY_TIMEOUT_S = 5.0
 _PROGRESS_INTERVAL_S = 0.1
-_MAX_DEGRADED_NS = 5_000_000_000
-_MAX_QUEUED_COUNT = 256
+_MIN_SESSION_NS = 2_000_000_000  # Limits the moves of a client whose relays are all degraded.
+_MAX_QUEUED_COUNT = 64
 _CLOCK_SAMPLE_COUNT = 8
-
-_Value = TypeVar("_Value")
+_DRIFT_DIVISOR = 2000  # 500 ppm
 
 
 class BeyondEndError(ServiceError):
     """The requested position has not been released."""
 
 
+class HistoryChangedError(ServiceError):
+    """The service's history does not continue the client's, as after a restore of the log."""
+
+
 @dataclass(frozen=True)
 class Key:
-    ciphertext_id: int
+    batch_number: int
+    hash: int
+    release_time_ns: int
     key: bytes
     digest: bytes
-    release_time_ns: int
-    is_late: bool
-    is_held: bool
+    flags: int
+
+    @property
+    def is_replayed(self) -> bool:
+        return bool(self.flags & _FLAG_REPLAYED)
 
 
 def encode_logon(firm: str, token: str) -> bytes:
-    data = encode_text(firm) + encode_text(token)
-    return encode_message(SCHEMA_ID, _LOGON, b"", data, KEY_VERSION)
+    return _encode_feed_message(_LOGON, b"", encode_text(firm) + encode_text(token))
 
 
-def decode_key(message: Message) -> tuple[int, Key]:
-    """Returns the batch number and the key."""
-    fields = message.unpack_fields("24xqq16sq8xB32s")
-    ciphertext_id, batch_number, key, release_time_ns, flags, digest = fields
-    is_late, is_held = bool(flags & _FLAG_LATE), bool(flags & _FLAG_HOLD)
-    return batch_number, Key(ciphertext_id, key, digest, release_time_ns, is_late, is_held)
+def decode_key(message: Message) -> Key:
+    return Key(*message.unpack_fields("24xqQq8x16s32sB"))
+
+
+def unseal_message(secret: AESGCM, sealed: Message) -> Message:
+    try:
+        message = secret.decrypt(sealed.unpack_fields("8s")[0] + bytes(4), sealed.data, None)
+    except InvalidTag as error:
+        raise ConnectionError("a Sealed message fails authentication") from error
+    return decode_message(SCHEMA_ID, message, VERSION)
 
 
 class RelaySession:
-    """Collects the latest keys and ciphertexts in the background; replay fills what is dropped."""
+    """Reads one ordered stream. A slow consumer fills the socket, and the relay then waits."""
 
     def __init__(self, cleanup: contextlib.ExitStack) -> None:
-        self.keys: dict[int, Key] = {}
-        self.ciphertexts: dict[int, Ciphertext] = {}
-        self.released_batch_number = -1
-        self.next_batch_number = 0
+        self.epoch = 0
+        self.is_results_only = False
+        self.endpoints: list[Endpoint] = []
         self._cleanup = cleanup
+        self._next_batch_number = 0
+        self._keys: dict[int, Key] = {}
+        self._ciphertexts: dict[int, Ciphertext] = {}
+        self._messages: asyncio.Queue[Message | Exception] = asyncio.Queue(_MAX_QUEUED_COUNT)
         self._prober = Prober(None)
-        self._clock_offsets_ns: deque[int] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
-        self._has_update = asyncio.Event()
-        self._tasks: list[asyncio.Task[None]] = []
+        self._start_time_ns = time.monotonic_ns()
+        self._is_degraded = False
+        # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
+        self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
+        # For recent probes: the unslewed send time, and the market time of the arrival.
+        self._probe_arrivals_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
 
     async def connect(self, credentials: Credentials, endpoint: Endpoint) -> None:
         tls = (credentials.create_tls_context(), endpoint.node)
-        logon = encode_logon(credentials.firm, credentials.token)
-        keys = self._own(await Connection.open(SCHEMA_ID, endpoint.host, endpoint.port, tls))
-        keys.send(logon)
-        reply = _check_reject(await keys.receive(_REPLY_TIMEOUT_S))
-        ticket, self._spread_target_ns, data_port, replay_port = reply.unpack_fields("16siHH")
-        data = self._own(await Connection.open(SCHEMA_ID, endpoint.host, data_port, None))
-        data.send(encode_message(SCHEMA_ID, _ATTACH, ticket))
-        self._replay = self._own(await Connection.open(SCHEMA_ID, endpoint.host, replay_port, tls))
-        self._replay.send(logon)
-        self._start_task(self._receive_keys(keys))
-        self._start_task(self._receive_ciphertexts(data))
-        self._start_task(self._send_progress(keys))
+        self._control = await Connection.open(SCHEMA_ID, endpoint.host, endpoint.port, tls)
+        self._cleanup.callback(self._control.close)
+        self._control.send(encode_logon(credentials.firm, credentials.token))
+        reply = _check_reject(await self._control.receive(_REPLY_TIMEOUT_S, VERSION))
+        ticket, secret, self.epoch, self._spread_target_ns, data_port, self.is_results_only = (
+            reply.unpack_fields("16s16sqiH?")
+        )
+        for line in reply.decode_text().splitlines():
+            node, zone, host, port = line.split()
+            self.endpoints.append(Endpoint(node, zone, host, int(port)))
+        data = await Connection.open(SCHEMA_ID, endpoint.host, data_port, None)
+        self._cleanup.callback(data.close)
+        data.send(_encode_feed_message(_ATTACH, ticket))
+        self._start_task(self._receive_messages(self._control, None))
+        self._start_task(self._receive_messages(data, AESGCM(secret)))
+        self._start_task(self._send_progress())
 
-    async def wait_for_update(self, timeout_s: float | None = None) -> bool:
-        """Returns False on timeout, and raises the failure of any connection."""
-        self._has_update.clear()
-        for task in self._tasks:
-            if task.done():
-                task.result()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._has_update.wait()
-        return self._has_update.is_set()
+    async def locate_sequence(self, sequence: int) -> int:
+        """Returns the number of the batch that holds `sequence`, or for 0 of the next batch."""
+        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", sequence)))
+        while not self._next_batch_number:
+            await self._process_message()
+        return self._next_batch_number
 
-    async def replay_batches(
-        self, from_batch_number: int, from_sequence: int, max_length: int
-    ) -> tuple[list[bytes], int]:
-        """Returns encoded batches, and the number of the batch after them."""
-        request = struct.pack("<qqqi", from_batch_number, from_sequence, 2**63 - 1, max_length)
-        self._replay.send(encode_message(SCHEMA_ID, _REPLAY_REQUEST, request))
-        batches: list[bytes] = []
-        while True:
-            message = _check_reject(await self._replay.receive(_REPLY_TIMEOUT_S))
-            if message.template_id != _REPLAY_BATCH:
-                next_batch_number, status = message.unpack_fields("qB")
-                if not batches:
-                    _check_status(status, message)
-                return batches, next_batch_number
-            batches.append(message.data)
+    def send_subscription(self, batch_number: int, previous_hash: int) -> None:
+        self._next_batch_number = batch_number
+        block = struct.pack("<qQq", batch_number, previous_hash, 0)
+        self._control.send(_encode_feed_message(_SUBSCRIBE, block))
+
+    async def receive_batch(self) -> tuple[Key, bytes] | None:
+        """Returns the next batch if it is complete, or else processes one more message."""
+        key = self._keys.get(self._next_batch_number)
+        ciphertext = self._ciphertexts.get(self._next_batch_number)
+        plaintext = key and ciphertext and ciphertext.decrypt_batch(key.key, key.digest)
+        if key is None or not plaintext:
+            await self._process_message()
+            return None
+        del self._keys[key.batch_number], self._ciphertexts[key.batch_number]
+        self._next_batch_number += 1
+        if key.flags & _FLAG_HOLD and self._probe_arrivals_ns:
+            await asyncio.sleep((key.release_time_ns - self._compute_latest_market_time_ns()) / 1e9)
+        return key, plaintext
 
     def is_late(self, key: Key) -> bool:
         """Returns whether a delivery at this moment may be outside the spread target."""
-        if key.is_late or not self._clock_offsets_ns:
+        if key.flags & _FLAG_LATE or not self._probe_arrivals_ns:
             return True
-        latest_market_time_ns = time.monotonic_ns() + min(self._clock_offsets_ns)
-        return bool(latest_market_time_ns > key.release_time_ns + self._spread_target_ns)
+        lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
+        return bool(lag_ns > self._spread_target_ns)
 
-    def _own(self, connection: Connection) -> Connection:
-        self._cleanup.callback(connection.close)
-        return connection
+    def should_move(self) -> bool:
+        """Returns whether the relay asks its participants to move, and names another."""
+        return (
+            self._is_degraded
+            and len({endpoint.node for endpoint in self.endpoints}) > 1
+            and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
+        )
+
+    def _compute_latest_market_time_ns(self) -> int:
+        now_ns = _read_unslewed_clock_ns()
+        return min(
+            arrival_ns + now_ns - send_ns + (now_ns - send_ns) // _DRIFT_DIVISOR
+            for send_ns, arrival_ns in self._probe_arrivals_ns
+        )
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        def signal_end(task: asyncio.Task[None]) -> None:
-            if not task.cancelled() and task.exception():
-                self._has_update.set()
+        self._cleanup.callback(asyncio.create_task(coroutine).cancel)
 
-        task = asyncio.create_task(coroutine)
-        task.add_done_callback(signal_end)
-        self._tasks.append(task)
-        self._cleanup.callback(task.cancel)
+    async def _receive_messages(self, connection: Connection, secret: AESGCM | None) -> None:
+        """`secret` is None for the control connection, which is silent for long periods."""
+        try:
+            while True:
+                message = await connection.receive(secret and _SILENCE_TIMEOUT_S, VERSION)
+                if secret and message.template_id != _CIPHERTEXT:
+                    message = unseal_message(secret, message)
+                await self._messages.put(message)
+        except (*CONNECTION_ERRORS, ServiceError) as error:
+            # Anyone on the path can corrupt the data connection, so that must not end the feed.
+            await self._messages.put(ConnectionError(repr(error)) if secret else error)
 
-    async def _receive_keys(self, connection: Connection) -> None:
-        healthy_time_ns = time.monotonic_ns()
-        while True:
-            message = _check_reject(await connection.receive(_SILENCE_TIMEOUT_S, KEY_VERSION))
-            self._record_times(message)
-            if message.template_id == _KEY:
-                batch_number, key = decode_key(message)
-                _put_bounded(self.keys, batch_number, key)
-                released_batch_number = batch_number - 1
-                (flags,) = message.unpack_fields("72xB")
+    async def _process_message(self) -> None:
+        message = await self._messages.get()
+        if isinstance(message, Exception):
+            raise message
+        template_id = _check_reject(message).template_id
+        if template_id == _CIPHERTEXT:
+            self._add_ciphertext(message.unpack_fields("q")[0], message.data)
+        elif template_id == _LOCATE_REPLY:
+            (self._next_batch_number,) = message.unpack_fields("q")
+        elif template_id == _HEARTBEAT:
+            self._record_relay_state(message, message.unpack_fields("24xB")[0])
+        else:
+            key = decode_key(message)
+            self._record_relay_state(message, key.flags)
+            if key.flags & _FLAG_MODEL_ONLY:
+                self._ciphertexts.pop(key.batch_number, None)
             else:
-                released_batch_number, flags = message.unpack_fields("24xqB")
-            self.released_batch_number = max(self.released_batch_number, released_batch_number)
-            if not flags & _FLAG_DEGRADED:
-                healthy_time_ns = message.receive_time_ns
-            elif message.receive_time_ns - healthy_time_ns > _MAX_DEGRADED_NS:
-                raise ConnectionError("the relay is degraded")
-            self._has_update.set()
+                self._keys[key.batch_number] = key
 
-    def _record_times(self, message: Message) -> None:
+    def _add_ciphertext(self, batch_number: int, data: bytes) -> None:
+        # The relay sends a ciphertext at most 64 batches ahead of the next key.
+        if self._next_batch_number in self._keys and len(self._ciphertexts) > 64:
+            raise ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
+        self._ciphertexts[batch_number] = Ciphertext(data)
+
+    def _record_relay_state(self, message: Message, flags: int) -> None:
+        self._is_degraded = bool(flags & _FLAG_DEGRADED)
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)
-        offset_ns = probe_receive_time_ns - probe_monotonic_ns
-        if probe_receive_time_ns and offset_ns not in self._clock_offsets_ns:
-            self._clock_offsets_ns.append(offset_ns)
+        while self._probe_times_ns and self._probe_times_ns[0][0] <= probe_monotonic_ns:
+            monotonic_ns, unslewed_ns = self._probe_times_ns.popleft()
+            if monotonic_ns == probe_monotonic_ns:
+                self._probe_arrivals_ns.append((unslewed_ns, probe_receive_time_ns))
+        if message.template_id == _HEARTBEAT and self._next_batch_number in (
+            self._keys.keys() & self._ciphertexts.keys()
+        ):
+            raise ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
 
-    async def _receive_ciphertexts(self, connection: Connection) -> None:
+    async def _send_progress(self) -> None:
         while True:
-            message = await connection.receive(None)
-            _put_bounded(self.ciphertexts, message.unpack_fields("q")[0], Ciphertext(message.data))
-            self._has_update.set()
-
-    async def _send_progress(self, connection: Connection) -> None:
-        while True:
+            unslewed_ns = _read_unslewed_clock_ns()
             probe = self._prober.sample_probe()
-            block = struct.pack(f"<qq{PROBE_FORMAT}?", self.next_batch_number, 0, *probe, True)
-            connection.send(encode_message(SCHEMA_ID, _PROGRESS, block))
+            self._probe_times_ns.append((probe[1], unslewed_ns))
+            block = struct.pack(f"<qq{PROBE_FORMAT}", self._next_batch_number, 0, *probe)
+            self._control.send(_encode_feed_message(_PROGRESS, block))
             await asyncio.sleep(_PROGRESS_INTERVAL_S)
 
 
-def _put_bounded(queue: dict[int, _Value], number: int, value: _Value) -> None:
-    queue[number] = value
-    if len(queue) > _MAX_QUEUED_COUNT:
-        del queue[next(iter(queue))]
+def _read_unslewed_clock_ns() -> int:
+    """A time daemon may slew CLOCK_MONOTONIC by 8%, which would void the late mark's bound."""
+    if hasattr(time, "CLOCK_MONOTONIC_RAW"):
+        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    return time.monotonic_ns()
+
+
+def _encode_feed_message(template_id: int, block: bytes, data: bytes = b"") -> bytes:
+    return encode_message(SCHEMA_ID, template_id, block, data, VERSION)
 
 
 def _check_reject(message: Message) -> Message:
-    if message.template_id == _REJECT:
-        _check_status(message.unpack_fields("B")[0], message)
-    return message
-
-
-def _check_status(status: int, message: Message) -> None:
+    if message.template_id != _REJECT:
+        return message
+    (status,) = message.unpack_fields("B")
     if status in _RETRYABLE_STATUSES:
         raise ConnectionError(message.decode_text())
-    if status:
-        raise (BeyondEndError if status == _BEYOND_END else ServiceError)(message.decode_text())
+    error_types = {_BEYOND_END: BeyondEndError, _HISTORY_CHANGED: HistoryChangedError}
+    raise error_types.get(status, ServiceError)(message.decode_text())

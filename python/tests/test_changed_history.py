@@ -1,46 +1,59 @@
 """The clients stop when the service's history does not continue their own."""
 
 import asyncio
-from collections.abc import Iterator
 from unittest import mock
 
 import pytest
+from test_vectors import read_key_vector, read_vector
 
-from bilbrook import Gateway, ServiceError, participant, read_feed
-from bilbrook.batch import Batch, Record
+from bilbrook import (
+    Delivery,
+    FeedPosition,
+    Gateway,
+    HistoryChangedError,
+    ServiceError,
+    participant,
+    read_feed,
+)
+from bilbrook.relay_session import BeyondEndError
 
-
-def create_delivery(batch_number: int, sequence: int) -> participant.Delivery:
-    record = Record(sequence, 0, False, 0, 0, b"")
-    return participant.Delivery(Batch(batch_number, 1, b"", (record,)), is_late=True)
-
-
-@pytest.fixture
-def relay_replies() -> Iterator[mock.AsyncMock]:
-    with (
-        mock.patch.object(participant, "RelaySession", return_value=mock.AsyncMock()),
-        mock.patch.object(participant, "_find_start", return_value=1),
-        mock.patch.object(participant, "_receive_batches") as receive_batches,
-    ):
-        yield receive_batches
+POSITION = FeedPosition(next_batch_number=5, next_sequence=100, epoch=6, hash=11)
 
 
-@pytest.mark.parametrize("third_sequence", [2, 4])
-def test_feed_rejects_repeated_or_skipped_sequence(
-    relay_replies: mock.AsyncMock, third_sequence: int
-) -> None:
-    relay_replies.side_effect = [
-        [create_delivery(1, 1), create_delivery(2, 2)],
-        [create_delivery(3, third_sequence)],
-    ]
+def read_delivery(
+    from_sequence: int | None, position: FeedPosition | None, error: Exception | None = None
+) -> Delivery:
+    session = mock.Mock(epoch=6, endpoints=[], is_results_only=False, connect=mock.AsyncMock())
+    session.should_move.return_value = False
+    session.locate_sequence = mock.AsyncMock(return_value=5)
+    session.receive_batch = mock.AsyncMock(
+        side_effect=[error or (read_key_vector(), read_vector("feed", "Batch"))]
+    )
 
-    async def read_batches() -> None:
-        feed = read_feed(mock.Mock(relays=[mock.Mock()]), 1)
-        assert [(await anext(feed)).batch.batch_number for _ in range(2)] == [1, 2]
-        with pytest.raises(ServiceError, match=f"number {third_sequence}, but 3 was expected"):
-            await anext(feed)
+    async def read_first() -> Delivery:
+        credentials = mock.Mock(relays=[mock.Mock()])
+        return await anext(read_feed(credentials, from_sequence, position=position))
 
-    asyncio.run(read_batches())
+    with mock.patch.object(participant, "RelaySession", return_value=session):
+        return asyncio.run(read_first())
+
+
+def test_feed_resumes_without_duplicates() -> None:
+    assert read_delivery(None, POSITION).position == (6, 102, 6, read_key_vector().hash)
+    assert [record.sequence for record in read_delivery(101, None).records] == [101]
+
+
+@pytest.mark.parametrize(
+    "change", [{"next_sequence": 99}, {"next_sequence": 101}, {"hash": 12}], ids=str
+)
+def test_feed_rejects_batch_of_another_history(change: dict[str, int]) -> None:
+    with pytest.raises(HistoryChangedError, match="batch 5"):
+        read_delivery(None, POSITION._replace(**change))
+
+
+def test_feed_rejects_position_ahead_of_restored_log() -> None:
+    with pytest.raises(HistoryChangedError, match="epoch changed from 4 to 6"):
+        read_delivery(None, POSITION._replace(epoch=4), BeyondEndError("batch 5"))
 
 
 def test_gateway_rejects_logon_that_skips_outcomes() -> None:

@@ -18,9 +18,9 @@ def read_vector(protocol: str, name: str) -> bytes:
     return bytes.fromhex(re.findall(f"```hex {name}\n(.*?)```", text, re.DOTALL)[0])
 
 
-def read_key_vector() -> tuple[int, relay_session.Key]:
+def read_key_vector() -> relay_session.Key:
     encoded = read_vector("feed", "Key")[4:]
-    message = decode_message(relay_session.SCHEMA_ID, encoded, relay_session.KEY_VERSION)
+    message = decode_message(relay_session.SCHEMA_ID, encoded, relay_session.VERSION)
     return relay_session.decode_key(message)
 
 
@@ -56,12 +56,12 @@ def test_decodes_outcomes() -> None:
 
 
 def test_decrypts_and_decodes_batch() -> None:
-    ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:])
-    batch_number, key = read_key_vector()
+    ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:], relay_session.VERSION)
+    key = read_key_vector()
 
     plaintext = Ciphertext(ciphertext.data).decrypt_batch(key.key, key.digest)
 
-    assert (batch_number, key.ciphertext_id, key.is_late) == (5, 77, True)
+    assert (key.batch_number, key.release_time_ns, key.flags) == (5, 2000, 1)
     assert plaintext == read_vector("feed", "Batch")
     assert decode_batch(plaintext).records == (
         Record(100, 7, False, 1005, 40_000, b"hi"),
@@ -70,7 +70,7 @@ def test_decrypts_and_decodes_batch() -> None:
 
 
 def test_rejects_other_batch_with_valid_tag() -> None:
-    _, key = read_key_vector()
+    key = read_key_vector()
     other_batch = read_vector("feed", "Batch").replace(b"hi", b"no")
     substitute = Ciphertext(AESGCM(key.key).encrypt(bytes(12), other_batch, None))
 

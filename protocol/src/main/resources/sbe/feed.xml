@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The feed, the relay tree and replay. docs/protocol-feed.md describes the exchanges. -->
+<!-- The feed and the relay tree. docs/protocol-feed.md describes a participant's exchanges. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.feed" id="3" version="2" byteOrder="littleEndian">
+                   package="org.bilbrook.protocol.sbe.feed" id="3" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <type name="Bytes16" primitiveType="uint8" length="16"/>
@@ -16,6 +16,8 @@
       <choice name="late">0</choice>
       <choice name="hold">1</choice>
       <choice name="relayDegraded">2</choice>
+      <choice name="replayed">3</choice>
+      <choice name="modelOnly">4</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -26,18 +28,22 @@
       <validValue name="TOO_MANY_CONNECTIONS">5</validValue>
       <validValue name="BEFORE_START">6</validValue>
       <validValue name="BEYOND_END">7</validValue>
+      <validValue name="HISTORY_CHANGED">8</validValue>
     </enum>
   </types>
 
-  <sbe:message name="Logon" id="1" description="A firm's first message on a key or replay connection">
+  <sbe:message name="Logon" id="1" description="A firm's first message on its control connection">
     <data name="firm" id="1" type="text"/>
     <data name="token" id="2" type="text"/>
   </sbe:message>
-  <sbe:message name="LogonReply" id="2" description="Accepts a key connection of a participant or a child relay">
+  <sbe:message name="LogonReply" id="2">
     <field name="ticket" id="1" type="Bytes16"/>
-    <field name="spreadTargetNs" id="2" type="int32"/>
-    <field name="dataPort" id="3" type="uint16"/>
-    <field name="replayPort" id="4" type="uint16"/>
+    <field name="secret" id="2" type="Bytes16" description="The key of this session's Sealed messages"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="spreadTargetNs" id="4" type="int32"/>
+    <field name="dataPort" id="5" type="uint16"/>
+    <field name="isResultsOnly" id="6" type="uint8"/>
+    <data name="endpoints" id="7" type="text" description="Lines of node, zone, host and port"/>
   </sbe:message>
   <sbe:message name="Reject" id="3" description="The last message on a connection">
     <field name="status" id="1" type="Status"/>
@@ -47,74 +53,129 @@
     <field name="ticket" id="1" type="Bytes16"/>
   </sbe:message>
   <sbe:message name="Ciphertext" id="5" description="Followed by the AES-GCM ciphertext of one batch">
-    <field name="ciphertextId" id="1" type="int64"/>
+    <field name="batchNumber" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Key" id="6">
     <field name="relayTime" id="1" type="RelayTime"/>
-    <field name="ciphertextId" id="2" type="int64"/>
-    <field name="batchNumber" id="3" type="int64"/>
-    <field name="key" id="4" type="Bytes16"/>
-    <field name="releaseTimeNs" id="5" type="int64"/>
-    <field name="pathCompensationNs" id="6" type="int32"/>
-    <field name="clockBoundNs" id="7" type="int32"/>
-    <field name="flags" id="8" type="FeedFlags"/>
-    <field name="digest" id="9" type="Sha256" sinceVersion="2" description="Of the ciphertext and its tag"/>
+    <field name="batchNumber" id="2" type="int64"/>
+    <field name="hash" id="3" type="int64" description="Running hash of the history through the full batch"/>
+    <field name="releaseTimeNs" id="4" type="int64"/>
+    <field name="pathCompensationNs" id="5" type="int32"/>
+    <field name="clockBoundNs" id="6" type="int32"/>
+    <field name="key" id="7" type="Bytes16"/>
+    <field name="digest" id="8" type="Sha256" description="Of the ciphertext and its tag"/>
+    <field name="flags" id="9" type="FeedFlags"/>
   </sbe:message>
   <sbe:message name="Heartbeat" id="7">
     <field name="relayTime" id="1" type="RelayTime"/>
-    <field name="releasedBatchNumber" id="2" type="int64" description="-1 while the relay has not heard from a leader"/>
-    <field name="flags" id="3" type="FeedFlags"/>
+    <field name="flags" id="2" type="FeedFlags"/>
   </sbe:message>
   <sbe:message name="Progress" id="8" description="A participant's periodic report">
     <field name="nextBatchNumber" id="1" type="int64"/>
     <field name="maxLagNs" id="2" type="int64" description="Largest delivery time minus release time since the last report"/>
     <field name="probe" id="3" type="EncodedProbe"/>
-    <field name="isLiveRequested" id="4" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Locate" id="9">
+    <field name="sequence" id="1" type="int64" description="0 selects the next batch to be released"/>
+  </sbe:message>
+  <sbe:message name="LocateReply" id="10">
+    <field name="batchNumber" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Subscribe" id="11" description="Starts the stream; at most once in a session">
+    <field name="batchNumber" id="1" type="int64"/>
+    <field name="previousHash" id="2" type="int64" description="0 if unknown"/>
+    <field name="modelVersion" id="3" type="int64" description="Of the model that the client has, or 0"/>
+  </sbe:message>
+  <sbe:message name="Sealed" id="12" description="Followed by the AES-GCM ciphertext of a Key or a Heartbeat">
+    <field name="nonce" id="1" type="int64"/>
   </sbe:message>
 
-  <sbe:message name="ReplayRequest" id="9">
-    <field name="fromBatchNumber" id="1" type="int64" description="0 selects the batch that holds fromSequence"/>
-    <field name="fromSequence" id="2" type="int64"/>
-    <field name="lastBatchNumber" id="3" type="int64"/>
-    <field name="maxLength" id="4" type="int32" description="The reply ends once its batches have this many bytes"/>
+  <sbe:message name="TreeKey" id="20" description="Down the tree after commit. In a reply to a FetchRequest, the ciphertexts follow it">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="ciphertextId" id="3" type="int64" description="0 for a batch that was read from a log"/>
+    <field name="batchNumber" id="4" type="int64"/>
+    <field name="logIndex" id="5" type="int64"/>
+    <field name="modelVersion" id="6" type="int64"/>
+    <field name="hash" id="7" type="int64"/>
+    <field name="proposeTimeNs" id="8" type="int64"/>
+    <field name="commitTimeNs" id="9" type="int64"/>
+    <field name="releaseTimeNs" id="10" type="int64" description="0 for a batch that was read from a log"/>
+    <field name="sendWindowNs" id="11" type="int64"/>
+    <field name="shuffleSeed" id="12" type="int64"/>
+    <field name="key" id="13" type="Bytes16"/>
+    <field name="digest" id="14" type="Sha256"/>
+    <field name="resultsKey" id="15" type="Bytes16"/>
+    <field name="resultsDigest" id="16" type="Sha256"/>
+    <field name="fullLength" id="17" type="int32" description="Of the full batch's ciphertext, which that of its results follows"/>
   </sbe:message>
-  <sbe:message name="ReplayBatch" id="10" description="Followed by one batch"/>
-  <sbe:message name="ReplayEnd" id="11">
+  <sbe:message name="TreeHeartbeat" id="21" description="From the leader, forwarded unchanged">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="heartbeatIndex" id="3" type="int64"/>
+    <field name="timeNs" id="4" type="int64"/>
+    <field name="releasedBatchNumber" id="5" type="int64" description="-1 until the leader has outwaited its predecessors' keys"/>
+    <data name="leader" id="6" type="text"/>
+    <data name="excludedRelays" id="7" type="text" description="Names, separated by spaces"/>
+  </sbe:message>
+  <sbe:message name="TreeKeepalive" id="22"/>
+  <sbe:message name="ZoneDelays" id="23" description="From the leader, forwarded unchanged: median path delays of the firms">
+    <field name="term" id="1" type="int64"/>
+    <field name="heartbeatIndex" id="2" type="int64"/>
+    <field name="marketDelayNs" id="3" type="int32"/>
+    <group name="zones" id="4">
+      <field name="delayNs" id="5" type="int32"/>
+      <data name="zone" id="6" type="text"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="RelayReport" id="24" description="From each relay, forwarded unchanged to the replicas">
+    <field name="timeNs" id="1" type="int64" description="The relay's monotonic time"/>
+    <field name="epoch" id="2" type="int64"/>
+    <field name="observedCommitIndex" id="3" type="int64"/>
+    <field name="keyDelayNs" id="4" type="int64"/>
+    <field name="dataDelayNs" id="5" type="int64"/>
+    <field name="pathCompensationNs" id="6" type="int64"/>
+    <field name="sendWindowNs" id="7" type="int64"/>
+    <field name="keyCostNs" id="8" type="int64"/>
+    <field name="roundCostNs" id="9" type="int64"/>
+    <field name="arrivalLagNs" id="10" type="int64" description="Mean time by which batches arrived after their release time"/>
+    <field name="sendLagNs" id="11" type="int64" description="Mean time by which the slowest worker overran the send window"/>
+    <field name="participantCount" id="12" type="int32"/>
+    <field name="participantCapacity" id="13" type="int32" description="0 unless the relay is an edge"/>
+    <group name="firms" id="14">
+      <field name="firmId" id="15" type="int32"/>
+      <field name="delayNs" id="16" type="int32"/>
+      <data name="zone" id="17" type="text"/>
+    </group>
+    <data name="relay" id="18" type="text"/>
+    <data name="slowParent" id="19" type="text" description="Empty unless one parent's stripes trail the others"/>
+  </sbe:message>
+  <sbe:message name="StripeRequest" id="25">
+    <field name="stripeIndex" id="1" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="StripeTicket" id="26">
+    <field name="ticket" id="1" type="Bytes16"/>
+    <field name="dataPort" id="2" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="Stripe" id="27" description="Followed by one equal part of a batch's ciphertexts, or by the XOR of all parts">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="ciphertextId" id="2" type="int64" description="The term, followed by 40 bits of a counter"/>
+    <field name="batchNumber" id="3" type="int64"/>
+    <field name="totalLength" id="4" type="int32"/>
+    <field name="fullLength" id="5" type="int32"/>
+    <field name="stripeIndex" id="6" type="uint8" description="dataStripeCount for the parity"/>
+    <field name="dataStripeCount" id="7" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="fromBatchNumber" id="2" type="int64" description="0 only locates sequence"/>
+    <field name="lastBatchNumber" id="3" type="int64"/>
+    <field name="sequence" id="4" type="int64"/>
+    <field name="isGap" id="5" type="uint8" description="Served before old history"/>
+  </sbe:message>
+  <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>
     <field name="status" id="2" type="Status"/>
     <data name="reason" id="3" type="text"/>
-  </sbe:message>
-
-  <sbe:message name="SealRequest" id="12" description="Asks for SealedKey instead of Key; at most once on a key connection">
-    <field name="secret" id="1" type="Bytes16"/>
-  </sbe:message>
-  <sbe:message name="SealedKey" id="13" description="On either connection; followed by the AES-GCM ciphertext of a Key message">
-    <field name="keyIndex" id="1" type="int64"/>
-    <field name="salt" id="2" type="int32"/>
-  </sbe:message>
-  <sbe:message name="TreeKey" id="20" description="From the leader or a relay to a child relay, after commit">
-    <field name="term" id="1" type="int64"/>
-    <field name="ciphertextId" id="2" type="int64"/>
-    <field name="batchNumber" id="3" type="int64"/>
-    <field name="key" id="4" type="Bytes16"/>
-    <field name="proposeTimeNs" id="5" type="int64"/>
-    <field name="commitTimeNs" id="6" type="int64"/>
-    <field name="releaseTimeNs" id="7" type="int64"/>
-    <field name="sendWindowNs" id="8" type="int64"/>
-    <field name="shuffleSeed" id="9" type="int64"/>
-    <field name="digest" id="10" type="Sha256" sinceVersion="2" description="Of the ciphertext and its tag"/>
-  </sbe:message>
-  <sbe:message name="TreeHeartbeat" id="21">
-    <field name="term" id="1" type="int64" description="0 from a node that has no leader behind it"/>
-    <field name="releasedBatchNumber" id="2" type="int64"/>
-  </sbe:message>
-  <sbe:message name="TreeReport" id="22" description="From a relay worker to its parents, for its whole subtree">
-    <field name="keyDelayNs" id="1" type="int64"/>
-    <field name="dataDelayNs" id="2" type="int64"/>
-    <field name="pathCompensationNs" id="3" type="int64"/>
-    <field name="sendWindowNs" id="4" type="int64"/>
-    <field name="keyCostNs" id="5" type="int64"/>
-    <field name="isDataRequested" id="6" type="uint8"/>
-    <field name="roundCostNs" id="7" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

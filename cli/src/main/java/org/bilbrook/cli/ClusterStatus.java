@@ -74,7 +74,11 @@ record ClusterStatus(
             worker.path("degraded_gateways").forEach(degradedGateways::add);
           }
           for (JsonNode worker : details.path("relay")) {
-            worker.path("late_participants").forEach(firm -> lateParticipants.add(firm.asText()));
+            worker
+                .path("participants")
+                .valueStream()
+                .filter(feed -> feed.path("is_late").asBoolean())
+                .forEach(feed -> lateParticipants.add(feed.path("firm").asText()));
           }
           NodeHealth health = getHealth(reply);
           nodes.add(
@@ -126,6 +130,17 @@ record ClusterStatus(
     }
     text.append("Late participants: ");
     text.append(lateParticipants.isEmpty() ? "none" : String.join(", ", lateParticipants));
+    for (Node node : nodes) {
+      if (node.details().path("sequencer").path("leader").asBoolean()) {
+        JsonNode release = node.details().path("release");
+        release
+            .path("bottlenecks")
+            .forEach(line -> text.append("\nSlow delivery: ").append(line.asText()));
+        release
+            .path("excluded_relays")
+            .forEach(relay -> text.append("\nMoving participants from ").append(relay.asText()));
+      }
+    }
     return text.append('\n').toString();
   }
 

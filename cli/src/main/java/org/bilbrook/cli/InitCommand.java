@@ -7,12 +7,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
+import org.bilbrook.server.setup.RelayTreePlanner;
 import org.bilbrook.server.setup.RetentionLimits;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -25,6 +29,33 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 final class InitCommand implements Callable<Integer> {
   private static final int PORT_ALIGNMENT = 100;
+
+  /** The peak load for which the relay tree is planned. */
+  static final class Load {
+    @Option(
+        names = "--rate",
+        required = true,
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description =
+            "Peak orders a second. Arranges the relay hosts as a tree, and sets their threads.")
+    long ordersPerSecond;
+
+    @Option(
+        names = "--participants",
+        required = true,
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Participants of the full feed.")
+    int participantCount;
+
+    @Option(
+        names = "--payload-bytes",
+        paramLabel = "N",
+        defaultValue = "32",
+        description = "Mean payload length.")
+    int payloadLength;
+  }
 
   @Parameters(
       paramLabel = "HOST[@ZONE]",
@@ -76,6 +107,9 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--relay-threads", paramLabel = "N", description = "Workers of each relay.")
   private int relayThreadCount = 1;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable Load load;
+
   @Option(names = "--base-port", paramLabel = "PORT", description = "First port on each host.")
   private int basePort = 7100;
 
@@ -96,7 +130,10 @@ final class InitCommand implements Callable<Integer> {
     }
     List<NodeConfig> nodes = new ArrayList<>(createNodes(NodeRole.REPLICA, replicaHosts, 1));
     nodes.addAll(createNodes(NodeRole.INGRESS, ingressHosts, ingressThreadCount));
-    nodes.addAll(createNodes(NodeRole.RELAY, relayHosts, relayThreadCount));
+    nodes.addAll(
+        load == null
+            ? createNodes(NodeRole.RELAY, relayHosts, relayThreadCount)
+            : createRelayTree(load));
     ClusterConfig cluster =
         ClusterInitializer.initializeCluster(
             directory, name, nodes, RetentionLimits.parse(retention), Map.of());
@@ -126,35 +163,65 @@ final class InitCommand implements Callable<Integer> {
     }
   }
 
+  private List<String> listHosts(List<String> roleHosts) {
+    return Stream.concat(sharedHosts.stream(), roleHosts.stream()).toList();
+  }
+
+  private List<NodeConfig> createRelayTree(Load peak) {
+    List<String> hosts = listHosts(relayHosts);
+    var planner =
+        new RelayTreePlanner(peak.ordersPerSecond, peak.payloadLength, peak.participantCount);
+    if (hosts.size() < planner.computeMinHostCount()) {
+      throw new IllegalArgumentException(
+          "%d orders a second to %d participants need %d relay hosts, but got %d; add hosts with --relays"
+              .formatted(
+                  peak.ordersPerSecond,
+                  peak.participantCount,
+                  planner.computeMinHostCount(),
+                  hosts.size()));
+    }
+    return planner.planTree(hosts.size()).stream()
+        .map(
+            relay ->
+                createNode(
+                    relay.name(),
+                    NodeRole.RELAY,
+                    hosts.get(relay.hostIndex()),
+                    relay.threadCount(),
+                    relay.parents()))
+        .toList();
+  }
+
   private List<NodeConfig> createNodes(NodeRole role, List<String> roleHosts, int threadCount) {
-    List<String> hosts = new ArrayList<>(sharedHosts);
-    hosts.addAll(roleHosts);
     List<NodeConfig> nodes = new ArrayList<>();
-    for (String hostAndZone : hosts) {
-      String[] parts = hostAndZone.split("@", 2);
-      String host = parts[0];
-      if (!NodeConfig.isValidHost(host)) {
-        throw new IllegalArgumentException(
-            "expected HOST or HOST@ZONE, without a port (see --base-port), but got " + hostAndZone);
-      }
-      // Without a stated zone, each host counts as its own failure domain.
-      String zone = parts.length == 2 ? parts[1] : host.replaceAll("^:+", "").replace(':', '-');
-      int port = nextPorts.getOrDefault(host, basePort);
-      int portCount = NodePorts.getPortCount(role, threadCount);
-      nextPorts.put(host, port + Math.ceilDiv(portCount, PORT_ALIGNMENT) * PORT_ALIGNMENT);
-      String nodeName = role + "-" + (nodes.size() + 1);
-      nodes.add(
-          new NodeConfig(
-              nodeName,
-              role,
-              host,
-              host,
-              new NodePorts(port),
-              zone,
-              threadCount,
-              List.of(),
-              dataDirectory.resolve(nodeName)));
+    for (String host : listHosts(roleHosts)) {
+      nodes.add(createNode(role + "-" + (nodes.size() + 1), role, host, threadCount, List.of()));
     }
     return nodes;
+  }
+
+  private NodeConfig createNode(
+      String nodeName, NodeRole role, String hostAndZone, int threadCount, List<String> parents) {
+    String[] parts = hostAndZone.split("@", 2);
+    String host = parts[0];
+    if (!NodeConfig.isValidHost(host)) {
+      throw new IllegalArgumentException(
+          "expected HOST or HOST@ZONE, without a port (see --base-port), but got " + hostAndZone);
+    }
+    // Without a stated zone, each host counts as its own failure domain.
+    String zone = parts.length == 2 ? parts[1] : host.replaceAll("^:+", "").replace(':', '-');
+    int port = nextPorts.getOrDefault(host, basePort);
+    int portCount = NodePorts.getPortCount(role, threadCount);
+    nextPorts.put(host, port + Math.ceilDiv(portCount, PORT_ALIGNMENT) * PORT_ALIGNMENT);
+    return new NodeConfig(
+        nodeName,
+        role,
+        host,
+        host,
+        new NodePorts(port),
+        zone,
+        threadCount,
+        parents,
+        dataDirectory.resolve(nodeName));
   }
 }

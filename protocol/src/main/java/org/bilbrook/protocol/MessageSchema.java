@@ -27,9 +27,8 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
   public static final MessageSchema GATEWAY =
       createWireSchema("gateway message", FrameDecoder.SCHEMA_ID, FrameDecoder.SCHEMA_VERSION);
 
-  /** Relays still serve the clients of version 1. */
   public static final MessageSchema FEED =
-      new MessageSchema("feed message", KeyDecoder.SCHEMA_ID, 1, KeyDecoder.SCHEMA_VERSION);
+      createWireSchema("feed message", KeyDecoder.SCHEMA_ID, KeyDecoder.SCHEMA_VERSION);
 
   public static final MessageSchema SEQUENCER =
       createWireSchema(

@@ -101,6 +101,14 @@ public interface Connection {
   /** Returns the peer's address. */
   InetSocketAddress getRemoteAddress();
 
+  /** Returns another {@code port} on the peer's host. */
+  default InetSocketAddress getRemoteAddress(int port) {
+    InetSocketAddress peer = getRemoteAddress();
+    return peer.isUnresolved()
+        ? InetSocketAddress.createUnresolved(peer.getHostString(), port)
+        : new InetSocketAddress(peer.getAddress(), port);
+  }
+
   /** Returns true from {@code onConnected} until the connection starts to close. */
   boolean isConnected();
 

@@ -1,12 +1,17 @@
 package org.bilbrook.client.participant;
 
 import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.MessageSeal;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
-import org.bilbrook.transport.feed.FeedCodec;
-import org.bilbrook.transport.feed.KeySeal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +24,12 @@ public final class BatchDecryptor {
   /** More than the socket buffers by which clients that catch up together are apart. */
   private static final long RETAINED_CIPHERTEXT_BYTES = 16 << 20;
 
-  final KeySeal keySeal = new KeySeal();
-  final FeedCodec keyCodec = new FeedCodec();
+  final MessageSeal seal = new MessageSeal();
+  final FeedCodec codec = new FeedCodec();
   final KeyDecoder keyDecoder = new KeyDecoder();
+  final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
+  final CiphertextDecoder ciphertextDecoder = new CiphertextDecoder();
   final SharedBufferPool ciphertexts;
-  final SharedBufferPool heldPlaintexts = new SharedBufferPool();
-
   private final BatchCipher cipher = new BatchCipher();
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final BatchView batch = new BatchView();
@@ -42,20 +47,27 @@ public final class BatchDecryptor {
   }
 
   /** Computes the digest on arrival, which keeps it out of the time between key and delivery. */
-  void prepareCiphertext(SharedBuffer ciphertext) {
+  SharedBuffer storeCiphertext(long batchNumber, DirectBuffer buffer, int offset, int length) {
+    SharedBuffer ciphertext = ciphertexts.acquireBuffer(batchNumber, buffer, offset, length);
     ciphertext.computeDigest(cipher);
+    return ciphertext;
   }
 
-  /** Returns the batch, valid until the next call, or null if authentication fails. */
-  @Nullable BatchView decryptBatch(ReceivedKey key, SharedBuffer ciphertext) {
-    if (!Arrays.equals(key.digest, ciphertext.computeDigest(cipher))) {
-      return null;
-    }
+  /** Returns whether {@code pending} has the ciphertext whose digest its key names. */
+  boolean isAuthentic(PendingBatch pending) {
+    return pending.ciphertext != null
+        && Arrays.equals(pending.digest, pending.ciphertext.computeDigest(cipher));
+  }
+
+  /** Decrypts an authentic batch into a view that is valid until the next call. */
+  BatchView decryptBatch(PendingBatch pending) {
+    SharedBuffer ciphertext = Objects.requireNonNull(pending.ciphertext);
     int length = ciphertext.getLength();
     plaintext.checkLimit(length);
-    return cipher.decryptBatch(key.bytes, ciphertext.getBytes(), length, plaintext.byteArray())
-        ? batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH)
-        : null;
+    if (!cipher.decryptBatch(pending.key, ciphertext.getBytes(), length, plaintext.byteArray())) {
+      throw new FormatException("the key of batch " + ciphertext.getId() + " does not decrypt it");
+    }
+    return batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH);
   }
 
   /** Returns the model that {@code carrier} carries, copying it only once per thread. */

@@ -11,6 +11,8 @@ public final class Delivery {
   private final BatchView batch = new BatchView();
   private @Nullable PublishedModel model;
   private int startIndex;
+  private long epoch;
+  private long hash;
   private boolean isLate;
   private long releaseTimeNs;
   private int pathCompensationNs;
@@ -27,6 +29,11 @@ public final class Delivery {
   /** Returns the index of the record with the start sequence number, and 0 in later batches. */
   public int getStartIndex() {
     return startIndex;
+  }
+
+  /** Returns the position after this batch. It is immutable, and may be kept. */
+  public FeedPosition getPosition() {
+    return new FeedPosition(batch.getBatchNumber() + 1, batch.getNextSequence(), epoch, hash);
   }
 
   /** Returns whether other participants may have had this batch over the spread target earlier. */
@@ -54,7 +61,7 @@ public final class Delivery {
     return deliveryTimeNs;
   }
 
-  /** Returns false only if the batch that carries the model in force is no longer retained. */
+  /** Returns false in the results-only feed, or if the model's batch is no longer retained. */
   public boolean hasModel() {
     return model != null;
   }
@@ -85,17 +92,24 @@ public final class Delivery {
         batch.getCorrectedTimeNs(indexB));
   }
 
-  void setBatch(BatchView source, long startSequence, @Nullable PublishedModel modelInForce) {
+  void setBatch(
+      BatchView source,
+      long startSequence,
+      @Nullable PublishedModel modelInForce,
+      long sessionEpoch,
+      long batchHash) {
+    epoch = sessionEpoch;
+    hash = batchHash;
     batch.wrap(source.getBuffer(), source.getOffset(), source.getLength());
     startIndex = (int) Math.max(0, startSequence - source.getFirstSequence());
     model = modelInForce;
   }
 
-  void setTiming(@Nullable ReceivedKey key, boolean late, long nowNs) {
+  void setTiming(PendingBatch key, boolean late, long nowNs) {
     isLate = late;
-    releaseTimeNs = key == null ? 0 : key.releaseTimeNs;
-    pathCompensationNs = key == null ? 0 : key.pathCompensationNs;
-    relayClockBoundNs = key == null ? 0 : key.clockBoundNs;
+    releaseTimeNs = key.releaseTimeNs;
+    pathCompensationNs = key.pathCompensationNs;
+    relayClockBoundNs = key.clockBoundNs;
     deliveryTimeNs = nowNs;
   }
 }

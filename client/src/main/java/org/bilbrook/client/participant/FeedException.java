@@ -18,7 +18,7 @@ public final class FeedException extends RuntimeException {
     /** The requested sequence number is beyond the next one to be released. */
     BEYOND_END,
 
-    /** A batch does not continue its predecessor: the log was replaced, as by a restore. */
+    /** The log does not continue what this client has received, as after a restore. */
     HISTORY_CHANGED,
 
     /** No relay accepted a logon within the configured timeout. */

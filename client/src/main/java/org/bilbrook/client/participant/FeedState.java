@@ -5,7 +5,7 @@ public enum FeedState {
   /** Not logged on to a relay. The client keeps trying its relays in turn. */
   CONNECTING,
 
-  /** Logged on, and reading missed batches from the replay service. They are marked late. */
+  /** Logged on, and catching up on missed batches. They are marked late. */
   REPLAYING,
 
   /** Logged on, and receiving batches by timed key. */

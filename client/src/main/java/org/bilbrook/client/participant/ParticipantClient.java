@@ -7,13 +7,10 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.AgentTerminationException;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
-import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
-import org.bilbrook.transport.Security;
-import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +29,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** A client away from its preferred relay tries to return after one to two of these. */
   private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A client of a degraded relay tries another after one to two of these. */
+  private static final long MOVE_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** An own thread polls instead of blocking when a held batch is due within this time. */
   private static final long POLLING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -39,17 +39,23 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private final ParticipantSettings settings;
   private final Network network;
   private final FeedListener listener;
-  private final TlsMaterial tlsMaterial;
+  private final RelayList relays;
   private final Events events = new Events();
-  private final FeedAssembler assembler;
+  private final RelaySession.Context context;
 
   private volatile @Nullable EventLoop eventLoop;
   private volatile FeedState state = FeedState.CONNECTING;
   private volatile long nextSequence;
-  private volatile int relayIndex;
+  private volatile Endpoint relay;
+  private volatile boolean isStopped;
+
+  /** The relay of the last logon. */
+  private Endpoint lastRelay;
+
   private @Nullable RelaySession session;
   private @Nullable RelaySession standby;
-  private long returnTimeNs;
+  private long lastCloseTimeNs;
+  private long holdEndTimeNs;
   private long nextDeadlineNs;
   private long disconnectTimeNs;
   private int failureCount;
@@ -76,18 +82,38 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     this.settings = settings;
     this.network = network;
     this.listener = listener;
-    tlsMaterial = credentials.createTlsMaterial();
+    relays = new RelayList(credentials.relays());
+    relay = relays.getPreferred();
+    lastRelay = relay;
     nextSequence = settings.startSequence();
-    assembler = new FeedAssembler(nextSequence, decryptor, network.getClock(), events);
+    context =
+        new RelaySession.Context(
+            network,
+            credentials,
+            credentials.createTlsMaterial(),
+            settings,
+            decryptor,
+            new FeedHistory(settings, decryptor),
+            events);
     nextDeadlineNs = network.getClock().nanoTime();
     disconnectTimeNs = nextDeadlineNs;
+    holdEndTimeNs = nextDeadlineNs;
+    lastCloseTimeNs = nextDeadlineNs;
   }
 
   /** Starts a client on its own thread, on which {@code listener} is called. */
   public static ParticipantClient start(
       Credentials credentials, ParticipantSettings settings, FeedListener listener) {
+    return start(credentials, settings, listener, new NioNetwork());
+  }
+
+  /** Starts a client on its own thread, which polls {@code network} and closes it at the end. */
+  public static ParticipantClient start(
+      Credentials credentials,
+      ParticipantSettings settings,
+      FeedListener listener,
+      Network network) {
     var decryptor = new BatchDecryptor(0);
-    var network = new NioNetwork();
     ParticipantClient client;
     try {
       client = new ParticipantClient(credentials, settings, network, decryptor, listener);
@@ -112,7 +138,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   /** Returns the name of the relay in use, or of the one being tried. */
   public String getRelayName() {
-    return credentials.relays().get(relayIndex).node();
+    return relay.node();
   }
 
   /** Returns the time on the network's clock before which {@link #doWork} has nothing to do. */
@@ -127,7 +153,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     long nowNs = network.getClock().nanoTime();
     int workCount = doWork(nowNs);
-    boolean isHolding = assembler.getWaitNs(nowNs, POLLING_LEAD_NS) < POLLING_LEAD_NS;
+    boolean isHolding = holdEndTimeNs - nowNs > 0 && holdEndTimeNs - nowNs < POLLING_LEAD_NS;
     return workCount + (isHolding && eventLoop != null ? 1 : 0);
   }
 
@@ -135,12 +161,6 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   public int doWork(long nowNs) {
     if (nowNs - nextDeadlineNs < 0 || state == FeedState.CLOSED) {
       return 0;
-    }
-    int workCount = assembler.deliverLiveBatches();
-    // The timers wait for the next call, since other clients on this thread may hold the same
-    // batch.
-    if (workCount > 0 || state == FeedState.CLOSED) {
-      return workCount;
     }
     long connectTimeoutNs = settings.connectTimeout().toNanos();
     if (!isLoggedOn() && connectTimeoutNs > 0 && nowNs - disconnectTimeNs > connectTimeoutNs) {
@@ -151,14 +171,13 @@ public final class ParticipantClient implements Agent, AutoCloseable {
                   .formatted(settings.connectTimeout().toMillis(), lastCloseReason)));
       return 1;
     }
+    long batchNumber = context.history().getNextBatchNumber();
     if (session == null) {
-      session = openSession(relayIndex, false);
-      workCount++;
+      session = openSession(relay, false);
     }
-    long waitNs = Math.min(session.runTimers(nowNs), returnToPreferredRelay(nowNs));
-    nextDeadlineNs = nowNs + assembler.getWaitNs(nowNs, waitNs);
-    updateState();
-    return workCount;
+    nextDeadlineNs = nowNs + RETURN_DELAY_NS;
+    advanceDeadline(nowNs + Math.min(session.runTimers(nowNs), runStandby(session, nowNs)));
+    return (int) (context.history().getNextBatchNumber() - batchNumber);
   }
 
   @Override
@@ -175,7 +194,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   @Override
   public void close() {
     EventLoop loop = eventLoop;
-    assembler.stopFeed();
+    isStopped = true;
     if (loop == null) {
       onClose();
     } else {
@@ -183,13 +202,29 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
   }
 
+  private void advanceDeadline(long timeNs) {
+    nextDeadlineNs = timeNs - nextDeadlineNs < 0 ? timeNs : nextDeadlineNs;
+  }
+
   /**
-   * Keeps the audience evenly spread after a relay has restarted, since the fullest worker sets
-   * everyone's spread. Returns the time until it must run again.
+   * Leaves a degraded relay, and otherwise returns to the preferred one, which keeps the audience
+   * evenly spread. Returns the time until it must run again.
    */
-  private long returnToPreferredRelay(long nowNs) {
-    if (standby == null && relayIndex != 0 && state == FeedState.LIVE && nowNs - returnTimeNs > 0) {
-      standby = openSession(0, true);
+  private long runStandby(RelaySession active, long nowNs) {
+    if (standby == null && active.isLoggedOn() && !isStopped) {
+      // Firms move at different times, so that their handshakes do not coincide.
+      double delayFactor =
+          1 + Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) / 1000.0;
+      double elapsedNs = (nowNs - lastCloseTimeNs) / delayFactor;
+      if (active.isDegraded() && elapsedNs > MOVE_RETRY_DELAY_NS) {
+        Endpoint backup = relays.selectBackup(relay);
+        standby = backup.node().equals(relay.node()) ? null : openSession(backup, true);
+      } else if (!relay.equals(relays.getPreferred()) && elapsedNs > RETURN_DELAY_NS) {
+        standby = openSession(relays.getPreferred(), true);
+      }
+    }
+    if (standby != null && standby.isDegraded()) {
+      standby.close("the relay is slow or has no leader");
     }
     return standby == null ? RETURN_DELAY_NS : standby.runTimers(nowNs);
   }
@@ -201,8 +236,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
   }
 
-  private RelaySession openSession(int index, boolean isStandby) {
-    Endpoint relay = credentials.relays().get(index);
+  private RelaySession openSession(Endpoint endpoint, boolean isStandby) {
     // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
     int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
     // Before its first logon a client has no feed to lose. Leaving a relay that is merely busy with
@@ -211,29 +245,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       timeoutFactor = Math.max(timeoutFactor, FIRST_LOGON_TIMEOUT_FACTOR);
     }
     return new RelaySession(
-        network,
-        credentials,
-        settings,
-        relay,
-        Security.forClient(tlsMaterial, relay.node()),
-        timeoutFactor * settings.idleTimeout().toNanos(),
-        assembler,
-        isStandby,
-        events);
+        context, endpoint, timeoutFactor * settings.idleTimeout().toNanos(), isStandby);
   }
 
   private boolean isLoggedOn() {
     return session != null && session.isLoggedOn();
-  }
-
-  private void updateState() {
-    if (isLoggedOn() && assembler.hasWatermark()) {
-      boolean isReplaying = assembler.isReplayNeeded();
-      FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
-      if (newState != state) {
-        setState(newState, (isReplaying ? "replaying from " : "live on ") + getRelayName());
-      }
-    }
   }
 
   private void setState(FeedState newState, String reason) {
@@ -244,7 +260,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   }
 
   private void closeFeed(String reason) {
-    assembler.stopFeed();
+    isStopped = true;
     closeStandby(reason);
     if (session != null) {
       session.close(reason);
@@ -258,12 +274,15 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     events.onError(error);
   }
 
-  private final class Events implements FeedAssembler.Sink, RelaySession.Observer {
+  private final class Events implements RelaySession.Observer {
     @Override
     public void onBatch(Delivery delivery) {
+      if (isStopped) {
+        return;
+      }
       try {
         listener.onBatch(delivery);
-        nextSequence = assembler.getNextSequence();
+        nextSequence = context.history().getNextSequence();
       } catch (RuntimeException e) {
         failWith(e);
       }
@@ -278,28 +297,30 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
 
     @Override
-    public void onRejected(Status status, String reason) {
-      if (status == Status.UNAUTHORIZED) {
-        onError(new FeedException(FeedException.Reason.UNAUTHORIZED, reason));
-      } else if (status == Status.UNSUPPORTED_VERSION) {
-        onError(new FeedException(FeedException.Reason.UNSUPPORTED_VERSION, reason));
-      }
+    public void onLogon(String endpoints) {
+      relays.addDiscovered(endpoints);
+      advanceDeadline(network.getClock().nanoTime());
     }
 
     @Override
-    public void onActivity(long nowNs) {
-      boolean isUrgent = state != FeedState.LIVE || assembler.isReplayNeeded();
-      nextDeadlineNs = nowNs + (isUrgent ? 0 : assembler.getWaitNs(nowNs, nextDeadlineNs - nowNs));
+    public void onHold(long timeNs) {
+      holdEndTimeNs = timeNs;
+      advanceDeadline(timeNs);
     }
 
     @Override
-    public void onPromoted() {
-      if (session != null) {
-        session.close("returned to the preferred relay");
+    public void onStreaming(RelaySession streaming, boolean isReplaying) {
+      if (session != null && streaming.equals(standby)) {
+        session.close("moved to " + streaming.getRelay().node());
+        session = streaming;
+        standby = null;
+        relay = streaming.getRelay();
+        lastCloseTimeNs = network.getClock().nanoTime();
       }
-      session = standby;
-      standby = null;
-      relayIndex = 0;
+      FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
+      if (newState != state && streaming.equals(session)) {
+        setState(newState, (isReplaying ? "replaying from " : "live on ") + getRelayName());
+      }
     }
 
     @Override
@@ -308,28 +329,32 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       if (!wasActive && !closed.equals(standby)) {
         return;
       }
-      long nowNs = network.getClock().nanoTime();
       closeStandby(reason);
-      // Firms return at different times, so that their handshakes do not coincide.
-      long jitterNs =
-          Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) * RETURN_DELAY_NS / 1000;
-      returnTimeNs = nowNs + RETURN_DELAY_NS + jitterNs;
-      if (!wasActive) {
-        return;
+      lastCloseTimeNs = network.getClock().nanoTime();
+      if (wasActive) {
+        session = null;
+        lastCloseReason = getRelayName() + ": " + reason;
+        selectNextRelay(closed);
+        setState(FeedState.CONNECTING, lastCloseReason);
       }
-      assembler.onRelayLost();
-      lastCloseReason = getRelayName() + ": " + reason;
-      if (isLoggedOn()) {
-        disconnectTimeNs = nowNs;
-        hasLoggedOn = true;
-      }
+    }
+
+    /**
+     * Every second attempt goes to the last relay, since the fault may be this client's own. So
+     * does the first, unless that relay fell silent or ended the session.
+     */
+    private void selectNextRelay(RelaySession closed) {
       failureCount = state == FeedState.CONNECTING ? failureCount + 1 : 0;
-      session = null;
-      int relayCount = credentials.relays().size();
-      relayIndex = (relayIndex + 1) % relayCount;
-      boolean hasTriedAll = failureCount > 0 && failureCount % relayCount == 0;
-      nextDeadlineNs = nowNs + (hasTriedAll ? RETRY_DELAY_NS : 0);
-      setState(FeedState.CONNECTING, lastCloseReason);
+      if (failureCount == 0) {
+        disconnectTimeNs = lastCloseTimeNs;
+        hasLoggedOn = true;
+        lastRelay = relay;
+      }
+      boolean isLastRelayNext =
+          failureCount == 0 ? !closed.isRelayAtFault() : !relay.equals(lastRelay);
+      relay = isLastRelayNext ? lastRelay : relays.selectBackup(lastRelay);
+      boolean hasTriedBoth = failureCount > 0 && failureCount % 2 == 0;
+      nextDeadlineNs = lastCloseTimeNs + (hasTriedBoth ? RETRY_DELAY_NS : 0);
     }
   }
 }

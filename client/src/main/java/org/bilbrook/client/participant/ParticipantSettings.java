@@ -3,6 +3,7 @@ package org.bilbrook.client.participant;
 import java.time.Duration;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of a {@link ParticipantClient}.
@@ -14,9 +15,14 @@ import org.bilbrook.client.clock.SystemClockSource;
  *     without limit
  * @param clockSource the host's clock; if it reports a bound, the relay can also compensate an
  *     asymmetric path
+ * @param startPosition a saved position that the history must continue, or null
  */
 public record ParticipantSettings(
-    long startSequence, Duration idleTimeout, Duration connectTimeout, ClockSource clockSource) {
+    long startSequence,
+    Duration idleTimeout,
+    Duration connectTimeout,
+    ClockSource clockSource,
+    @Nullable FeedPosition startPosition) {
   /** Value of {@code startSequence} that skips all released batches. */
   public static final long LIVE_END = 0;
 
@@ -31,9 +37,19 @@ public record ParticipantSettings(
       throw new IllegalArgumentException(
           "idleTimeout must be at least " + MIN_IDLE_TIMEOUT + ", but is " + idleTimeout);
     }
+    if (startPosition != null && startPosition.nextSequence() != startSequence) {
+      throw new IllegalArgumentException(
+          "startSequence " + startSequence + " contradicts " + startPosition);
+    }
     if (connectTimeout.isNegative()) {
       throw new IllegalArgumentException("connectTimeout is negative: " + connectTimeout);
     }
+  }
+
+  /** Creates settings without a saved position. */
+  public ParticipantSettings(
+      long startSequence, Duration idleTimeout, Duration connectTimeout, ClockSource clockSource) {
+    this(startSequence, idleTimeout, connectTimeout, clockSource, null);
   }
 
   /** Returns settings that start at the live end, time out after 1 s and retry without limit. */
@@ -46,15 +62,23 @@ public record ParticipantSettings(
     return new ParticipantSettings(sequence, idleTimeout, connectTimeout, clockSource);
   }
 
+  /** Resumes after the batch whose {@link Delivery#getPosition} was saved. */
+  public ParticipantSettings withStartPosition(FeedPosition position) {
+    return new ParticipantSettings(
+        position.nextSequence(), idleTimeout, connectTimeout, clockSource, position);
+  }
+
   public ParticipantSettings withIdleTimeout(Duration timeout) {
-    return new ParticipantSettings(startSequence, timeout, connectTimeout, clockSource);
+    return new ParticipantSettings(
+        startSequence, timeout, connectTimeout, clockSource, startPosition);
   }
 
   public ParticipantSettings withConnectTimeout(Duration timeout) {
-    return new ParticipantSettings(startSequence, idleTimeout, timeout, clockSource);
+    return new ParticipantSettings(startSequence, idleTimeout, timeout, clockSource, startPosition);
   }
 
   public ParticipantSettings withClockSource(ClockSource source) {
-    return new ParticipantSettings(startSequence, idleTimeout, connectTimeout, source);
+    return new ParticipantSettings(
+        startSequence, idleTimeout, connectTimeout, source, startPosition);
   }
 }

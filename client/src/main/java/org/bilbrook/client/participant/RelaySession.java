@@ -2,323 +2,357 @@ package org.bilbrook.client.participant;
 
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
-import org.bilbrook.client.clock.ProbeSampler;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
-import org.bilbrook.protocol.sbe.feed.FeedFlagsDecoder;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.AttachEncoder;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.protocol.sbe.feed.LocateEncoder;
+import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
-import org.bilbrook.protocol.sbe.feed.RelayTimeDecoder;
-import org.bilbrook.protocol.sbe.feed.SealRequestEncoder;
-import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
-import org.bilbrook.transport.feed.CiphertextChannel;
-import org.bilbrook.transport.feed.FeedCodec;
-import org.bilbrook.transport.feed.ReplayClient;
+import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to receive the feed from one relay worker: its key, data and replay connections.
+ * The control and data connections to one relay worker, and the ordered stream that they carry.
  *
- * <p>A standby session runs beside the active one. It measures its path first, then requests the
- * live stream, and takes over at its first key, so that moving to it makes no batch late.
+ * <p>A standby session runs beside the active one. It measures its path before it subscribes, and
+ * takes over once it is level with the client, so that moving to it makes no batch late.
  */
-final class RelaySession implements ConnectionHandler, CiphertextChannel.Receiver {
-  /** Learns how the session ends. */
+final class RelaySession implements ConnectionHandler {
+  /** Receives the events of a session. */
   interface Observer {
-    /** The relay refused the session; {@link #onSessionClosed} follows. */
-    void onRejected(Status status, String reason);
+    void onLogon(String endpoints);
 
-    /** Something arrived that may change the state or require replay. */
-    void onActivity(long nowNs);
+    /** The session is level with the client's position, or replays toward it. */
+    void onStreaming(RelaySession session, boolean isReplaying);
 
-    /** The standby session has taken over. */
-    void onPromoted();
+    void onBatch(Delivery delivery);
+
+    /** A held batch needs {@link #runTimers} at {@code timeNs}. */
+    void onHold(long timeNs);
+
+    void onError(FeedException error);
 
     void onSessionClosed(RelaySession closed, String reason);
   }
 
-  private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** The first probes come faster, so that the relay soon knows the path delay. */
-  private static final long INITIAL_PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final int INITIAL_PROGRESS_COUNT = 10;
-  private static final long REPLAY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-
-  /** Longer than a cold relay lags, so that its participants do not crowd the other relays. */
-  private static final long DEGRADED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-
-  /** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
-  private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
-
-  private final FeedCodec codec = new FeedCodec();
-  private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
-  private final ProgressEncoder progressEncoder = new ProgressEncoder();
-  private final Network network;
-  private final Credentials credentials;
-  private final Security security;
-  private final FeedAssembler assembler;
-  private final BatchDecryptor decryptor;
-  private final SealedKeyMerger keyMerger;
-  private final MarketTimeBracket marketTime = new MarketTimeBracket();
-  private final ProbeSampler probeSampler;
-  private final Observer observer;
-  private final long idleTimeoutNs;
-  private final long logonTimeoutNs;
-  private final Connection connection;
-
-  private @Nullable CiphertextChannel data;
-  private @Nullable ReplayClient replay;
-  private long lastMessageTimeNs;
-  private long lastCiphertextTimeNs;
-  private long lastHealthyTimeNs;
-  private long lastReplayTimeNs;
-  private long nextProgressTimeNs;
-  private long progressCount;
-  private long spreadTargetNs;
-  private long echoTransitNs;
-  private boolean hasFreshEcho;
-  private boolean isStandby;
-  private boolean wasLiveRequested;
-  private boolean isTimeoutSuspected;
-
-  RelaySession(
+  /** What all sessions of one client share. */
+  record Context(
       Network network,
       Credentials credentials,
+      TlsMaterial tlsMaterial,
       ParticipantSettings settings,
-      Endpoint relay,
-      Security security,
-      long logonTimeoutNs,
-      FeedAssembler assembler,
-      boolean isStandby,
-      Observer observer) {
-    this.network = network;
-    this.credentials = credentials;
-    this.security = security;
-    this.assembler = assembler;
-    decryptor = assembler.getDecryptor();
-    keyMerger = new SealedKeyMerger(decryptor.keySeal, this::onKeyMessage);
-    this.isStandby = isStandby;
-    this.observer = observer;
+      BatchDecryptor decryptor,
+      FeedHistory history,
+      Observer observer) {}
+
+  private static final long LOGON_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final Context context;
+  private final FeedHistory history;
+  private final BatchDecryptor decryptor;
+  private final NanoClock clock;
+  private final Endpoint relay;
+  private final boolean isStandby;
+  private final long logonTimeoutNs;
+  private final RelayClock relayClock;
+  private final PendingBatches pending;
+  private final Delivery delivery = new Delivery();
+  private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
+  private final Connection control;
+  private @Nullable Connection data;
+  private long epoch;
+  private long spreadTargetNs;
+  private boolean isResultsOnly;
+
+  /** The next batch of this session's stream, or 0 before its subscription. */
+  private long streamBatchNumber;
+
+  private long lastProgressTimeNs;
+  private boolean isDegraded;
+  private boolean isRejected;
+  private boolean isTimeoutSuspected;
+
+  RelaySession(Context context, Endpoint relay, long logonTimeoutNs, boolean isStandby) {
+    this.context = context;
+    this.relay = relay;
     this.logonTimeoutNs = logonTimeoutNs;
-    idleTimeoutNs = settings.idleTimeout().toNanos();
-    probeSampler = new ProbeSampler(settings.clockSource(), network.getClock());
-    lastMessageTimeNs = network.getClock().nanoTime();
-    lastCiphertextTimeNs = lastMessageTimeNs;
-    connection = network.connect(relay.toSocketAddress(), security, this);
-    connection.setMaxMessageLength(FeedCodec.MAX_CONTROL_MESSAGE_LENGTH);
-    sendLogon(connection);
+    this.isStandby = isStandby;
+    history = context.history();
+    decryptor = context.decryptor();
+    clock = context.network().getClock();
+    relayClock = new RelayClock(context.settings().clockSource(), clock);
+    pending = new PendingBatches(decryptor);
+    lastProgressTimeNs = clock.nanoTime();
+    control =
+        context
+            .network()
+            .connect(
+                relay.toSocketAddress(),
+                Security.forClient(context.tlsMaterial(), relay.node()),
+                this);
+    Credentials credentials = context.credentials();
+    sendControl(
+        decryptor
+            .codec
+            .startMessage(new LogonEncoder())
+            .firm(credentials.firm())
+            .token(credentials.token()));
+  }
+
+  Endpoint getRelay() {
+    return relay;
   }
 
   boolean isLoggedOn() {
-    return replay != null;
+    return data != null;
+  }
+
+  /** Returns whether the relay asks its participants to move. */
+  boolean isDegraded() {
+    return isDegraded;
+  }
+
+  /** Returns whether the relay fell silent or rejected the session. */
+  boolean isRelayAtFault() {
+    return isTimeoutSuspected || isRejected;
   }
 
   /** Runs the timers, and returns the time until they must run again. */
   long runTimers(long nowNs) {
-    long timeoutNs = isLoggedOn() ? idleTimeoutNs : logonTimeoutNs;
-    if (nowNs - lastMessageTimeNs > timeoutNs) {
+    deliverBatches();
+    long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
+    if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
         close("no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms");
       }
       isTimeoutSuspected = true;
-      return INITIAL_PROGRESS_INTERVAL_NS;
+      return LOGON_POLL_INTERVAL_NS;
     }
-    if (replay == null) {
-      return INITIAL_PROGRESS_INTERVAL_NS;
+    if (!isLoggedOn()) {
+      return LOGON_POLL_INTERVAL_NS;
     }
-    replay.doWork(nowNs);
-    if (nowNs - nextProgressTimeNs >= 0 || isLiveRequested() != wasLiveRequested) {
-      sendProgress(nowNs);
+    if (isStandby && streamBatchNumber == 0 && relayClock.isPathMeasured()) {
+      startStream();
     }
-    if (isStandby) {
-      return nextProgressTimeNs - nowNs;
-    }
-    assembler.requestReplay(replay, nowNs);
-    boolean isReplayNeeded = assembler.isReplayNeeded();
-    if (!isReplayNeeded || replay.isConnected()) {
-      lastReplayTimeNs = nowNs;
-    } else if (nowNs - lastReplayTimeNs > 2 * REPLAY_TIMEOUT_NS) {
-      close("the replay port is unreachable");
-    }
-    // A reply that ends without a batch has no callback, so replay is polled.
-    return isReplayNeeded ? TimeUnit.MICROSECONDS.toNanos(50) : nextProgressTimeNs - nowNs;
+    return relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
   }
 
   void close(String reason) {
-    connection.close(reason);
+    control.close(reason);
     if (data != null) {
-      data.close();
-    }
-    if (replay != null) {
-      replay.close();
+      data.close(reason);
     }
   }
 
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    lastMessageTimeNs = receiveTimeNs;
-    isTimeoutSuspected = false;
     if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
-      observer.onRejected(Status.UNSUPPORTED_VERSION, "the relay uses another protocol version");
+      onReject(Status.UNSUPPORTED_VERSION, "the relay uses another protocol version");
       return;
     }
+    FeedCodec codec = decryptor.codec;
     int templateId = codec.readHeader(buffer, offset, length);
-    if (templateId == SealedKeyDecoder.TEMPLATE_ID && isLoggedOn()) {
-      keyMerger.addMessage(buffer, offset, length, receiveTimeNs);
-    } else if (templateId == KeyDecoder.TEMPLATE_ID && isLoggedOn()) {
-      onKeyMessage(codec.getMessage(), receiveTimeNs);
-    } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && isLoggedOn()) {
-      codec.wrapDecoder(heartbeatDecoder);
-      recordRelayState(heartbeatDecoder.relayTime(), heartbeatDecoder.flags(), receiveTimeNs);
-      // In an idle market no key comes, so a heartbeat long after the request is as good.
-      if ((!isStandby || progressCount > INITIAL_PROGRESS_COUNT + 1) && takeOverIfReady()) {
-        assembler.onReleased(heartbeatDecoder.releasedBatchNumber());
-      }
-    } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && !isLoggedOn()) {
-      lastHealthyTimeNs = receiveTimeNs;
-      onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()));
-    } else if (templateId == RejectDecoder.TEMPLATE_ID) {
+    if (templateId == RejectDecoder.TEMPLATE_ID) {
       var reject = codec.wrapDecoder(new RejectDecoder());
-      String reason = reject.reason();
-      close(reason);
-      observer.onRejected(reject.status(), reason);
+      onReject(FeedCodec.readField(reject::status), FeedCodec.readField(reject::reason));
+    } else if (!isLoggedOn()) {
+      onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()), receiveTimeNs);
+    } else if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
+      history.onLocated(codec.wrapDecoder(new LocateReplyDecoder()).batchNumber());
+      startStream();
     } else {
-      throw codec.createUnexpectedMessageError();
+      onKey(codec.wrapDecoder(decryptor.keyDecoder), false, receiveTimeNs);
     }
-    observer.onActivity(receiveTimeNs);
-  }
-
-  @Override
-  public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-    if (data != null && !connection.isClosed()) {
-      assembler.onCiphertext(ciphertextId, buffer, offset, length);
-      long nowNs = network.getClock().nanoTime();
-      if (nowNs - lastCiphertextTimeNs > length * MIN_NS_PER_BYTE_FOR_DELAYED_ACK) {
-        data.prepareForKey();
-      }
-      lastCiphertextTimeNs = nowNs;
-    }
-  }
-
-  @Override
-  public void onSealedKey(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    lastMessageTimeNs = receiveTimeNs;
-    isTimeoutSuspected = false;
-    keyMerger.addMessage(buffer, offset, length, receiveTimeNs);
-    observer.onActivity(receiveTimeNs);
   }
 
   @Override
   public void onClosed(Connection closed, String reason) {
     close(reason);
-    observer.onSessionClosed(this, reason);
+    context.observer().onSessionClosed(this, reason);
   }
 
-  private void sendLogon(Connection target) {
-    var logon = codec.startMessage(new LogonEncoder());
-    codec.sendMessage(target, logon.firm(credentials.firm()).token(credentials.token()));
-  }
-
-  private void onLogonReply(LogonReplyDecoder reply) {
+  private void onLogonReply(LogonReplyDecoder reply, long receiveTimeNs) {
+    byte[] ticket = new byte[LogonReplyDecoder.ticketLength()];
+    reply.getTicket(ticket, 0, ticket.length);
+    reply.getSecret(secret, 0, secret.length);
+    epoch = reply.epoch();
     spreadTargetNs = reply.spreadTargetNs();
-    if (!isStandby) {
-      assembler.setRelay(marketTime, spreadTargetNs);
-    }
-    byte[] secret = keyMerger.getSecret();
+    isResultsOnly = reply.isResultsOnly() != 0;
+    data =
+        context
+            .network()
+            .connect(control.getRemoteAddress(reply.dataPort()), Security.PLAIN, new DataHandler());
+    data.setMaxMessageLength(FeedCodec.MAX_BATCH_MESSAGE_LENGTH);
+    FeedCodec codec = decryptor.codec;
     codec.sendMessage(
-        connection,
-        codec.startMessage(new SealRequestEncoder()).putSecret(secret, 0, secret.length));
-    data = new CiphertextChannel(network, connection, reply, this);
-    replay =
-        new ReplayClient(
-            network,
-            CiphertextChannel.getAddress(connection, reply.replayPort()),
-            security,
-            this::sendLogon,
-            REPLAY_TIMEOUT_NS,
-            assembler);
-    lastReplayTimeNs = lastMessageTimeNs;
-    replay.doWork(lastMessageTimeNs);
-    sendProgress(lastMessageTimeNs);
+        data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
+    recordProgress(receiveTimeNs);
+    relayClock.sendProgress(control, history.getNextBatchNumber(), receiveTimeNs);
+    if (!isStandby) {
+      history.onLogon(epoch);
+      startStream();
+    }
+    context.observer().onLogon(FeedCodec.readField(reply::endpoints));
   }
 
-  private void onKeyMessage(DirectBuffer message, long receiveTimeNs) {
-    if (connection.isClosed()) {
+  private void startStream() {
+    streamBatchNumber = history.getNextBatchNumber();
+    if (streamBatchNumber == FeedHistory.NOT_LOCATED) {
+      sendControl(
+          decryptor.codec.startMessage(new LocateEncoder()).sequence(history.getNextSequence()));
+    } else {
+      var message = decryptor.codec.startMessage(new SubscribeEncoder());
+      history.encodeSubscription(message);
+      sendControl(message);
+    }
+  }
+
+  private void onReject(Status status, String reason) {
+    isRejected = true;
+    close(reason);
+    FeedException error =
+        switch (status) {
+          case UNAUTHORIZED -> new FeedException(FeedException.Reason.UNAUTHORIZED, reason);
+          case UNSUPPORTED_VERSION ->
+              new FeedException(FeedException.Reason.UNSUPPORTED_VERSION, reason);
+          case BEFORE_START -> new FeedException(FeedException.Reason.BEFORE_START, reason);
+          case HISTORY_CHANGED -> new FeedException(FeedException.Reason.HISTORY_CHANGED, reason);
+          case BEYOND_END -> history.explainBeyondEnd(epoch, reason);
+          default -> null;
+        };
+    if (error != null) {
+      context.observer().onError(error);
+    }
+  }
+
+  private void onKey(KeyDecoder key, boolean followsCiphertext, long receiveTimeNs) {
+    relayClock.recordRelayTime(key.relayTime(), receiveTimeNs);
+    isDegraded = key.flags().relayDegraded();
+    pending.addKey(key);
+    PendingBatch batch = pending.findCompleteBatch(key.batchNumber());
+    if (batch == null && followsCiphertext) {
+      throw new FormatException("the ciphertext of batch " + key.batchNumber() + " was altered");
+    }
+    if (batch != null && key.flags().modelOnly()) {
+      history.adoptModel(decryptor.decryptBatch(batch));
+      pending.removeBatch(key.batchNumber());
+    }
+    deliverBatches();
+  }
+
+  private void onHeartbeat(HeartbeatDecoder heartbeat, long receiveTimeNs) {
+    relayClock.recordRelayTime(heartbeat.relayTime(), receiveTimeNs);
+    isDegraded = heartbeat.flags().relayDegraded();
+    // A key that stays undeliverable means that a message was lost, so it must time out.
+    if (!pending.hasKeys()) {
+      recordProgress(receiveTimeNs);
+      boolean isReplaying = heartbeat.flags().replayed();
+      if (streamBatchNumber != 0
+          && streamBatchNumber == history.getNextBatchNumber()
+          && !(isStandby && isReplaying)) {
+        context.observer().onStreaming(this, isReplaying);
+      }
+    }
+  }
+
+  /** Delivers every batch that is next, complete and due. */
+  private void deliverBatches() {
+    while (pending.hasKeys() && !control.isClosed()) {
+      PendingBatch batch = pending.findCompleteBatch(streamBatchNumber);
+      if (batch == null || isHeld(batch)) {
+        return;
+      }
+      // While two sessions overlap, each batch comes from the one that has it first.
+      if (streamBatchNumber == history.getNextBatchNumber()) {
+        deliverBatch(batch);
+      }
+      long nowNs = clock.nanoTime();
+      recordProgress(nowNs);
+      if (relayClock.isProgressOverdue(nowNs)) {
+        relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
+      }
+      boolean isReplayed = batch.isReplayed;
+      pending.removeBatch(streamBatchNumber++);
+      if (isReplayed || streamBatchNumber == history.getNextBatchNumber()) {
+        context.observer().onStreaming(this, isReplayed);
+      }
+    }
+  }
+
+  private boolean isHeld(PendingBatch batch) {
+    long nowNs = batch.isHeld ? clock.nanoTime() : 0;
+    long remainingNs = relayClock.getRemainingHoldNs(batch, nowNs);
+    if (remainingNs > 0) {
+      context.observer().onHold(nowNs + remainingNs);
+    }
+    return remainingNs > 0;
+  }
+
+  private void deliverBatch(PendingBatch key) {
+    BatchView batch = decryptor.decryptBatch(key);
+    FeedException error = history.verifyBatch(batch, key, epoch, isResultsOnly);
+    if (error != null) {
+      context.observer().onError(error);
       return;
     }
-    KeyDecoder key =
-        decryptor.keyCodec.readMessage(decryptor.keyDecoder, message, 0, message.capacity());
-    recordRelayState(key.relayTime(), key.flags(), receiveTimeNs);
-    if (takeOverIfReady()) {
-      assembler.onKey(key);
-    }
+    history.advancePast(batch, key.hash, epoch, delivery);
+    long nowNs = clock.nanoTime();
+    delivery.setTiming(key, relayClock.measureLateness(key, spreadTargetNs, nowNs), nowNs);
+    context.observer().onBatch(delivery);
   }
 
-  private void recordRelayState(RelayTimeDecoder time, FeedFlagsDecoder flags, long receiveTimeNs) {
-    if (time.sendTimeNs() != 0) {
-      // Echo the message with the shortest transit since the last probe, which queued least.
-      long transitNs = receiveTimeNs - time.sendTimeNs();
-      if (!hasFreshEcho || transitNs - echoTransitNs < 0) {
-        hasFreshEcho = true;
-        echoTransitNs = transitNs;
-        probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
+  private void recordProgress(long nowNs) {
+    lastProgressTimeNs = nowNs - lastProgressTimeNs > 0 ? nowNs : lastProgressTimeNs;
+    isTimeoutSuspected = false;
+  }
+
+  private void sendControl(MessageEncoderFlyweight message) {
+    decryptor.codec.sendMessage(control::send, message);
+  }
+
+  private final class DataHandler implements ConnectionHandler {
+    @Override
+    public void onMessage(
+        Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      FeedCodec codec = decryptor.codec;
+      if (codec.readHeader(buffer, offset, length) == CiphertextDecoder.TEMPLATE_ID) {
+        long batchNumber = codec.wrapDecoder(decryptor.ciphertextDecoder).batchNumber();
+        pending.addCiphertext(
+            batchNumber, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+        deliverBatches();
+        return;
       }
-      marketTime.addRelayTime(time.sendTimeNs(), receiveTimeNs);
-      if (time.probeReceiveTimeNs() != 0) {
-        marketTime.addProbeArrival(time.probeMonotonicNs(), time.probeReceiveTimeNs());
+      DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);
+      if (codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID) {
+        onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
+      } else {
+        onHeartbeat(codec.wrapDecoder(decryptor.heartbeatDecoder), receiveTimeNs);
       }
     }
-    if (!flags.relayDegraded()) {
-      lastHealthyTimeNs = receiveTimeNs;
-    } else if (isStandby
-        || (receiveTimeNs - lastHealthyTimeNs > DEGRADED_TIMEOUT_NS
-            && credentials.relays().size() > 1)) {
-      close("the relay is slow or has no leader");
+
+    @Override
+    public void onClosed(Connection closed, String reason) {
+      control.close("data connection closed: " + reason);
     }
-  }
-
-  /** Returns whether this session is now the active one. */
-  private boolean takeOverIfReady() {
-    if (isStandby && wasLiveRequested && !connection.isClosed()) {
-      isStandby = false;
-      assembler.setRelay(marketTime, spreadTargetNs);
-      observer.onPromoted();
-    }
-    return !isStandby;
-  }
-
-  private boolean isLiveRequested() {
-    return isStandby ? progressCount >= INITIAL_PROGRESS_COUNT : assembler.isLiveRequested();
-  }
-
-  private void sendProgress(long nowNs) {
-    wasLiveRequested = isLiveRequested();
-    codec
-        .startMessage(progressEncoder)
-        .nextBatchNumber(assembler.getNextBatchNumber())
-        .maxLagNs(isStandby ? 0 : assembler.takeMaxLagNs())
-        .isLiveRequested((short) (wasLiveRequested ? 1 : 0));
-    probeSampler
-        .sampleProbe()
-        .encode(
-            codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
-    codec.sendMessage(connection, progressEncoder);
-    connection.flush();
-    hasFreshEcho = false;
-    boolean isInitial = progressCount++ < INITIAL_PROGRESS_COUNT;
-    nextProgressTimeNs = nowNs + (isInitial ? INITIAL_PROGRESS_INTERVAL_NS : PROGRESS_INTERVAL_NS);
   }
 }

@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchCipher;
 
-/** A copy of one batch, encrypted or not, that is immutable while it has a reference. */
+/** A copy of one ciphertext that is immutable while it has a reference. */
 final class SharedBuffer {
   private byte[] bytes = new byte[0];
   private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
@@ -52,7 +52,7 @@ final class SharedBuffer {
     return digest;
   }
 
-  /** Returns the ciphertext identifier, which increases, across leaders too. */
+  /** Returns the batch number. */
   long getId() {
     return id;
   }

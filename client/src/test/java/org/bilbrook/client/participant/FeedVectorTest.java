@@ -1,7 +1,7 @@
 package org.bilbrook.client.participant;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -13,14 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
-import org.bilbrook.protocol.sbe.feed.SealRequestDecoder;
-import org.bilbrook.protocol.sbe.feed.SealedKeyDecoder;
-import org.bilbrook.transport.feed.FeedCodec;
-import org.bilbrook.transport.feed.KeySeal;
+import org.bilbrook.protocol.sbe.feed.SealedDecoder;
 import org.junit.jupiter.api.Test;
 
 /** The test vectors in docs/protocol-feed.md decode to the values that the page states. */
@@ -36,26 +36,22 @@ class FeedVectorTest {
 
   @Test
   void decryptsBatchUnlessAltered() throws IOException {
-    var key = new ReceivedKey();
-    key.copyFrom(readMessage("Key", new KeyDecoder()));
-    long id = readMessage("Ciphertext", new CiphertextDecoder()).ciphertextId();
-    var ciphertext = new SharedBuffer();
+    var key = new PendingBatch();
+    key.setKey(readMessage("Key", new KeyDecoder()));
+    long id = readMessage("Ciphertext", new CiphertextDecoder()).batchNumber();
     int length = codec.getBodyLength();
-    ciphertext.copyFrom(id, codec.getMessage(), codec.getBodyOffset(), length);
     var decryptor = new BatchDecryptor();
+    key.ciphertext =
+        decryptor.storeCiphertext(id, codec.getMessage(), codec.getBodyOffset(), length);
 
-    BatchView batch = decryptor.decryptBatch(key, ciphertext);
+    BatchView batch = decryptor.decryptBatch(key);
 
+    assertTrue(decryptor.isAuthentic(key));
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(
-        List.of(id, 5L, 2000L, 30, 4, true),
+        List.of(batch.computeHash(), 5L, 2000L, 30, 4, true),
         List.of(
-            key.ciphertextId,
-            key.batchNumber,
-            key.releaseTimeNs,
-            key.pathCompensationNs,
-            key.clockBoundNs,
-            key.isLate));
+            key.hash, id, key.releaseTimeNs, key.pathCompensationNs, key.clockBoundNs, key.isLate));
     assertEquals(
         List.of(102L, 1005L, 9, "hiok"),
         List.of(
@@ -63,23 +59,26 @@ class FeedVectorTest {
             batch.getCorrectedTimeNs(0),
             batch.getGatewayId(1),
             batch.getBuffer().getStringWithoutLengthAscii(batch.getFirstPayloadOffset(), 4)));
-    ciphertext.getBytes()[0] ^= 1;
-    ciphertext.copyFrom(id, ciphertext.getBuffer(), 0, length);
-    assertNull(decryptor.decryptBatch(key, ciphertext));
+    // Another participant knows the key, and can give another batch a valid tag.
+    var substitute = new UnsafeBuffer(new byte[length]);
+    new BatchCipher()
+        .encryptBatch(
+            key.key, new byte[batch.getLength()], batch.getLength(), substitute.byteArray(), 0);
+    key.ciphertext = decryptor.storeCiphertext(id, substitute, 0, length);
+    assertFalse(decryptor.isAuthentic(key));
   }
 
   @Test
   void sealsAndUnsealsKey() throws IOException {
-    var secret = new byte[SealRequestDecoder.secretLength()];
-    readMessage("SealRequest", new SealRequestDecoder()).getSecret(secret, 0, secret.length);
+    byte[] secret = HexFormat.of().parseHex("101112131415161718191a1b1c1d1e1f");
     readMessage("Key", new KeyDecoder());
     var key = new UnsafeBuffer(codec.getMessage());
-    readMessage("SealedKey", new SealedKeyDecoder());
+    readMessage("Sealed", new SealedDecoder());
     var sealed = new UnsafeBuffer(codec.getMessage());
-    var seal = new KeySeal();
+    var seal = new MessageSeal();
 
-    assertEquals(sealed, seal.sealKey(secret, 3, key, key.capacity()));
-    assertEquals(key, seal.unsealKey(secret, sealed, 0, sealed.capacity()));
+    assertEquals(sealed, seal.sealMessage(secret, key, key.capacity()));
+    assertEquals(key, seal.unsealMessage(secret, sealed, 0, sealed.capacity()));
   }
 
   private <T extends MessageDecoderFlyweight> T readMessage(String name, T decoder)

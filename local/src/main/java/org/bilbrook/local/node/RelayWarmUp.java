@@ -1,5 +1,6 @@
 package org.bilbrook.local.node;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
@@ -23,14 +24,12 @@ import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.QueuedBatchDistributor;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.server.relay.DeliveryRecorder;
-import org.bilbrook.server.relay.RelayWorker;
-import org.bilbrook.server.relay.ReleasedWatermark;
+import org.bilbrook.server.relay.Relay;
+import org.bilbrook.server.replica.release.QueuedBatchDistributor;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.TlsMaterial;
 import org.slf4j.Logger;
@@ -44,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class RelayWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(RelayWarmUp.class);
   private static final String FIRM_NAME = "warm-up";
+  private static final long EPOCH = 1;
   private static final int PARTICIPANT_COUNT = 6;
   private static final long CYCLE_NS = 50_000;
   private static final int START_CYCLE_COUNT = 6000;
@@ -74,7 +74,7 @@ final class RelayWarmUp {
     String prefix = name.startsWith("a") ? "b" : "a";
     String text =
         "version = %d\nname = '%s'\n".formatted(ClusterConfig.FORMAT_VERSION, FIRM_NAME)
-            + "[release]\nbacklog_bytes = '8MiB'\n"
+            + "[release]\nspool_bytes = '16MiB'\n"
             + NODE_FORMAT.formatted(prefix + 1, "replica", 100)
             + NODE_FORMAT.formatted(prefix + 2, "replica", 200)
             + NODE_FORMAT.formatted(prefix + 3, "replica", 300)
@@ -95,7 +95,8 @@ final class RelayWarmUp {
   }
 
   private void runTree(Network network, X509Certificate caCertificate) throws Exception {
-    var leader = new QueuedBatchDistributor(createNode(NodeRole.REPLICA, network));
+    var leader =
+        new QueuedBatchDistributor(createNode(NodeRole.REPLICA, network), () -> EPOCH, _ -> {});
     agents.add(leader.createReleaseAgent());
     leader.onLeadershipGained(1, 0);
     startRelay(network);
@@ -103,12 +104,15 @@ final class RelayWarmUp {
     runCycles(network, START_CYCLE_COUNT);
     var batch = new UnsafeBuffer(new byte[BatchView.HEADER_LENGTH + MAX_BATCH_LENGTH]);
     var writer = new BatchWriter();
+    long hash = 0;
     for (int batchNumber = 1; batchNumber <= BATCH_COUNT; batchNumber++) {
       writer.startBatch(batch, 0, batchNumber, 1, 0, new byte[0], 0, 0, 0, 0);
       int length = BatchView.HEADER_LENGTH + (MAX_BATCH_LENGTH >> batchNumber % 6);
+      BatchWriter.writeHistoryFields(batch, 0, EPOCH, hash);
+      hash = new BatchView().wrap(batch, 0, length).computeHash();
       leader.onProposed(batchNumber, batch, 0, length);
       runCycles(network, CYCLES_PER_BATCH / 2);
-      leader.onCommitted(batchNumber);
+      leader.onCommitted(batchNumber, batchNumber);
       runCycles(network, CYCLES_PER_BATCH / 2);
     }
   }
@@ -118,9 +122,11 @@ final class RelayWarmUp {
         new Firm(
             0, FIRM_NAME, FirmRegistry.hashToken(token), Set.of(FirmRole.PARTICIPANT), List.of());
     var registry = new FirmRegistry(1, List.of(firm));
-    TreeNode node = createNode(NodeRole.RELAY, network);
-    agents.add(
-        new RelayWorker(node, 0, () -> registry, new ReleasedWatermark(), new DeliveryRecorder()));
+    Relay.start(
+        () -> createNode(NodeRole.RELAY, network),
+        () -> registry,
+        ByteBuffer::allocateDirect,
+        (_, _, _, threadAgents) -> agents.addAll(threadAgents));
   }
 
   private void startParticipants(Network network, X509Certificate caCertificate) {

@@ -19,7 +19,7 @@ import org.bilbrook.protocol.sbe.delivery.ReplayEntryEncoder;
  * Passes one thread's entries of the delivery record to the thread that writes them to disk. When
  * that thread falls behind, entries are dropped and counted: the disk never delays a key.
  */
-public final class DeliveryRecorder {
+final class DeliveryRecorder {
   private static final int CAPACITY = 2 << 20;
   private static final int MAX_DELIVERY_COUNT_PER_ENTRY = 4096;
 
@@ -49,9 +49,9 @@ public final class DeliveryRecorder {
     return ring.read(handler);
   }
 
-  void startBatch(PendingKey key) {
-    batchNumber = key.batchNumber;
-    releaseTimeNs = key.releaseTimeNs;
+  void startBatch(long number, long timeNs) {
+    batchNumber = number;
+    releaseTimeNs = timeNs;
     deliveries = startEntry(batchNumber, releaseTimeNs);
   }
 
@@ -63,9 +63,9 @@ public final class DeliveryRecorder {
     deliveryCount++;
     deliveries
         .next()
-        .firmId(session.getFirmId())
+        .firmId(session.getFirm().id())
         .sendOffsetNs(Math.clamp(sendOffsetNs, Integer.MIN_VALUE, Integer.MAX_VALUE))
-        .pathCompensationNs(session.getPlannedCompensationNs())
+        .pathCompensationNs(session.plannedCompensationNs)
         .isLate((short) (isLate ? 1 : 0));
   }
 

@@ -1,12 +1,13 @@
 package org.bilbrook.server.relay;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
+import org.bilbrook.protocol.sbe.feed.RejectEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -16,76 +17,50 @@ import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
-import org.bilbrook.transport.feed.FeedCodec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Authenticates participants on one port, limits their connections, and applies revocations. */
+/** Authenticates the participants that connect to one worker. */
 final class FirmAcceptor {
-  /** What happens when a firm opens more connections than it may. */
-  enum OverflowPolicy {
-    REJECT_NEWEST,
-
-    /** For connections without heartbeats, whose oldest may belong to a vanished peer. */
-    CLOSE_OLDEST
-  }
-
-  /** Creates the handler of a connection that has logged on with {@code protocolVersion}. */
-  interface SessionFactory {
-    ConnectionHandler createSession(Connection connection, Firm firm, int protocolVersion);
-  }
-
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
 
   private final TreeNode node;
   private final Supplier<FirmRegistry> registrySupplier;
-  private final int maxConnectionCount;
-  private final OverflowPolicy overflowPolicy;
-  private final SessionFactory sessionFactory;
+  private final BiConsumer<Connection, Firm> onLogon;
   private final FeedCodec codec = new FeedCodec();
   private final LogonTimer logonTimer = new LogonTimer();
-  private final Map<Connection, Firm> firmsByConnection = new LinkedHashMap<>();
-  private FirmRegistry appliedRegistry = FirmRegistry.NOT_LOADED;
 
+  /** {@code onLogon} must set the connection's handler, or reject it. */
   FirmAcceptor(
       TreeNode node,
       int port,
       Supplier<FirmRegistry> registrySupplier,
-      int maxConnectionCount,
-      OverflowPolicy overflowPolicy,
-      SessionFactory sessionFactory) {
+      BiConsumer<Connection, Firm> onLogon) {
     this.node = node;
     this.registrySupplier = registrySupplier;
-    this.maxConnectionCount = maxConnectionCount;
-    this.overflowPolicy = overflowPolicy;
-    this.sessionFactory = sessionFactory;
+    this.onLogon = onLogon;
     node.network()
         .listen(
             node.config().getBindAddress(port),
             Security.forServer(node.tlsMaterial()),
-            this::accept);
+            this::acceptConnection);
   }
 
-  /** Closes connections that have not logged on in time, or whose firm has been revoked. */
+  /** Tells the peer why the connection ends, and closes it. */
+  static void rejectConnection(Connection connection, Status status, String reason) {
+    LOGGER.debug("rejected the participant at {}: {}", connection.getRemoteAddress(), reason);
+    var codec = new FeedCodec();
+    codec.sendMessage(
+        connection::send, codec.startMessage(new RejectEncoder()).status(status).reason(reason));
+    connection.closeAfterFlush(reason);
+  }
+
+  /** Closes connections that have not logged on in time. */
   void closeExpired(long nowNs) {
     logonTimer.closeExpired(nowNs);
-    FirmRegistry registry = registrySupplier.get();
-    if (registry == appliedRegistry) {
-      return;
-    }
-    appliedRegistry = registry;
-    firmsByConnection.forEach(
-        (connection, firm) -> {
-          if (registry.revalidateFirm(firm) == null && !connection.isClosed()) {
-            rejectConnection(
-                connection,
-                Status.UNAUTHORIZED,
-                "the credentials of firm " + firm.name() + " have been revoked or replaced");
-          }
-        });
   }
 
-  private ConnectionHandler accept(Connection connection) {
+  private ConnectionHandler acceptConnection(Connection connection) {
     logonTimer.add(connection, node.getMonotonicTimeNs());
     return this::onFirstMessage;
   }
@@ -96,60 +71,33 @@ final class FirmAcceptor {
       rejectConnection(
           connection,
           Status.UNSUPPORTED_VERSION,
-          "this relay implements feed protocol versions up to " + LogonDecoder.SCHEMA_VERSION);
+          "this relay implements feed protocol version " + LogonDecoder.SCHEMA_VERSION);
       return;
     }
-    String firmName;
-    String token;
     try {
       var logon = codec.readMessage(new LogonDecoder(), buffer, offset, length);
-      firmName = logon.firm();
-      token = logon.token();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      logOn(connection, FeedCodec.readField(logon::firm), FeedCodec.readField(logon::token));
+    } catch (FormatException e) {
       rejectConnection(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
-      return;
     }
-    logOn(connection, firmName, token);
   }
 
   private void logOn(Connection connection, String firmName, String token) {
     FirmRegistry registry = registrySupplier.get();
     Firm firm = registry.authenticateFirm(firmName, token);
     if (!registry.isLoaded()) {
-      codec.rejectConnection(
+      rejectConnection(
           connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
     } else if (firm == null) {
+      LOGGER.info(
+          "refused the credentials of the participant at {}", connection.getRemoteAddress());
       rejectConnection(connection, Status.UNAUTHORIZED, "unknown firm, or wrong or revoked token");
-    } else if (!firm.hasRole(FirmRole.PARTICIPANT)) {
+    } else if (!firm.hasRole(FirmRole.PARTICIPANT) && !firm.hasRole(FirmRole.RESULTS)) {
       rejectConnection(
           connection, Status.UNAUTHORIZED, "firm " + firmName + " is not a participant");
-    } else if (admitConnection(connection, firm)) {
+    } else {
       logonTimer.remove(connection);
-      firmsByConnection.put(connection, firm);
-      connection.setHandler(sessionFactory.createSession(connection, firm, codec.getVersion()));
+      onLogon.accept(connection, firm);
     }
-  }
-
-  private boolean admitConnection(Connection connection, Firm firm) {
-    firmsByConnection.keySet().removeIf(Connection::isClosed);
-    List<Connection> existing =
-        firmsByConnection.entrySet().stream()
-            .filter(entry -> entry.getValue().id() == firm.id())
-            .map(Map.Entry::getKey)
-            .toList();
-    if (existing.size() < maxConnectionCount) {
-      return true;
-    }
-    boolean isAdmitted = overflowPolicy == OverflowPolicy.CLOSE_OLDEST;
-    rejectConnection(
-        isAdmitted ? existing.getFirst() : connection,
-        Status.TOO_MANY_CONNECTIONS,
-        "firm %s has %d connections to this port".formatted(firm.name(), existing.size()));
-    return isAdmitted;
-  }
-
-  private void rejectConnection(Connection connection, Status status, String reason) {
-    LOGGER.info("rejected the participant at {}: {}", connection.getRemoteAddress(), reason);
-    codec.rejectConnection(connection, status, reason);
   }
 }

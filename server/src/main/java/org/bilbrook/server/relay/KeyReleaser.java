@@ -2,202 +2,167 @@ package org.bilbrook.server.relay;
 
 import java.util.List;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
-import org.bilbrook.server.node.release.CiphertextFanout;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.SendCost;
-import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.transport.feed.FeedCodec;
-import org.bilbrook.transport.feed.PooledQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds committed keys until their release time and sends them, and fills the time in between with
- * ciphertext. It also maintains the worker's released watermark.
+ * Sends each key to a worker's live participants at its release time, and advances the released
+ * watermark. A batch that is already late for everyone is skipped here, and goes out as backlog.
  */
 final class KeyReleaser {
   /** The thread polls instead of sleeping when a key is due within this time. */
   private static final long POLLING_LEAD_NS = 200_000;
 
-  /** Bounds the queue while the clock is not synchronized; participants replay what is dropped. */
-  private static final int MAX_PENDING_KEY_COUNT = 16_384;
-
+  private final WorkerContext context;
   private final ReleaseSettings settings;
   private final MarketClock marketClock;
-  private final CiphertextFanout fanout;
+  private final Spool spool;
   private final List<ParticipantSession> sessions;
-  private final ReleasedWatermark nodeWatermark;
-  private final WorkerMeasurements measurements;
-  private final DeliveryRecorder recorder;
-  private final PooledQueue<PendingKey> keys = new PooledQueue<>(PendingKey::new);
+  private final SendCapacity capacity;
+  private final DataSender data;
   private final SendPlan plan = new SendPlan();
-  private final SendCost sendCost = new SendCost();
+  private final MeanLag lag = new MeanLag();
+  private @Nullable SpoolEntry plannedEntry;
+  private long nextBatchNumber = 1;
 
-  private boolean isPlanned;
-  private long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
-  private long releasedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
-  private long windowStartNs;
-  private long sentBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
-  private long sentWindowEndNs;
+  /** The first batch whose send window is not known to have ended. */
+  private long nextUnreleasedBatchNumber = 1;
 
   KeyReleaser(
-      TreeNode node,
-      CiphertextFanout fanout,
+      WorkerContext context,
+      Spool spool,
       List<ParticipantSession> sessions,
-      ReleasedWatermark nodeWatermark,
-      WorkerMeasurements measurements,
-      DeliveryRecorder recorder) {
-    this.settings = node.settings();
-    this.marketClock = node.marketClock();
-    this.fanout = fanout;
+      SendCapacity capacity) {
+    this.context = context;
+    this.spool = spool;
     this.sessions = sessions;
-    this.nodeWatermark = nodeWatermark;
-    this.measurements = measurements;
-    this.recorder = recorder;
+    this.capacity = capacity;
+    settings = context.node.settings();
+    marketClock = context.node.marketClock();
+    data = new DataSender(context.node, spool, sessions, capacity);
   }
 
-  void addKey(TreeKeyDecoder message) {
-    if (keys.getSize() < MAX_PENDING_KEY_COUNT) {
-      keys.addLast().copyFrom(message, marketClock.getTimeNs());
-    }
+  Spool getSpool() {
+    return spool;
   }
 
-  /** Records the watermark that came down the tree, behind all keys that it covers. */
-  void setLeaderWatermark(long batchNumber) {
-    leaderBatchNumber = Math.max(leaderBatchNumber, batchNumber);
-    advanceWatermark(batchNumber);
+  /** Returns the mean time by which batches overran their send windows since the last call. */
+  long takeLagNs() {
+    return lag.takeMeanNs();
   }
 
-  /** Returns the watermark for child relays. */
-  long getReleasedBatchNumber() {
-    return releasedBatchNumber;
-  }
-
-  /** Returns the watermark for participants, who replay whatever it covers without a key. */
-  long getSettledBatchNumber() {
-    PendingKey first = keys.peekFirst();
-    return first == null
-        ? releasedBatchNumber
-        : Math.min(releasedBatchNumber, first.batchNumber - 1);
-  }
-
-  long getSendCostNs() {
-    return sendCost.getMeanNs();
-  }
-
-  /** Returns whether keys are being sent or about to be, so that other work should wait. */
+  /** Returns whether a key is being sent, so that other work should wait. */
   boolean isBusy() {
-    return isPlanned && plan.hasStarted();
+    return plannedEntry != null && plan.hasStarted();
   }
 
-  /** Sends all overdue batches before it returns, so that their keys can share one write. */
   int doWork() {
-    int workCount = 0;
-    int keyCount;
-    do {
-      keyCount = keys.getSize();
-      workCount += sendNext();
-    } while (keys.getSize() < keyCount && !keys.isEmpty());
-    return workCount;
-  }
-
-  private int sendNext() {
-    PendingKey key = keys.peekFirst();
-    if (key == null && sentBatchNumber <= releasedBatchNumber) {
-      return fanout.sendNext();
-    }
     long nowNs = marketClock.getTimeNs();
-    if (sentBatchNumber > releasedBatchNumber
-        && marketClock.isSynchronized()
-        && nowNs - marketClock.getBoundNs() >= sentWindowEndNs) {
-      advanceWatermark(sentBatchNumber);
-    }
-    if (key == null) {
-      return fanout.sendNext();
-    }
-    if (!isPlanned) {
-      if (!isReady(key, nowNs)) {
-        return sendCiphertext(key, nowNs);
+    if (plannedEntry == null) {
+      SpoolEntry entry = findNextEntry(nowNs);
+      if (entry != null) {
+        data.finishRound(nextBatchNumber);
+        plan.preparePlan(entry.requireKey(), sessions, spool.getReleasedBatchNumber());
+        plannedEntry = entry;
+        nowNs = marketClock.getTimeNs();
       }
-      measurements.recordReadiness(key, nowNs);
-      plan.preparePlan(key, sessions);
-      isPlanned = true;
     }
-    return sendDueKeys(key, nowNs);
+    advanceWatermark(nowNs);
+    return plannedEntry == null
+        ? data.sendNext(nextBatchNumber, Long.MAX_VALUE)
+        : sendDueKeys(plannedEntry, nowNs);
   }
 
-  /**
-   * A key waits for its ciphertext to be sent, or the order of the ciphertexts would decide who is
-   * first, and overdue keys would starve the ciphertexts that they unlock. It waits only briefly
-   * for a ciphertext that has not arrived. Without a synchronized clock it waits for the leader's
-   * watermark.
-   */
-  private boolean isReady(PendingKey key, long nowNs) {
-    if (!marketClock.isSynchronized()) {
-      return key.batchNumber <= leaderBatchNumber;
+  /** Skips the batches that have no key or are overdue, and returns the next if it is complete. */
+  private @Nullable SpoolEntry findNextEntry(long nowNs) {
+    long leaderBatchNumber = spool.getLeaderBatchNumber();
+    long lastBatchNumber = Math.max(leaderBatchNumber, spool.getLastKeyBatchNumber());
+    nextBatchNumber = Math.max(nextBatchNumber, lastBatchNumber - Spool.MAX_BATCH_COUNT);
+    while (nextBatchNumber <= lastBatchNumber) {
+      SpoolEntry entry = spool.getEntry(nextBatchNumber);
+      TreeKeyDecoder key = entry == null ? null : entry.key();
+      if (entry == null || key == null || key.releaseTimeNs() == 0) {
+        nextBatchNumber++;
+      } else if (nextBatchNumber <= leaderBatchNumber
+          || (marketClock.isSynchronized()
+              && nowNs
+                  > getWindowEndNs(key) + settings.spreadTargetNs() + marketClock.getBoundNs())) {
+        context.missedReleaseCount.incrementAndGet();
+        finishBatch(entry, nowNs);
+      } else {
+        return entry.isComplete() && marketClock.isSynchronized() ? entry : null;
+      }
     }
-    return fanout.getLastSentId() >= key.ciphertextId
-        || (fanout.getLastQueuedId() < key.ciphertextId
-            && nowNs > key.releaseTimeNs + settings.spreadTargetNs());
+    return null;
   }
 
-  /** Finishes the round of a due key at once: a starved thread has too few duty cycles for it. */
-  private int sendCiphertext(PendingKey key, long nowNs) {
-    int workCount = fanout.sendNext();
-    while (nowNs >= key.releaseTimeNs && isCiphertextUnsent(key) && fanout.sendNext() > 0) {
-      workCount++;
-    }
-    return workCount;
-  }
-
-  private boolean isCiphertextUnsent(PendingKey key) {
-    return fanout.getLastSentId() < key.ciphertextId
-        && fanout.getLastQueuedId() >= key.ciphertextId;
-  }
-
-  private int sendDueKeys(PendingKey key, long startNs) {
-    boolean isImmediate = settings.trustedHold() || key.batchNumber <= leaderBatchNumber;
+  private int sendDueKeys(SpoolEntry entry, long startNs) {
+    TreeKeyDecoder key = entry.requireKey();
+    boolean isImmediate =
+        settings.trustedHold() || entry.batchNumber() <= spool.getLeaderBatchNumber();
+    long windowStartNs = key.releaseTimeNs() + context.getClockMarginNs();
     long nowNs = startNs;
     while (plan.hasNext()) {
-      long waitNs = key.releaseTimeNs + plan.getNextOffsetNs() - nowNs;
+      long waitNs = windowStartNs + plan.getNextOffsetNs() - nowNs;
       if (waitNs > 0 && !isImmediate) {
-        boolean hasTimeForData = !plan.hasStarted() && fanout.hasTimeToSend(waitNs);
-        return (hasTimeForData ? fanout.sendNext() : 0) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
+        return (plan.hasStarted() ? 0 : data.sendNext(nextBatchNumber, waitNs))
+            + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (!plan.hasStarted()) {
-        recorder.startBatch(key);
-        windowStartNs = nowNs;
+        context.recorder.startBatch(key.batchNumber(), key.releaseTimeNs());
       }
-      nowNs = sendKey(key, plan.takeNext(), nowNs);
+      nowNs = sendKey(entry, plan.takeNext(), nowNs);
     }
     if (plan.hasStarted()) {
-      recorder.finishBatch();
+      context.recorder.finishBatch();
     }
-    measurements.recordCompletion(key, plan.hasStarted() ? windowStartNs : nowNs, nowNs);
-    sentBatchNumber = key.batchNumber;
-    sentWindowEndNs = key.releaseTimeNs + key.sendWindowNs;
-    keys.removeFirst();
-    isPlanned = false;
+    plannedEntry = null;
+    finishBatch(entry, nowNs);
     return 1;
   }
 
   /** Returns the market time after the write. */
-  private long sendKey(PendingKey key, ParticipantSession session, long nowNs) {
-    boolean isLate = session.queueKey(key, nowNs, measurements.isDegraded(nowNs));
-    recorder.addDelivery(session, nowNs - key.releaseTimeNs, isLate);
-    measurements.countDelivery(isLate);
-    // In a backlog, the keys of all overdue batches share one write.
-    PendingKey last = keys.peekLast();
-    if (isLate && last != null && last.batchNumber != key.batchNumber) {
+  private long sendKey(SpoolEntry entry, ParticipantSession session, long nowNs) {
+    if (!session.stream.sendDueBatch(entry, nowNs, session.plannedCompensationNs)) {
       return nowNs;
     }
-    session.flushKeys();
+    session.writer.flush();
+    context.recorder.addDelivery(
+        session, nowNs - entry.requireKey().releaseTimeNs(), session.writer.wasLastKeyLate());
     long endNs = marketClock.getTimeNs();
-    sendCost.addSample(endNs - nowNs);
+    capacity.recordKey(endNs - nowNs);
     return endNs;
   }
 
-  private void advanceWatermark(long batchNumber) {
-    releasedBatchNumber = Math.max(releasedBatchNumber, batchNumber);
-    nodeWatermark.advanceTo(batchNumber);
+  private void finishBatch(SpoolEntry entry, long nowNs) {
+    TreeKeyDecoder key = entry.requireKey();
+    // The margin counts without participants too, or they would return to a relay that needs one.
+    lag.addSample(
+        Math.max(
+            context.getClockMarginNs(),
+            nowNs - ArrivalMeasurements.getDueTimeNs(key) - key.sendWindowNs()));
+    context.spread.recordDuration(Math.max(0, nowNs - key.releaseTimeNs()));
+    capacity.recordBatch(key.fullLength());
+    nextBatchNumber++;
+  }
+
+  private void advanceWatermark(long nowNs) {
+    nextUnreleasedBatchNumber =
+        Math.max(nextUnreleasedBatchNumber, nextBatchNumber - Spool.MAX_BATCH_COUNT);
+    while (nextUnreleasedBatchNumber < nextBatchNumber && marketClock.isSynchronized()) {
+      TreeKeyDecoder key = spool.getKey(nextUnreleasedBatchNumber);
+      if (key != null) {
+        if (nowNs - marketClock.getBoundNs() < getWindowEndNs(key)) {
+          return;
+        }
+        spool.advanceReleased(nextUnreleasedBatchNumber);
+      }
+      nextUnreleasedBatchNumber++;
+    }
+  }
+
+  private static long getWindowEndNs(TreeKeyDecoder key) {
+    return key.releaseTimeNs() + key.sendWindowNs();
   }
 }

@@ -1,278 +1,170 @@
 package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
-import org.bilbrook.core.clock.PathDelayEstimator;
 import org.bilbrook.core.clock.Probe;
-import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
-import org.bilbrook.protocol.sbe.feed.KeyEncoder;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.LocateDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
-import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
-import org.bilbrook.protocol.sbe.feed.SealRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
 import org.bilbrook.server.node.admin.Firm;
-import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.Subscription;
-import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.feed.FeedCodec;
-import org.bilbrook.transport.feed.KeySeal;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The key connection of one participant. */
+/** The control connection of one participant: its requests, its reports and their timeouts. */
 final class ParticipantSession implements ConnectionHandler {
-  /** The codecs that the sessions of one worker share, to stay in the processor's cache. */
-  static final class Codecs {
-    final FeedCodec codec = new FeedCodec();
-    final KeyEncoder key = new KeyEncoder();
-    final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
-    final ProgressDecoder progress = new ProgressDecoder();
-    final Probe probe = new Probe();
-    final KeySeal seal = new KeySeal();
-  }
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantSession.class);
   private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SILENCE_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long IDLE_TIMEOUT_S = 5;
-  private static final int MAX_QUEUED_BYTES = 256 << 10;
 
-  /** The first round trips include the logon's own queueing, and would overstate the path. */
-  private static final int MIN_ECHO_COUNT = 8;
+  /** A client sends about 10 messages a second; far more would take time from other firms' keys. */
+  private static final int MAX_MESSAGE_COUNT_PER_SECOND = 500;
 
-  /** A client sends about 10 reports a second; far more would take time from other firms' keys. */
-  private static final int MAX_REPORT_COUNT_PER_SECOND = 500;
+  final FeedWriter writer;
+  final FeedStream stream;
+  final PathCompensation path;
 
-  private final Connection connection;
-  private final int protocolVersion;
-  private final Subscription subscription;
-  private final ReleaseSettings settings;
-  private final MarketClock marketClock;
-  private final Codecs codecs;
-  private final DeliveryRecorder recorder;
-  private final Consumer<ParticipantSession> onClosed;
-  private final PathDelayEstimator pathDelay = new PathDelayEstimator();
+  /** The compensation under which the key in progress was planned. */
+  int plannedCompensationNs;
 
+  private final WorkerContext context;
+  private final Spool spool;
+  private final BiConsumer<ParticipantSession, String> onClosed;
   private Firm firm;
-  private byte @Nullable [] sealSecret;
-  private long nextKeyIndex;
-  private Connection lastKeyConnection;
-  private int echoCount;
-  private long compensationNs;
-  private int plannedCompensationNs;
-  private long probeMonotonicNs;
-  private long probeReceiveTimeNs;
   private long lastReportTimeNs;
-  private long reportPeriodStartNs;
-  private int periodReportCount;
+  private long ratePeriodStartNs;
+  private int periodMessageCount;
   private long reportedLagNs;
-  private boolean isSilent;
-  private boolean hasSentKey;
   private long nextHeartbeatTimeNs;
 
   ParticipantSession(
-      TreeNode node,
-      Connection connection,
+      WorkerContext context,
+      Spool spool,
+      Connection control,
       Firm firm,
-      int protocolVersion,
-      Subscription subscription,
-      Codecs codecs,
-      DeliveryRecorder recorder,
-      Consumer<ParticipantSession> onClosed) {
-    this.connection = connection;
-    lastKeyConnection = connection;
+      BiConsumer<ParticipantSession, String> onClosed) {
+    this.context = context;
+    this.spool = spool;
     this.firm = firm;
-    this.protocolVersion = protocolVersion;
-    this.subscription = subscription;
-    this.codecs = codecs;
-    this.recorder = recorder;
     this.onClosed = onClosed;
-    settings = node.settings();
-    marketClock = node.marketClock();
-    lastReportTimeNs = node.getMonotonicTimeNs();
-    reportPeriodStartNs = lastReportTimeNs;
+    writer = new FeedWriter(context, control, !firm.hasRole(FirmRole.PARTICIPANT));
+    stream = new FeedStream(context, spool, writer, firm.id());
+    path = new PathCompensation(context.node.settings());
+    path.updateCompensation(firm, context.state.zoneDelays);
+    lastReportTimeNs = context.node.getMonotonicTimeNs();
+    ratePeriodStartNs = lastReportTimeNs;
     nextHeartbeatTimeNs = lastReportTimeNs;
-    connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
-    updateCompensation();
   }
 
-  int getFirmId() {
-    return firm.id();
+  Firm getFirm() {
+    return firm;
   }
 
-  String getFirmName() {
-    return firm.name();
-  }
-
-  Subscription getSubscription() {
-    return subscription;
-  }
-
-  long getCompensationNs() {
-    return compensationNs;
-  }
-
-  /** Fixes the compensation for the key that is being planned, and returns it. */
-  int fixCompensationNs() {
-    plannedCompensationNs = (int) compensationNs;
-    return plannedCompensationNs;
-  }
-
-  int getPlannedCompensationNs() {
-    return plannedCompensationNs;
-  }
-
-  /** Returns whether the participant is not receiving live batches within the spread target. */
-  boolean isLagging() {
-    return isSilent || !subscription.isAccepting() || reportedLagNs > settings.spreadTargetNs();
-  }
-
-  /** Adopts the firm's current entry, whose pinned delay may have changed. */
-  void setFirm(Firm currentFirm) {
-    firm = currentFirm;
-    updateCompensation();
-  }
-
-  /** Queues {@code key} without flushing, and returns whether it is marked late. */
-  boolean queueKey(PendingKey key, long nowNs, boolean isRelayDegraded) {
-    boolean isLate =
-        nowNs + plannedCompensationNs > key.releaseTimeNs + settings.spreadTargetNs()
-            || !marketClock.isSynchronized()
-            || isSilent
-            || connection.getQueuedBytes() > 0;
-    FeedCodec codec = codecs.codec;
-    KeyEncoder encoder =
-        codec
-            .startMessage(codecs.key)
-            .ciphertextId(key.ciphertextId)
-            .batchNumber(key.batchNumber)
-            .putKey(key.bytes, 0, key.bytes.length)
-            .putDigest(key.digest, 0, key.digest.length)
-            .releaseTimeNs(key.releaseTimeNs)
-            .pathCompensationNs(plannedCompensationNs)
-            .clockBoundNs((int) Math.min(marketClock.getBoundNs(), Integer.MAX_VALUE));
-    encoder
-        .flags()
-        .clear()
-        .late(isLate)
-        .hold(settings.trustedHold() && marketClock.isSynchronized())
-        .relayDegraded(isRelayDegraded);
-    encodeRelayTime(encoder.relayTime(), nowNs);
-    int length =
-        protocolVersion == FeedCodec.FIRST_VERSION
-            ? codec.convertKeyToFirstVersion()
-            : FeedCodec.HEADER_LENGTH + encoder.encodedLength();
-    if (sealSecret == null) {
-      connection.send(codec.getSendBuffer(), 0, length);
+  /**
+   * Adopts the firm's entry in {@code registry}, or ends the session if it no longer permits it.
+   */
+  void revalidateFirm(FirmRegistry registry) {
+    Firm current = registry.revalidateFirm(firm);
+    if (current == null
+        || !current.hasRole(writer.isResultsOnly() ? FirmRole.RESULTS : FirmRole.PARTICIPANT)) {
+      writer.rejectSession(
+          Status.UNAUTHORIZED,
+          "the credentials of firm " + firm.name() + " have been revoked or replaced");
     } else {
-      DirectBuffer sealed =
-          codecs.seal.sealKey(sealSecret, nextKeyIndex, codec.getSendBuffer(), length);
-      lastKeyConnection = subscription.selectKeyConnection(key.ciphertextId);
-      // The client waits for every index, so a message that a full queue rejects takes none.
-      nextKeyIndex += lastKeyConnection.send(sealed, 0, sealed.capacity()) ? 1 : 0;
+      firm = current;
     }
-    hasSentKey = true;
-    return isLate;
   }
 
-  void flushKeys() {
-    lastKeyConnection.flush();
+  /** Returns whether the participant receives batches at their release times, or nearly. */
+  boolean isLive() {
+    long releasedBatchNumber = spool.getReleasedBatchNumber();
+    return stream.isCaughtUp(releasedBatchNumber)
+        || (stream.hasBacklog(releasedBatchNumber) && !writer.wasLastKeyReplayed());
+  }
+
+  ParticipantStatus createStatus() {
+    boolean isLate =
+        !isLive() || writer.isSilent() || reportedLagNs > context.node.settings().spreadTargetNs();
+    return new ParticipantStatus(
+        firm.id(),
+        firm.name(),
+        firm.zone(),
+        path.getMeasuredDelayNs(),
+        path.getCompensationNs(),
+        path.isOutlier(),
+        isLate);
   }
 
   /** Applies the timeouts, and sends a heartbeat if no key was sent during the last interval. */
-  void runTimers(long nowNs, long settledBatchNumber, boolean isRelayDegraded) {
+  void runTimers(long nowNs) {
     if (nowNs - nextHeartbeatTimeNs < 0) {
       return;
     }
     nextHeartbeatTimeNs = nowNs + HEARTBEAT_INTERVAL_NS;
-    boolean wasSilent = isSilent;
-    isSilent = nowNs - lastReportTimeNs > SILENCE_LIMIT_NS;
+    path.updateCompensation(firm, context.state.zoneDelays);
     // It takes two runs, so that a pause of this relay does not close every connection.
-    if (wasSilent && nowNs - lastReportTimeNs > TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_S)) {
-      connection.close("no Progress message for " + IDLE_TIMEOUT_S + " s");
-    } else if (!hasSentKey) {
-      FeedCodec codec = codecs.codec;
-      HeartbeatEncoder encoder =
-          codec.startMessage(codecs.heartbeat).releasedBatchNumber(settledBatchNumber);
-      encoder.flags().clear().relayDegraded(isRelayDegraded);
-      encodeRelayTime(encoder.relayTime(), marketClock.getTimeNs());
-      codec.sendMessage(connection, encoder);
-      connection.flush();
+    if (writer.isSilent() && nowNs - lastReportTimeNs > TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_S)) {
+      writer.close("no Progress message for " + IDLE_TIMEOUT_S + " s");
     }
-    hasSentKey = false;
+    writer.setSilent(nowNs - lastReportTimeNs > SILENCE_LIMIT_NS);
+    writer.sendHeartbeatIfIdle(stream.isCaughtUp(spool.getReleasedBatchNumber()));
   }
 
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    FeedCodec codec = codecs.codec;
-
-    limitReportRate(receiveTimeNs);
-    if (codec.readHeader(buffer, offset, length) == SealRequestDecoder.TEMPLATE_ID
-        && sealSecret == null) {
-      sealSecret = new byte[SealRequestDecoder.secretLength()];
-      codec.wrapDecoder(new SealRequestDecoder()).getSecret(sealSecret, 0, sealSecret.length);
-      return;
-    }
-    ProgressDecoder progress = codec.wrapDecoder(codecs.progress);
-    subscription.setRequested(progress.isLiveRequested() != 0);
-    reportedLagNs = progress.maxLagNs();
-    lastReportTimeNs = receiveTimeNs;
-    isSilent = false;
-    if (marketClock.isSynchronized()) {
-      addProbe(
-          codecs.probe.decode(
-              codec.getMessage(), FeedCodec.HEADER_LENGTH + ProgressDecoder.probeEncodingOffset()),
-          marketClock.toMarketTimeNs(receiveTimeNs));
-      recorder.recordProgress(
-          firm.id(), progress.nextBatchNumber(), reportedLagNs, probeReceiveTimeNs);
+    limitMessageRate(receiveTimeNs);
+    FeedCodec codec = context.codec;
+    switch (codec.readHeader(buffer, offset, length)) {
+      case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
+      case SubscribeDecoder.TEMPLATE_ID ->
+          stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
+      default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);
     }
   }
 
   @Override
   public void onClosed(Connection closed, String reason) {
-    LOGGER.debug("participant {} disconnected: {}", firm.name(), reason);
-    onClosed.accept(this);
+    stream.close();
+    writer.close(reason);
+    onClosed.accept(this, reason);
   }
 
-  private void limitReportRate(long nowNs) {
-    if (nowNs - reportPeriodStartNs > TimeUnit.SECONDS.toNanos(1)) {
-      reportPeriodStartNs = nowNs;
-      periodReportCount = 0;
-    }
-    if (++periodReportCount > MAX_REPORT_COUNT_PER_SECOND) {
-      throw new IllegalStateException(
-          "more than " + MAX_REPORT_COUNT_PER_SECOND + " Progress messages in one second");
+  private void onProgress(ProgressDecoder progress, long receiveTimeNs) {
+    reportedLagNs = progress.maxLagNs();
+    lastReportTimeNs = receiveTimeNs;
+    writer.setSilent(false);
+    MarketClock clock = context.node.marketClock();
+    if (clock.isSynchronized()) {
+      long marketTimeNs = clock.toMarketTimeNs(receiveTimeNs);
+      Probe probe =
+          context.probe.decode(
+              progress.buffer(), progress.offset() + ProgressDecoder.probeEncodingOffset());
+      writer.setProbe(probe.getMonotonicNs(), marketTimeNs);
+      // The round trips of a lagging reader measure its queue, not its path.
+      if (!stream.hasBacklog(spool.getReleasedBatchNumber())
+          && reportedLagNs <= context.node.settings().spreadTargetNs()) {
+        path.addProbe(probe, marketTimeNs);
+      }
+      context.recorder.recordProgress(
+          firm.id(), progress.nextBatchNumber(), reportedLagNs, marketTimeNs);
     }
   }
 
-  private void addProbe(Probe probe, long receiveTimeNs) {
-    probeMonotonicNs = probe.getMonotonicNs();
-    probeReceiveTimeNs = receiveTimeNs;
-    // The round trips of a lagging reader measure its queue, not its path.
-    if (probe.getEchoNs() != Probe.NO_ECHO && !isLagging()) {
-      pathDelay.addProbe(probe, receiveTimeNs);
-      echoCount = Math.min(MIN_ECHO_COUNT, echoCount + 1);
-      updateCompensation();
+  private void limitMessageRate(long nowNs) {
+    if (nowNs - ratePeriodStartNs > TimeUnit.SECONDS.toNanos(1)) {
+      ratePeriodStartNs = nowNs;
+      periodMessageCount = 0;
     }
-  }
-
-  private void updateCompensation() {
-    long delayNs = firm.limits().pinnedDelayNs();
-    if (delayNs == Firm.MEASURED_DELAY) {
-      delayNs = echoCount < MIN_ECHO_COUNT ? 0 : pathDelay.getDownlinkDelayNs();
+    if (++periodMessageCount > MAX_MESSAGE_COUNT_PER_SECOND) {
+      throw new FormatException(
+          "more than " + MAX_MESSAGE_COUNT_PER_SECOND + " messages in one second");
     }
-    compensationNs = Math.clamp(delayNs, 0, settings.maxPathCompensationNs());
-  }
-
-  private void encodeRelayTime(RelayTimeEncoder encoder, long nowNs) {
-    encoder
-        .sendTimeNs(marketClock.isSynchronized() ? nowNs : 0)
-        .probeMonotonicNs(probeMonotonicNs)
-        .probeReceiveTimeNs(probeReceiveTimeNs);
   }
 }

@@ -1,7 +1,11 @@
 package org.bilbrook.server.relay;
 
-import java.util.ArrayList;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.release.ReleaseSettings;
@@ -9,53 +13,53 @@ import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 
-/** Starts a relay: its workers, their replay threads and the writer of its delivery record. */
+/** Starts a relay: its threads, the writer of its delivery record, and its monitoring. */
 public final class RelayService {
+  /** A larger spool uses the global arena, to which the direct memory limit does not apply. */
+  private static final long MAX_DIRECT_SPOOL_BYTES = 256 << 20;
+
   private RelayService() {}
 
   /** Starts all threads, and registers the relay's status, metrics and readiness. */
   public static void start(NodeContext context) {
-    int workerCount = context.getNode().threadCount();
-    List<DeliveryRecorder> recorders = new ArrayList<>();
-    for (int i = 0; i < 2 * workerCount; i++) {
-      recorders.add(new DeliveryRecorder());
-    }
+    ReleaseSettings settings = context.getSettings(ReleaseSettings.DEFAULTS);
+    IntFunction<ByteBuffer> allocator =
+        settings.spoolBytes() <= MAX_DIRECT_SPOOL_BYTES
+            ? ByteBuffer::allocateDirect
+            : length -> Arena.global().allocate(length).asByteBuffer();
+    Relay relay =
+        Relay.start(
+            () -> TreeNode.create(context),
+            context.getFirmRegistry(),
+            allocator,
+            context::startEventLoop);
+    List<RelayWorker> workers = relay.workers();
     startRecordWriter(
-        context, context.getSettings(ReleaseSettings.DEFAULTS).deliveryRecordBytes(), recorders);
-    var watermark = new ReleasedWatermark();
-    List<RelayWorker> workers = new ArrayList<>();
-    for (int i = 0; i < workerCount; i++) {
-      startReplay(context, i, watermark, recorders.get(workerCount + i));
-      TreeNode node = TreeNode.create(context);
-      var worker = new RelayWorker(node, i, context.getFirmRegistry(), watermark, recorders.get(i));
-      context.startEventLoop("relay-" + i, node.network(), IdlePolicy.LOW_LATENCY, List.of(worker));
-      addMetrics(context.getMetrics(), worker, "worker", String.valueOf(i));
-      context.addReadinessCheck(
-          "relay worker " + i + " follows a leader",
-          () -> worker.getStatus().term() > 0 && watermark.isCurrent(node.getMonotonicTimeNs()));
-      workers.add(worker);
+        context,
+        settings.deliveryRecordBytes(),
+        workers.stream().map(worker -> worker.getContext().recorder).toList());
+    for (int index = 0; index < workers.size(); index++) {
+      addGauges(context.getMetrics(), workers.get(index), "worker", String.valueOf(index));
+      addCounters(
+          context.getMetrics(), workers.get(index).getContext(), "worker", String.valueOf(index));
     }
-    context.addStatus("relay", () -> workers.stream().map(RelayWorker::getStatus).toList());
-  }
-
-  private static void startReplay(
-      NodeContext context,
-      int workerIndex,
-      ReleasedWatermark watermark,
-      DeliveryRecorder recorder) {
-    TreeNode node = TreeNode.create(context);
-    var replay =
-        new RelayReplayAgent(node, workerIndex, context.getFirmRegistry(), watermark, recorder);
-    context.startEventLoop(
-        "replay-" + workerIndex, node.network(), IdlePolicy.BLOCKING, List.of(replay));
     context
         .getMetrics()
-        .addCounter(
-            "relay_replayed_batches",
-            "Batches replayed to firms",
-            replay::getReplayedBatchCount,
-            "worker",
-            String.valueOf(workerIndex));
+        .addGauge(
+            "relay_slow_parent",
+            "1 while one parent's stripes trail the others', so that the parity is used up",
+            () -> relay.tree().getStatus().slowParent().isEmpty() ? 0 : 1);
+    context.addReadinessCheck(
+        "relay follows a leader",
+        () ->
+            relay.tree().getStatus().hasLeader()
+                && workers.stream()
+                    .allMatch(
+                        worker ->
+                            worker.getStatus().releasedBatchNumber()
+                                != FeedCodec.UNKNOWN_BATCH_NUMBER));
+    context.addStatus("tree", relay.tree()::getStatus);
+    context.addStatus("relay", () -> workers.stream().map(RelayWorker::getStatus).toList());
   }
 
   private static void startRecordWriter(
@@ -76,36 +80,71 @@ public final class RelayService {
             () -> recorders.stream().mapToLong(DeliveryRecorder::getDroppedCount).sum());
   }
 
-  private static void addMetrics(NodeMetrics metrics, RelayWorker worker, String... labels) {
+  private static void addGauges(NodeMetrics metrics, RelayWorker worker, String... labels) {
     metrics.addGauge(
         "relay_participants",
         "Feeds that are logged on",
         () -> worker.getStatus().participantCount(),
         labels);
     metrics.addGauge(
+        "relay_participant_capacity",
+        "Feeds that the worker admits at the present rate",
+        () -> worker.getStatus().participantCapacity(),
+        labels);
+    metrics.addGauge(
         "relay_late_participants",
-        "Feeds that are replaying, silent or beyond the spread target",
-        () -> worker.getStatus().lateParticipants().size(),
+        "Feeds that are catching up, silent or beyond the spread target",
+        () -> countParticipants(worker, ParticipantStatus::isLate),
+        labels);
+    metrics.addGauge(
+        "relay_path_outliers",
+        "Feeds whose measured delay is far above the median of their firm's zone",
+        () -> countParticipants(worker, ParticipantStatus::isPathOutlier),
         labels);
     metrics.addGauge(
         "relay_released_batch_number",
         "Released watermark",
         () -> worker.getStatus().releasedBatchNumber(),
         labels);
-    metrics.addCounter(
-        "relay_deliveries",
-        "Keys sent to participants",
-        () -> worker.getStatus().deliveryCount(),
+  }
+
+  private static void addCounters(NodeMetrics metrics, WorkerContext worker, String... labels) {
+    metrics.addHistogram(
+        "relay_spread_seconds",
+        "Time from a release time to the last key that the worker sent",
+        worker.spread,
         labels);
+    metrics.addCounter(
+        "relay_deliveries", "Keys sent to participants", worker.deliveryCount::get, labels);
     metrics.addCounter(
         "relay_late_deliveries",
         "Keys that the relay marked late",
-        () -> worker.getStatus().lateDeliveryCount(),
+        worker.lateDeliveryCount::get,
+        labels);
+    metrics.addCounter(
+        "relay_replayed_batches",
+        "Keys sent after their send window",
+        worker.replayedBatchCount::get,
         labels);
     metrics.addCounter(
         "relay_missed_releases",
-        "Batches that were not ready at their release time",
-        () -> worker.getStatus().missedReleaseCount(),
+        "Batches that were not ready within the spread target",
+        worker.missedReleaseCount::get,
         labels);
+    metrics.addCounter(
+        "relay_lost_participants",
+        "Feeds that have ended",
+        worker.lostParticipantCount::get,
+        labels);
+    metrics.addCounter(
+        "relay_refused_participants",
+        "Logons refused for lack of capacity",
+        worker.refusedParticipantCount::get,
+        labels);
+  }
+
+  private static double countParticipants(
+      RelayWorker worker, Predicate<ParticipantStatus> condition) {
+    return worker.getStatus().participants().stream().filter(condition).toList().size();
   }
 }

@@ -4,82 +4,70 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.agrona.DirectBuffer;
+import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
-import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
-import org.bilbrook.server.node.release.CiphertextFanout;
+import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.feed.FeedCodec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * One live thread of a relay. It forwards ciphertext and keys to child relays at once, and to
- * participants it forwards ciphertext at once and keys at their release time. It never decrypts or
- * retransmits: a participant fills any gap from the worker's replay thread.
- */
+/** One thread of an edge relay that admits participants and sends them the feed from the spool. */
 public final class RelayWorker implements Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RelayWorker.class);
   private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Every session's timers run within this many timer intervals. */
   private static final int TIMER_SLICE_COUNT = 25;
 
-  private final TreeNode node;
-  private final Supplier<FirmRegistry> registry;
-  private final ReleasedWatermark watermark;
-  private final DeliveryRecorder recorder;
-  private final CiphertextFanout fanout;
-  private final ChildRelays children;
-  private final ParentLinks parents;
-  private final FirmAcceptor acceptor;
-  private final WorkerMeasurements measurements;
-  private final KeyReleaser releaser;
-  private final List<ParticipantSession> sessions = new ArrayList<>();
-  private final ParticipantSession.Codecs codecs = new ParticipantSession.Codecs();
+  /** Heap memory that all participants of a relay may hold in send queues and fetched history. */
+  private static final long MAX_RELAY_QUEUED_BYTES = 256 << 20;
 
-  private long lastKeyBatchNumber;
-  private long leaderContactTimeNs;
+  private static final int MAX_ENDPOINT_COUNT = 16;
+  private static final long LOSS_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final TreeNode node;
+  private final WorkerContext context;
+  private final Supplier<FirmRegistry> registry;
+  private final FirmAcceptor acceptor;
+  private final TicketAcceptor tickets;
+  private final SendCapacity capacity;
+  private final List<ParticipantSession> sessions = new ArrayList<>();
+  private final Int2ObjectHashMap<String> endpointsByFirmId = new Int2ObjectHashMap<>();
+  private FirmRegistry appliedRegistry = FirmRegistry.NOT_LOADED;
+  private @Nullable KeyReleaser releaser;
   private long nextTimerTimeNs;
-  private long nextReportTimeNs;
+  private long nextStatusTimeNs;
+  private long nextLossLogTimeNs;
+  private long loggedLossCount;
+  private String lastLoss = "";
   private int timerSessionIndex;
-  private long registryVersion;
   private volatile WorkerStatus status = WorkerStatus.INITIAL;
 
-  /** Listens on the ports of worker {@code workerIndex}, on the network of {@code node}. */
-  public RelayWorker(
+  RelayWorker(
       TreeNode node,
       int workerIndex,
       Supplier<FirmRegistry> registry,
-      ReleasedWatermark watermark,
-      DeliveryRecorder recorder) {
+      RelayState state,
+      BatchFetcher fetcher) {
     this.node = node;
     this.registry = registry;
-    this.watermark = watermark;
-    this.recorder = recorder;
+    context = new WorkerContext(node, state, fetcher);
     NodePorts ports = node.config().ports();
-    fanout =
-        new CiphertextFanout(
-            node, ports.getFirmDataPort(workerIndex), ports.getFirmReplayPort(workerIndex));
-    children = new ChildRelays(node, ports.getPeerPort(workerIndex), fanout);
-    parents = new ParentLinks(node, workerIndex, new Upstream());
-    acceptor =
-        new FirmAcceptor(
-            node,
-            ports.getFirmPort(workerIndex),
-            registry,
-            node.settings().maxConnectionsPerFirm(),
-            FirmAcceptor.OverflowPolicy.REJECT_NEWEST,
-            this::addSession);
-    measurements = new WorkerMeasurements(node.settings());
-    releaser = new KeyReleaser(node, fanout, sessions, watermark, measurements, recorder);
+    tickets = new TicketAcceptor(node, ports.getFirmDataPort(workerIndex));
+    acceptor = new FirmAcceptor(node, ports.getFirmPort(workerIndex), registry, this::admitSession);
     nextTimerTimeNs = node.getMonotonicTimeNs();
-    nextReportTimeNs = nextTimerTimeNs;
-    leaderContactTimeNs = nextTimerTimeNs - ReleasedWatermark.LEADER_TIMEOUT_NS;
+    nextStatusTimeNs = nextTimerTimeNs;
+    nextLossLogTimeNs = nextTimerTimeNs;
+    capacity = new SendCapacity(node.settings(), nextTimerTimeNs);
   }
 
   /** Returns a recent status. Thread-safe. */
@@ -89,14 +77,20 @@ public final class RelayWorker implements Agent {
 
   @Override
   public int doWork() {
-    int workCount = releaser.doWork();
+    Spool spool = context.state.spool;
+    if (spool != null && (releaser == null || !releaser.getSpool().equals(spool))) {
+      sessions.forEach(
+          session -> session.writer.rejectSession(Status.UNAVAILABLE, "the epoch has changed"));
+      sessions.clear();
+      releaser = new KeyReleaser(context, spool, sessions, capacity);
+    }
+    int workCount = releaser == null ? 0 : releaser.doWork();
     long nowNs = node.getMonotonicTimeNs();
-    if (nowNs - nextTimerTimeNs >= 0 && !releaser.isBusy()) {
-      nextTimerTimeNs = nowNs + TIMER_INTERVAL_NS;
-      parents.maintainLinks();
+    if (nowNs - nextTimerTimeNs >= 0 && (releaser == null || !releaser.isBusy())) {
       runSessionTimers(nowNs);
-      if (nowNs - nextReportTimeNs >= 0) {
-        nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
+      nextTimerTimeNs = nowNs + TIMER_INTERVAL_NS;
+      if (nowNs - nextStatusTimeNs >= 0) {
+        nextStatusTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
         runPeriodicTasks(nowNs);
       }
     }
@@ -108,126 +102,149 @@ public final class RelayWorker implements Agent {
     return "relay";
   }
 
-  private ConnectionHandler addSession(Connection connection, Firm firm, int protocolVersion) {
-    var session =
-        new ParticipantSession(
-            node,
-            connection,
-            firm,
-            protocolVersion,
-            fanout.addSubscription(connection, false),
-            codecs,
-            recorder,
-            this::removeSession);
-    sessions.add(session);
-    return session;
+  WorkerContext getContext() {
+    return context;
   }
 
-  private void removeSession(ParticipantSession session) {
+  /** Thread-safe. */
+  void wakeUp() {
+    node.network().wakeup();
+  }
+
+  private void admitSession(Connection connection, Firm firm) {
+    long firmSessionCount =
+        sessions.stream().filter(session -> session.getFirm().id() == firm.id()).count();
+    int participantCapacity = capacity.computeParticipantCapacity(node.getMonotonicTimeNs());
+    // Further connections of one firm must not take the room of other firms' first ones.
+    int sessionLimit = firmSessionCount == 0 ? participantCapacity : participantCapacity * 3 / 4;
+    if (releaser == null) {
+      FirmAcceptor.rejectConnection(
+          connection, Status.UNAVAILABLE, "the relay has not heard from a leader");
+    } else if (firmSessionCount >= node.settings().maxConnectionsPerFirm()) {
+      FirmAcceptor.rejectConnection(
+          connection,
+          Status.TOO_MANY_CONNECTIONS,
+          "firm %s has %d connections to this port".formatted(firm.name(), firmSessionCount));
+    } else if (sessions.size() >= sessionLimit) {
+      context.refusedParticipantCount.incrementAndGet();
+      FirmAcceptor.rejectConnection(
+          connection,
+          Status.TOO_MANY_CONNECTIONS,
+          "this worker has %d participants, and capacity for %d"
+              .formatted(sessions.size(), participantCapacity));
+    } else {
+      var session =
+          new ParticipantSession(
+              context, releaser.getSpool(), connection, firm, this::removeSession);
+      sessions.add(session);
+      connection.setHandler(session);
+      session.writer.writeLogonReply(
+          tickets,
+          releaser.getSpool().getEpoch(),
+          endpointsByFirmId.computeIfAbsent(firm.id(), this::formatEndpoints));
+    }
+  }
+
+  private String formatEndpoints(int firmId) {
+    return node.cluster().getRelayEndpoints(firmId).stream()
+        .limit(MAX_ENDPOINT_COUNT)
+        .map(
+            relay ->
+                String.join(
+                    " ", relay.node(), relay.zone(), relay.host(), String.valueOf(relay.port())))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private void removeSession(ParticipantSession session, String reason) {
     sessions.remove(session);
-    fanout.removeSubscription(session.getSubscription());
-  }
-
-  private boolean hasLeader(long nowNs) {
-    return nowNs - leaderContactTimeNs < ReleasedWatermark.LEADER_TIMEOUT_NS;
+    context.lostParticipantCount.incrementAndGet();
+    lastLoss = session.getFirm().name() + ": " + reason;
   }
 
   /** Takes a slice of the sessions, so that heartbeats to all of them cannot delay a key. */
   private void runSessionTimers(long nowNs) {
-    boolean isDegraded =
-        !hasLeader(nowNs) || measurements.isDegraded(node.marketClock().getTimeNs());
-    for (int i = Math.ceilDiv(sessions.size(), TIMER_SLICE_COUNT); i > 0; i--) {
+    long sliceCount =
+        Math.min(TIMER_SLICE_COUNT, 1 + (nowNs - nextTimerTimeNs) / TIMER_INTERVAL_NS);
+    for (long count = Math.ceilDiv(sliceCount * sessions.size(), TIMER_SLICE_COUNT);
+        count > 0;
+        count--) {
       timerSessionIndex = (timerSessionIndex + 1) % sessions.size();
-      sessions
-          .get(timerSessionIndex)
-          .runTimers(nowNs, releaser.getSettledBatchNumber(), isDegraded);
+      sessions.get(timerSessionIndex).runTimers(nowNs);
     }
   }
 
   private void runPeriodicTasks(long nowNs) {
     acceptor.closeExpired(nowNs);
-    fanout.closeExpired(nowNs);
-    refreshFirms();
-    children.sendHeartbeat(
-        parents.getTerm(),
-        hasLeader(nowNs) ? releaser.getReleasedBatchNumber() : FeedCodec.UNKNOWN_BATCH_NUMBER,
-        nowNs);
-    List<String> lateParticipants = new ArrayList<>();
+    tickets.closeExpired(nowNs);
+    FirmRegistry currentRegistry = registry.get();
+    if (!currentRegistry.equals(appliedRegistry)) {
+      appliedRegistry = currentRegistry;
+      sessions.forEach(session -> session.revalidateFirm(currentRegistry));
+    }
+    limitQueuedBytes();
+    logLosses(nowNs);
+    if (releaser != null) {
+      List<ParticipantStatus> participants =
+          sessions.stream().map(ParticipantSession::createStatus).toList();
+      status =
+          new WorkerStatus(
+              releaser.getSpool().getReleasedBatchNumber(),
+              participants.size(),
+              capacity.computeParticipantCapacity(nowNs),
+              participants,
+              releaser.takeLagNs(),
+              measureTiming());
+    }
+  }
+
+  /** While the total is above its limit, closes the sessions that hold more than an equal share. */
+  private void limitQueuedBytes() {
+    long maxBytes = MAX_RELAY_QUEUED_BYTES / node.config().threadCount();
+    long totalBytes = sessions.stream().mapToLong(RelayWorker::getHeldBytes).sum();
+    for (int index = sessions.size() - 1; index >= 0 && totalBytes > maxBytes; index--) {
+      ParticipantSession session = sessions.get(index);
+      long heldBytes = getHeldBytes(session);
+      if (heldBytes > maxBytes / sessions.size()) {
+        totalBytes -= heldBytes;
+        session.writer.close(
+            "the participants of this worker hold more than " + maxBytes + " bytes");
+      }
+    }
+  }
+
+  private static long getHeldBytes(ParticipantSession session) {
+    return session.writer.getQueuedBytes() + session.stream.getHistoryBytes();
+  }
+
+  private void logLosses(long nowNs) {
+    long lossCount = context.lostParticipantCount.get();
+    if (lossCount > loggedLossCount && nowNs - nextLossLogTimeNs >= 0) {
+      LOGGER.info(
+          "Lost {} participants, and {} remain; the last was {}",
+          lossCount - loggedLossCount,
+          sessions.size(),
+          lastLoss);
+      loggedLossCount = lossCount;
+      nextLossLogTimeNs = nowNs + LOSS_LOG_INTERVAL_NS;
+    }
+  }
+
+  private TreeTiming measureTiming() {
     int liveCount = 0;
     long maxCompensationNs = 0;
     for (ParticipantSession session : sessions) {
-      liveCount += session.getSubscription().isAccepting() ? 1 : 0;
-      if (session.isLagging()) {
-        lateParticipants.add(session.getFirmName());
-      } else {
-        maxCompensationNs = Math.max(maxCompensationNs, session.getCompensationNs());
+      if (session.isLive()) {
+        liveCount++;
+        maxCompensationNs = Math.max(maxCompensationNs, session.path.getCompensationNs());
       }
     }
-    TreeTiming timing =
-        measureTiming(liveCount, maxCompensationNs).combineWith(children.combineTimings());
-    parents.sendReport(timing, nowNs);
-    status =
-        new WorkerStatus(
-            parents.getTerm(),
-            releaser.getReleasedBatchNumber(),
-            sessions.size(),
-            lateParticipants,
-            children.getChildCount(),
-            measurements.getDeliveryCount(),
-            measurements.getLateDeliveryCount(),
-            measurements.getMissedReleaseCount(),
-            timing);
-  }
-
-  private TreeTiming measureTiming(int liveCount, long maxCompensationNs) {
-    if (liveCount == 0) {
-      return TreeTiming.EMPTY;
-    }
-    long keyCostNs = liveCount * releaser.getSendCostNs();
+    long keyCostNs = liveCount * capacity.getKeyCostNs();
     return new TreeTiming(
-        measurements.computeKeyDelayNs(),
-        measurements.computeDataDelayNs(),
+        0,
+        0,
         maxCompensationNs,
         node.settings().trustedHold() ? 0 : keyCostNs,
         keyCostNs,
-        liveCount * fanout.getSendCostNs());
-  }
-
-  private void refreshFirms() {
-    FirmRegistry current = registry.get();
-    if (current.getVersion() != registryVersion) {
-      registryVersion = current.getVersion();
-      for (ParticipantSession session : sessions) {
-        Firm firm = current.findFirm(session.getFirmName());
-        if (firm != null) {
-          session.setFirm(firm);
-        }
-      }
-    }
-  }
-
-  private final class Upstream implements ParentLinks.Receiver {
-    @Override
-    public void onCiphertext(long ciphertextId, DirectBuffer buffer, int offset, int length) {
-      measurements.recordCiphertextArrival(ciphertextId, node.marketClock().getTimeNs());
-      fanout.enqueueCiphertext(ciphertextId, buffer, offset, length);
-    }
-
-    @Override
-    public void onKey(TreeKeyDecoder key, DirectBuffer message) {
-      if (key.batchNumber() > lastKeyBatchNumber) {
-        lastKeyBatchNumber = key.batchNumber();
-        children.broadcastMessage(message, 0, message.capacity());
-        releaser.addKey(key);
-      }
-    }
-
-    @Override
-    public void onHeartbeat(long releasedBatchNumber, long receiveTimeNs) {
-      leaderContactTimeNs = receiveTimeNs;
-      // In this order, so that the replay thread never takes an old watermark for current.
-      releaser.setLeaderWatermark(releasedBatchNumber);
-      watermark.recordLeaderContact(receiveTimeNs);
-    }
+        liveCount * capacity.getWriteCostNs(0));
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.bilbrook.core.SplitMix64;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 
 /**
  * When each participant of a worker is sent one key.
@@ -22,18 +23,20 @@ final class SendPlan {
 
   private int position;
 
-  /** Plans the key for the sessions that get its ciphertext. */
-  void preparePlan(PendingKey key, List<ParticipantSession> candidates) {
+  /** Plans the key for the sessions that are live. */
+  void preparePlan(
+      TreeKeyDecoder key, List<ParticipantSession> candidates, long releasedBatchNumber) {
     if (entries.length < candidates.size()) {
       entries = new long[2 * candidates.size()];
     }
     sessions.clear();
     for (int i = 0; i < candidates.size(); i++) {
       ParticipantSession session = candidates.get(i);
-      if (session.getSubscription().isReceiving(key.ciphertextId)) {
+      if (session.stream.isLiveFor(key.batchNumber(), releasedBatchNumber)) {
+        session.plannedCompensationNs = session.path.getCompensationNs();
         long offsetNs =
-            drawOffsetNs(key.shuffleSeed, session.getFirmId(), key.sendWindowNs)
-                - session.fixCompensationNs();
+            drawOffsetNs(key.shuffleSeed(), session.getFirm().id(), key.sendWindowNs())
+                - session.plannedCompensationNs;
         entries[sessions.size()] = offsetNs << INDEX_BIT_COUNT | sessions.size();
         sessions.add(session);
       }

@@ -10,7 +10,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.bilbrook.log.ReplicatedLog;
-import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
@@ -18,8 +17,8 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
-import org.bilbrook.server.node.release.ReleaseService;
 import org.bilbrook.server.replica.log.LogNodeService;
+import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -41,8 +40,7 @@ public final class ReplicaService {
       // Not on the model thread, which must prepare the logged model meanwhile.
       Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
     }
-    BatchDistributor distributor =
-        ReleaseService.start(context, new BatchArchive(log.openReader()));
+    BatchDistributor distributor = ReleaseService.start(context, log);
     return startSequencer(
         context, network, log, distributor, modelExecutor, startOrderingThread(context));
   }
@@ -112,6 +110,7 @@ public final class ReplicaService {
   }
 
   private static void registerMonitoring(NodeContext context, Sequencer sequencer) {
+    HaltCommands.addCommands(context, sequencer);
     SequencerCounters counters = sequencer.getCounters();
     context.addStatus(
         "sequencer",

@@ -56,7 +56,7 @@ public final class LocalTopology {
     return this;
   }
 
-  /** Adds a level of relays, named {@code root-relay-1} and so on, above the edge relays. */
+  /** Adds a level of relays, named {@code root-relay-1} and so on, as the parents of every edge. */
   public LocalTopology withRootRelays(int nodeCount) {
     rootRelayCount = nodeCount;
     return this;
@@ -104,7 +104,7 @@ public final class LocalTopology {
     }
     for (int index = 0; index < relayCount; index++) {
       List<String> parents = new ArrayList<>();
-      for (int rank = 0; rank < Math.min(2, rootRelayCount); rank++) {
+      for (int rank = 0; rank < rootRelayCount; rank++) {
         parents.add("root-relay-" + ((index + rank) % rootRelayCount + 1));
       }
       nodes.add(createNode(ports, "relay", NodeRole.RELAY, index, relayThreadCount, parents));

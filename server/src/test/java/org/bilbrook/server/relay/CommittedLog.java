@@ -25,6 +25,10 @@ final class CommittedLog {
     entries.add(entry.byteArray());
   }
 
+  void truncateAfter(long batchNumber) {
+    entries.subList((int) batchNumber, entries.size()).clear();
+  }
+
   long getLastBatchNumber() {
     return entries.size();
   }

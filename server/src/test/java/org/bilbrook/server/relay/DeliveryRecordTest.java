@@ -1,6 +1,7 @@
 package org.bilbrook.server.relay;
 
 import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
@@ -62,7 +64,13 @@ class DeliveryRecordTest {
                         + "-"
                         + e.lastBatchNumber())
             .toList();
-    assertTrue(others.containsAll(List.of("REPLAY 1 1-50", "REPORT 0 50-50")), others::toString);
+    assertTrue(others.contains("REPORT 0 50-50"), others::toString);
+    assertArrayEquals(
+        LongStream.rangeClosed(1, 50).toArray(),
+        events.stream()
+            .filter(e -> e.kind() == Kind.REPLAY && e.firmId() == 1)
+            .flatMapToLong(e -> LongStream.rangeClosed(e.firstBatchNumber(), e.lastBatchNumber()))
+            .toArray());
   }
 
   @Test

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.release.SendCost;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,15 +61,18 @@ class EarlyKnowledgeTest {
 
   @Test
   void dataConnectionRevealsNoPlaintext() {
+    // The batch number is public, so it must differ from the model version.
+    tree.runBatches(1);
     Link data = raw.openFeed(relayPorts.getFirmPort(0)).getLast();
 
+    tree.payloadLength = SendCost.MAX_INLINE_LENGTH;
     byte[] batch = tree.proposeBatch();
     tree.simulation.runFor(5 * MILLISECOND_NS);
 
     String received = data.bytes.toString(StandardCharsets.ISO_8859_1);
     assertTrue(received.length() > batch.length);
-    // Every 8 bytes of the batch, from its number on.
-    for (int offset = 16; offset + 8 <= batch.length; offset += 8) {
+    // Every 8 bytes of the batch, after its number.
+    for (int offset = 24; offset + 8 <= batch.length; offset += 8) {
       String word = new String(batch, offset, 8, StandardCharsets.ISO_8859_1);
       assertFalse(received.contains(word), "plaintext at offset " + offset);
     }
@@ -76,16 +82,20 @@ class EarlyKnowledgeTest {
   @Test
   void uncommittedBatchNeverGetsItsKey() {
     raw.openFeed(relayPorts.getFirmPort(0));
+    tree.payloadLength = SendCost.MAX_INLINE_LENGTH;
     tree.proposeBatch();
     tree.simulation.runFor(5 * MILLISECOND_NS);
-    long droppedId = raw.ciphertextIds.getLast();
+    byte[] dropped = raw.ciphertexts.get(201L);
 
     tree.leader.onLeadershipLost();
     tree.electLeader(0);
     tree.runBatches(100);
 
     assertTrue(raw.keyTimesNs.containsKey(201L));
-    assertFalse(raw.keyCiphertextIds.contains(droppedId));
+    for (byte[] key : raw.keys.values()) {
+      assertFalse(
+          new BatchCipher().decryptBatch(key, dropped, dropped.length, new byte[dropped.length]));
+    }
   }
 
   @Test
@@ -100,27 +110,53 @@ class EarlyKnowledgeTest {
   }
 
   @Test
-  void inflatedRoundTripGainsAtMostTheCap() {
+  void inflatedRoundTripGainsNothingAndIsReported() {
     raw.roundTripInflationNs = 20 * MILLISECOND_NS;
     raw.openFeed(relayPorts.getFirmPort(0));
 
     tree.runBatches(600);
 
     long leadNs = computeMaxLeadNs(raw.keyTimesNs);
-    assertTrue(leadNs > tree.settings.maxPathCompensationNs() / 2, "lead " + leadNs);
-    assertTrue(leadNs <= tree.settings.maxPathCompensationNs(), "lead " + leadNs);
+    assertTrue(leadNs <= 20_000, "lead " + leadNs);
+    assertEquals(
+        List.of(false, true),
+        tree.firstWorkerByRelay.get("relay-1").getStatus().participants().stream()
+            .map(ParticipantStatus::isPathOutlier)
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_500_000, 10_000_000})
+  void relayWithFastClockIsEarlyByAtMostAQuarterOfTheSpreadTarget(long errorNs) {
+    var clock =
+        new SwitchableMarketClock(
+            tree.simulation.getClock(), tree.getMarketTimeNs() - tree.simulation.getTimeNs());
+    clock.setError(errorNs);
+    tree.updateFirm(2, 0, false);
+    tree.clocksByNode.put("relay-1", clock);
+    tree.killNode("relay-1");
+    tree.runBatches(100);
+    tree.startRelay("relay-1");
+    tree.runBatches(100);
+    raw.openFeed(relayPorts.getFirmPort(0));
+
+    tree.runBatches(400);
+
+    long leadNs = computeMaxLeadNs(raw.keyTimesNs);
+    assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "lead " + leadNs);
   }
 
   @Test
-  void replayOfNextBatchNeverPrecedesItsRelease() {
-    for (String relay : List.of("relay-1", "relay-2")) {
-      Link replay = raw.connect(tree.cluster.getNode(relay).ports().getFirmReplayPort(0));
-      replay.logOn().requestReplay(201, 0).isPollingReplay = true;
+  void catchingUpNeverPrecedesTheRelease() {
+    for (int i = 0; i < 100; i++) {
+      tree.commitBatch(tree.proposeBatch());
+      int port = tree.cluster.getNode("relay-" + (1 + i % 2)).ports().getFirmPort(0);
+      Link control = raw.openFeed(port, tree.log.getLastBatchNumber() - i % 5).getFirst();
+      tree.runBatches(2);
+      control.connection.close("next case");
     }
 
-    tree.runBatches(200);
-
-    assertTrue(computeMaxLeadNs(raw.replayTimesNs) < 0);
+    assertTrue(computeMaxLeadNs(raw.keyTimesNs) < 0);
   }
 
   @Test
@@ -128,13 +164,17 @@ class EarlyKnowledgeTest {
     tree.simulation.runFor(10 * MILLISECOND_NS);
     tree.log.appendBatch(tree.proposeBatch());
 
-    Link byNumber = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(201, 0);
-    Link bySequence = raw.connect(relayPorts.getFirmReplayPort(0)).logOn().requestReplay(0, 802);
+    Link byNumber = raw.openFeed(relayPorts.getFirmPort(0), 201).getFirst();
+    Link beyond = raw.openFeed(relayPorts.getFirmPort(0), 202).getFirst();
+    Link bySequence = raw.connect(relayPorts.getFirmPort(0)).logOn().locateSequence(802);
+    tree.simulation.runFor(MILLISECOND_NS);
+    raw.connect(bySequence.dataPort).attach(bySequence.ticket).control = bySequence;
     tree.simulation.runFor(800 * MILLISECOND_NS);
 
-    assertEquals(List.of(Status.OK), byNumber.statuses);
+    assertEquals(List.of(), byNumber.statuses);
+    assertEquals(List.of(Status.BEYOND_END), beyond.statuses);
     assertEquals(List.of(Status.BEYOND_END), bySequence.statuses);
-    assertEquals(Map.of(), raw.replayTimesNs);
+    assertEquals(Map.of(), raw.keyTimesNs);
   }
 
   @Test
@@ -150,12 +190,13 @@ class EarlyKnowledgeTest {
   @ValueSource(strings = {"raw", "ingress-1", "admin"})
   void treePortsServeRelaysOnly(String certificateName) {
     var other = new RawParticipant(tree, tree.simulation.createNetwork(certificateName));
-    List<Link> links = new ArrayList<>(List.of(other.connect(relayPorts.getPeerPort(0))));
+    List<Link> links =
+        new ArrayList<>(List.of(other.connect(relayPorts.getFirmReplayPort(0)).requestFetch(1)));
     for (String replica : List.of("replica-1", "replica-2")) {
       NodePorts ports = tree.cluster.getNode(replica).ports();
       links.add(other.connect(ports.getDistributionPort()));
       links.add(other.connect(ports.getDistributionDataPort()).attach(new byte[16]));
-      links.add(other.connect(ports.getReplayPort()).requestReplay(1, 0));
+      links.add(other.connect(ports.getReplayPort()).requestFetch(1));
     }
 
     tree.runBatches(10);
@@ -191,24 +232,21 @@ class EarlyKnowledgeTest {
   }
 
   @Test
-  void rejectsReplayWithoutLogonAndOtherVersions() {
-    Link anonymous = raw.connect(relayPorts.getFirmReplayPort(0)).requestReplay(1, 0);
-    Link newer = raw.connect(relayPorts.getFirmPort(0));
-    newer.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 3, 0}), 0, 8);
+  void rejectsSubscriptionWithoutLogonAndOtherVersions() {
+    Link anonymous = raw.connect(relayPorts.getFirmPort(0)).subscribe(1);
+    Link older = raw.connect(relayPorts.getFirmPort(0));
+    older.connection.send(new UnsafeBuffer(new byte[] {0, 0, 1, 0, 3, 0, 2, 0}), 0, 8);
 
     tree.runBatches(10);
 
     assertEquals(List.of(Status.MALFORMED), anonymous.statuses);
-    assertEquals(List.of(Status.UNSUPPORTED_VERSION), newer.statuses);
+    assertEquals(List.of(Status.UNSUPPORTED_VERSION), older.statuses);
   }
 
   @Test
   void closesConnectionsThatNeverLogOn() {
     List<Link> links =
-        List.of(
-            raw.connect(relayPorts.getFirmPort(0)),
-            raw.connect(relayPorts.getFirmDataPort(0)),
-            raw.connect(relayPorts.getFirmReplayPort(0)));
+        List.of(raw.connect(relayPorts.getFirmPort(0)), raw.connect(relayPorts.getFirmDataPort(0)));
 
     tree.simulation.runFor(5 * SECOND_NS + 100 * MILLISECOND_NS);
 
@@ -218,10 +256,8 @@ class EarlyKnowledgeTest {
   @Test
   void malformedMessagesHarmNoOtherFirm() {
     Random random = tree.simulation.getRandom();
-    int[] ports = {
-      relayPorts.getFirmPort(0), relayPorts.getFirmDataPort(0), relayPorts.getFirmReplayPort(0)
-    };
-    int[] blockLengths = {0, 16, 28, 61};
+    int[] ports = {relayPorts.getFirmPort(0), relayPorts.getFirmDataPort(0)};
+    int[] blockLengths = {0, 8, 16, 24, 60};
 
     for (int i = 0; i < 600; i++) {
       Link link = raw.connect(ports[i % ports.length]);
@@ -232,13 +268,13 @@ class EarlyKnowledgeTest {
       random.nextBytes(message.byteArray());
       message.putShort(0, (short) blockLengths[random.nextInt(blockLengths.length)]);
       message.putShort(2, (short) random.nextInt(12));
-      message.putInt(4, 3 | 1 << 16);
+      message.putInt(4, 3 | 3 << 16);
       link.connection.send(message, 0, message.capacity() - random.nextInt(4));
       tree.runBatches(1);
       link.connection.close("next case");
     }
 
-    tree.simulation.getHandlerErrors().clear();
+    tree.simulation.getHandlerErrors().removeIf(FormatException.class::isInstance);
     tree.assertPromisesHold();
     assertEquals(0, honest.countLateAfter(200));
   }

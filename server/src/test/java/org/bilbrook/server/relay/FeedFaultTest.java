@@ -140,7 +140,7 @@ class FeedFaultTest {
     tree.simulation.runUntil(() -> tree.participants.get(1).getLastBatchNumber() == 201, SECOND_NS);
     tree.simulation.runFor(10 * MILLISECOND_NS);
 
-    oldLeader.onCommitted(201);
+    oldLeader.onCommitted(201, 201);
 
     tree.assertPromisesHold();
     Received received = tree.participants.getFirst().getDelivery(201);
@@ -224,7 +224,7 @@ class FeedFaultTest {
 
     tree.assertPromisesHold();
     tree.simulation.runFor(MILLISECOND_NS);
-    assertEquals(25, participant.keyCiphertextIds.size());
+    assertEquals(25, participant.keyTimesNs.size());
     assertEquals(0, participant.prematureKeyCount);
   }
 
@@ -305,27 +305,40 @@ class FeedFaultTest {
   }
 
   @Test
-  void switchesToSecondParentWithoutHedging() throws IOException {
-    startTree(
-        1,
-        LocalTopology.createDefault()
-            .withRootRelays(2)
-            .withSetting("release.hedge_parents", "false"),
-        2);
-
-    tree.killNode("root-relay-1");
-    tree.runBatches(400);
+  void rebuildsBatchesWithoutAnyOneParent() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRootRelays(5), 2);
+    for (int number = 1; number <= 5; number++) {
+      tree.payloadLength = 601 * number;
+      tree.setPaused("root-relay-" + number, true);
+      tree.runBatches(250);
+      assertEquals(
+          List.of("stripes from root-relay-" + number + " are late at relay-1, relay-2"),
+          tree.leader.getStatus().bottlenecks());
+      tree.setPaused("root-relay-" + number, false);
+      tree.runBatches(10);
+    }
 
     tree.assertPromisesHold();
-    assertTrue(tree.participants.get(0).countLateAfter(200) > 0);
-    assertEquals(0, tree.participants.get(0).countLateAfter(500));
-    assertEquals(0, tree.participants.get(1).countLateAfter(0));
+    tree.participants.forEach(participant -> assertEquals(0, participant.countLateAfter(0)));
+    tree.logCopies.forEach(copy -> assertEquals(0, copy.readCount));
+  }
+
+  @Test
+  void fetchesBatchesWhileTwoParentsAreDown() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRootRelays(5), 2);
+    tree.killNode("root-relay-1");
+    tree.killNode("root-relay-4");
+
+    tree.runBatches(3000);
+
+    tree.participants.forEach(participant -> assertTrue(participant.getLastBatchNumber() > 2800));
+    tree.assertPromisesHold();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void keepsPromisesUnderRandomFaults(long seed) throws IOException {
-    startTree(seed, LocalTopology.createDefault().withRootRelays((int) seed % 3), 4);
+    startTree(seed, LocalTopology.createDefault().withRootRelays((int) seed % 6), 4);
     Random random = tree.simulation.getRandom();
     List<NodeConfig> nodes = tree.cluster.getNodes();
 

@@ -34,7 +34,12 @@ class FeedReplayTest {
   void fillLog() throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault());
     tree.runBatches(BATCH_COUNT);
-    tree.simulation.runFor(10 * MILLISECOND_NS);
+    // Empty spools make the relays read the replicas' logs.
+    for (String relay : List.of("relay-1", "relay-2")) {
+      tree.killNode(relay);
+      tree.startRelay(relay);
+    }
+    tree.simulation.runFor(100 * MILLISECOND_NS);
   }
 
   private RecordingParticipant startFrom(long sequence) {

@@ -1,31 +1,38 @@
 package org.bilbrook.server.relay;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.core.clock.Probe;
-import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.FetchRequestEncoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.protocol.sbe.feed.LocateEncoder;
+import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
-import org.bilbrook.protocol.sbe.feed.ReplayBatchDecoder;
-import org.bilbrook.protocol.sbe.feed.ReplayEndDecoder;
-import org.bilbrook.protocol.sbe.feed.ReplayRequestEncoder;
+import org.bilbrook.protocol.sbe.feed.SealedDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
-import org.bilbrook.transport.feed.FeedCodec;
 
 /** Speaks the feed protocol without the client library, and records when it learns what. */
 final class RawParticipant {
@@ -38,9 +45,8 @@ final class RawParticipant {
     int dataPort;
     boolean isClosed;
 
-    /** Set to keep a request for the next unreleased batch outstanding. */
-    boolean isPollingReplay;
-
+    Link control = this;
+    private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
     private long lastProbeTimeNs;
 
     Link(int port) {
@@ -51,7 +57,7 @@ final class RawParticipant {
 
     Link logOn() {
       codec.sendMessage(
-          connection,
+          connection::send,
           codec
               .startMessage(new LogonEncoder())
               .firm(credentials.firm())
@@ -61,20 +67,36 @@ final class RawParticipant {
 
     Link attach(byte[] attachTicket) {
       codec.sendMessage(
-          connection,
+          connection::send,
           codec.startMessage(new AttachEncoder()).putTicket(attachTicket, 0, attachTicket.length));
       return this;
     }
 
-    Link requestReplay(long batchNumber, long sequence) {
+    Link subscribe(long batchNumber) {
       codec.sendMessage(
-          connection,
+          connection::send,
           codec
-              .startMessage(new ReplayRequestEncoder())
+              .startMessage(new SubscribeEncoder())
+              .batchNumber(batchNumber)
+              .previousHash(0)
+              .modelVersion(0));
+      return this;
+    }
+
+    Link locateSequence(long sequence) {
+      codec.sendMessage(
+          connection::send, codec.startMessage(new LocateEncoder()).sequence(sequence));
+      return this;
+    }
+
+    Link requestFetch(long batchNumber) {
+      codec.sendMessage(
+          connection::send,
+          codec
+              .startMessage(new FetchRequestEncoder())
+              .epoch(tree.epoch)
               .fromBatchNumber(batchNumber)
-              .fromSequence(sequence)
-              .lastBatchNumber(Long.MAX_VALUE)
-              .maxLength(Integer.MAX_VALUE));
+              .lastBatchNumber(batchNumber));
       return this;
     }
 
@@ -89,36 +111,33 @@ final class RawParticipant {
         case LogonReplyDecoder.TEMPLATE_ID -> {
           LogonReplyDecoder reply = codec.wrapDecoder(new LogonReplyDecoder());
           reply.getTicket(ticket, 0, ticket.length);
+          reply.getSecret(secret, 0, secret.length);
           dataPort = reply.dataPort();
         }
         case KeyDecoder.TEMPLATE_ID -> {
           KeyDecoder key = codec.wrapDecoder(new KeyDecoder());
-          keyTimesNs.putIfAbsent(key.batchNumber(), nowNs);
-          keyCiphertextIds.add(key.ciphertextId());
-          prematureKeyCount += ciphertextIds.contains(key.ciphertextId()) ? 0 : 1;
+          if (!key.flags().modelOnly()) {
+            keyTimesNs.putIfAbsent(key.batchNumber(), nowNs);
+          }
+          recordPlaintext(key);
           sendProbe(key.relayTime().sendTimeNs(), nowNs);
         }
         case HeartbeatDecoder.TEMPLATE_ID -> {
           HeartbeatDecoder heartbeat = codec.wrapDecoder(new HeartbeatDecoder());
-          watermarkTimesNs.putIfAbsent(heartbeat.releasedBatchNumber(), nowNs);
+
           sendProbe(heartbeat.relayTime().sendTimeNs(), nowNs);
         }
-        case ReplayBatchDecoder.TEMPLATE_ID -> {
-          var batch =
-              new BatchView()
-                  .wrap(codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
-          replayTimesNs.putIfAbsent(batch.getBatchNumber(), nowNs);
+        case SealedDecoder.TEMPLATE_ID -> {
+          DirectBuffer unsealed = seal.unsealMessage(control.secret, buffer, offset, length);
+          control.onMessage(source, unsealed, 0, unsealed.capacity(), receiveTimeNs);
         }
-        case ReplayEndDecoder.TEMPLATE_ID -> {
-          ReplayEndDecoder end = codec.wrapDecoder(new ReplayEndDecoder());
-          statuses.add(end.status());
-          if (isPollingReplay) {
-            requestReplay(end.nextBatchNumber(), 0);
-          }
-        }
+        case CiphertextDecoder.TEMPLATE_ID ->
+            ciphertexts.put(
+                codec.wrapDecoder(new CiphertextDecoder()).batchNumber(),
+                Arrays.copyOfRange(message, codec.getBodyOffset(), length));
         case RejectDecoder.TEMPLATE_ID ->
             statuses.add(codec.wrapDecoder(new RejectDecoder()).status());
-        default -> ciphertextIds.add(codec.getMessage().getLong(FeedCodec.HEADER_LENGTH));
+        default -> codec.wrapDecoder(new LocateReplyDecoder());
       }
     }
 
@@ -133,31 +152,27 @@ final class RawParticipant {
       }
       lastProbeTimeNs = nowNs;
       ProgressEncoder progress =
-          codec
-              .startMessage(new ProgressEncoder())
-              .nextBatchNumber(0)
-              .maxLagNs(0)
-              .isLiveRequested((short) 1);
+          codec.startMessage(new ProgressEncoder()).nextBatchNumber(0).maxLagNs(0);
       new Probe()
           .set(nowNs, nowNs, echoNs - roundTripInflationNs, 0, Probe.NO_BOUND, 0)
           .encode(
               codec.getSendBuffer(),
               FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
-      codec.sendMessage(connection, progress);
+      codec.sendMessage(connection::send, progress);
     }
   }
 
   final Map<Long, Long> keyTimesNs = new HashMap<>();
-  final Map<Long, Long> replayTimesNs = new HashMap<>();
-  final Map<Long, Long> watermarkTimesNs = new HashMap<>();
-  final List<Long> ciphertextIds = new ArrayList<>();
-  final List<Long> keyCiphertextIds = new ArrayList<>();
+  final Map<Long, byte[]> ciphertexts = new HashMap<>();
+  final Map<Long, byte[]> keys = new HashMap<>();
+  final Map<Long, byte[]> plaintexts = new HashMap<>();
   long roundTripInflationNs;
 
   /** Keys that arrived before their ciphertext. */
   int prematureKeyCount;
 
   private final FeedCodec codec = new FeedCodec();
+  private final MessageSeal seal = new MessageSeal();
   private final SimulatedTree tree;
   private final SimulatedNetwork network;
   private final Credentials credentials;
@@ -174,10 +189,30 @@ final class RawParticipant {
 
   /** Logs on at {@code port}, attaches a data connection, and returns both links. */
   List<Link> openFeed(int port) {
+    return openFeed(port, tree.log.getLastBatchNumber() + 1);
+  }
+
+  List<Link> openFeed(int port, long firstBatchNumber) {
     Link keys = connect(port).logOn();
     tree.simulation.runUntil(() -> keys.dataPort != 0, SimulatedTree.SECOND_NS);
     Link data = connect(keys.dataPort).attach(keys.ticket);
+    data.control = keys;
+    keys.subscribe(firstBatchNumber);
     tree.simulation.runFor(SimulatedTree.MILLISECOND_NS);
     return List.of(keys, data);
+  }
+
+  private void recordPlaintext(KeyDecoder message) {
+    byte[] key = new byte[BatchCipher.KEY_LENGTH];
+    message.getKey(key, 0, key.length);
+    keys.put(message.batchNumber(), key);
+    byte[] ciphertext = ciphertexts.get(message.batchNumber());
+    if (ciphertext == null) {
+      prematureKeyCount++;
+      return;
+    }
+    byte[] plaintext = new byte[ciphertext.length - BatchCipher.TAG_LENGTH];
+    assertTrue(new BatchCipher().decryptBatch(key, ciphertext, ciphertext.length, plaintext));
+    plaintexts.put(message.batchNumber(), plaintext);
   }
 }

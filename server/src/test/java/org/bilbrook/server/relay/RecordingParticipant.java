@@ -11,6 +11,7 @@ import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedPosition;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
@@ -37,6 +38,7 @@ final class RecordingParticipant implements FeedListener {
   final ParticipantClient client;
   final List<Received> deliveries = new ArrayList<>();
   FeedException error;
+  FeedPosition position;
   private final SimulatedTree tree;
 
   RecordingParticipant(
@@ -60,6 +62,7 @@ final class RecordingParticipant implements FeedListener {
     if (!deliveries.isEmpty()) {
       assertEquals(getLastBatchNumber() + 1, batchNumber);
     }
+    position = delivery.getPosition();
     deliveries.add(
         new Received(
             batchNumber,

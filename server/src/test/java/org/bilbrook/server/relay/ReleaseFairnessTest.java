@@ -111,12 +111,17 @@ class ReleaseFairnessTest {
   void compensatesPathUpToCap() throws IOException {
     var tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
     long[] delaysNs = {50_000, 700_000, 1_400_000};
-    for (int i = 0; i < delaysNs.length; i++) {
-      tree.simulation.setDelay("relay-1", "participant-" + i, delaysNs[i], 0);
-      tree.simulation.setDelay("participant-" + i, "relay-1", delaysNs[i], 0);
+    int firmCount = 3 * delaysNs.length;
+    for (int i = 0; i < firmCount; i++) {
+      tree.simulation.setDelay("relay-1", "participant-" + i, delaysNs[i % 3], 0);
+      tree.simulation.setDelay("participant-" + i, "relay-1", delaysNs[i % 3], 0);
     }
     tree.simulation.setTickNs(25_000);
-    tree.addLiveParticipants(delaysNs.length);
+    tree.addLiveParticipants(firmCount);
+    for (int i = 0; i < firmCount; i++) {
+      tree.setZone(i, "zone-" + i % 3);
+    }
+    tree.simulation.runFor(400 * MILLISECOND_NS);
 
     tree.runBatches(200);
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -30,11 +31,11 @@ import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.QueuedBatchDistributor;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.ReplayServer;
 import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.replica.release.QueuedBatchDistributor;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -60,8 +61,12 @@ final class SimulatedTree {
   final List<RecordingParticipant> participants = new ArrayList<>();
   final Map<String, List<DeliveryRecorder>> recordersByRelay = new HashMap<>();
   final Map<String, RelayWorker> firstWorkerByRelay = new HashMap<>();
+  final Map<String, MarketClock> clocksByNode = new HashMap<>();
   int payloadLength = 32;
   long firstSequence = 1;
+  int resultCount;
+  long epoch = 1;
+  long observedCommitIndex;
   QueuedBatchDistributor leader;
 
   private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
@@ -77,7 +82,7 @@ final class SimulatedTree {
     try (var ports = new PortAllocator()) {
       cluster =
           topology
-              .withSetting("release.backlog_bytes", "\"8MiB\"")
+              .withSetting("release.spool_bytes", "\"16MiB\"")
               .initializeCluster(directory, ports);
     }
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
@@ -87,11 +92,13 @@ final class SimulatedTree {
     marketClock = new SwitchableMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
     for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
       TreeNode node = createNode(replica);
-      var distributor = new QueuedBatchDistributor(node);
+      var distributor =
+          new QueuedBatchDistributor(node, () -> epoch, index -> observedCommitIndex = index);
       CommittedLog.Copy copy = log.new Copy();
       SimulatedNetwork network = (SimulatedNetwork) node.network();
       network.addAgent(distributor.createReleaseAgent());
-      network.addAgent(ReplayServer.createForReplica(node, new BatchArchive(copy)));
+      network.addAgent(distributor.createFetchAgent(node, new BatchArchive(copy)));
+      network.addAgent(distributor);
       distributors.add(distributor);
       logCopies.add(copy);
     }
@@ -105,22 +112,30 @@ final class SimulatedTree {
   }
 
   void startRelay(String name) {
-    NodeConfig relay = cluster.getNode(name);
-    var watermark = new ReleasedWatermark();
-    List<DeliveryRecorder> recorders = new ArrayList<>();
-    for (int i = relay.threadCount() - 1; i >= 0; i--) {
-      TreeNode replayNode = createNode(relay);
-      recorders.add(new DeliveryRecorder());
-      ((SimulatedNetwork) replayNode.network())
-          .addAgent(
-              new RelayReplayAgent(replayNode, i, () -> registry, watermark, recorders.getLast()));
-      TreeNode node = createNode(relay);
-      recorders.add(new DeliveryRecorder());
-      var worker = new RelayWorker(node, i, () -> registry, watermark, recorders.getLast());
-      ((SimulatedNetwork) node.network()).addAgent(worker);
-      firstWorkerByRelay.put(name, worker);
-    }
-    recordersByRelay.put(name, recorders);
+    List<RelayWorker> workers =
+        Relay.start(
+                () -> createNode(cluster.getNode(name)),
+                () -> registry,
+                ByteBuffer::allocate,
+                (_, network, _, agents) -> agents.forEach(((SimulatedNetwork) network)::addAgent))
+            .workers();
+    workers.stream().findFirst().ifPresent(worker -> firstWorkerByRelay.put(name, worker));
+    recordersByRelay.put(name, workers.stream().map(it -> it.getContext().recorder).toList());
+  }
+
+  /** Restores the log to {@code lastBatchNumber} in a new epoch, whose terms start again. */
+  void restoreLog(long lastBatchNumber) {
+    leader.onLeadershipLost();
+    simulation.runFor(300 * MILLISECOND_NS);
+    log.truncateAfter(lastBatchNumber);
+    epoch++;
+    term = 0;
+    electLeader(0);
+  }
+
+  void setZone(int firmId, String zone) {
+    firms.set(firmId, firms.get(firmId).withZone(zone));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 
   void killNode(String name) {
@@ -138,8 +153,12 @@ final class SimulatedTree {
   }
 
   Credentials addFirm() {
+    return addFirm(FirmRole.PARTICIPANT);
+  }
+
+  Credentials addFirm(FirmRole role) {
     int id = firms.size();
-    firms.add(createFirm(id, Firm.MEASURED_DELAY, false));
+    firms.add(createFirm(id, role, Firm.MEASURED_DELAY, false));
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
     return new Credentials(
         "firm-" + id,
@@ -151,7 +170,7 @@ final class SimulatedTree {
   }
 
   void updateFirm(int id, long pinnedDelayNs, boolean isRevoked) {
-    firms.set(id, createFirm(id, pinnedDelayNs, isRevoked));
+    firms.set(id, createFirm(id, FirmRole.PARTICIPANT, pinnedDelayNs, isRevoked));
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 
@@ -191,8 +210,10 @@ final class SimulatedTree {
                 modelVersion == batchNumber ? createModel(modelVersion).encode() : new byte[0],
                 getMarketTimeNs(),
                 simulation.getRandom().nextLong(),
-                ORDERS_PER_BATCH,
-                0);
+                ORDERS_PER_BATCH - resultCount,
+                resultCount);
+    BatchWriter.writeHistoryFields(
+        buffer, 0, epoch, batchNumber == 1 ? 0 : log.getBatch(batchNumber - 1).computeHash());
     var payload = new UnsafeBuffer(new byte[payloadLength]);
     for (int i = 0; i < ORDERS_PER_BATCH; i++) {
       simulation.getRandom().nextBytes(payload.byteArray());
@@ -206,7 +227,7 @@ final class SimulatedTree {
 
   void commitBatch(byte[] batch) {
     log.appendBatch(batch);
-    leader.onCommitted(log.getLastBatchNumber());
+    leader.onCommitted(log.getLastBatchNumber(), log.getLastBatchNumber());
   }
 
   /** Proposes and commits one batch per millisecond. */
@@ -271,13 +292,9 @@ final class SimulatedTree {
                 || participant.getLastBatchNumber() == log.getLastBatchNumber()));
   }
 
-  private static Firm createFirm(int id, long pinnedDelayNs, boolean isRevoked) {
+  private static Firm createFirm(int id, FirmRole role, long pinnedDelayNs, boolean isRevoked) {
     return new Firm(
-            id,
-            "firm-" + id,
-            FirmRegistry.hashToken("token-" + id),
-            Set.of(FirmRole.PARTICIPANT),
-            List.of())
+            id, "firm-" + id, FirmRegistry.hashToken("token-" + id), Set.of(role), List.of())
         .withLimits(FirmLimits.NONE.withPinnedDelayNs(pinnedDelayNs))
         .withRevoked(isRevoked);
   }
@@ -286,6 +303,13 @@ final class SimulatedTree {
     SimulatedNetwork network = simulation.createNetwork(config.name());
     networksByNode.computeIfAbsent(config.name(), _ -> new ArrayList<>()).add(network);
     var random = new Random(simulation.getRandom().nextLong());
-    return new TreeNode(cluster, config, settings, tlsMaterial, marketClock, network, random);
+    return new TreeNode(
+        cluster,
+        config,
+        settings,
+        tlsMaterial,
+        clocksByNode.getOrDefault(config.name(), marketClock),
+        network,
+        random);
   }
 }

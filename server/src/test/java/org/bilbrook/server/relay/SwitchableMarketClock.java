@@ -19,6 +19,11 @@ final class SwitchableMarketClock implements MarketClock {
     errorNs = hostErrorNs;
   }
 
+  /** Runs ahead by {@code aheadNs}, which the bound covers. */
+  void setError(long aheadNs) {
+    errorNs = aheadNs;
+  }
+
   void showMarketTime() {
     isSynchronized = true;
     errorNs = 0;
@@ -31,7 +36,7 @@ final class SwitchableMarketClock implements MarketClock {
 
   @Override
   public long getBoundNs() {
-    return isSynchronized ? exactClock.getBoundNs() : SimulatedTree.SECOND_NS;
+    return isSynchronized ? exactClock.getBoundNs() + errorNs : SimulatedTree.SECOND_NS;
   }
 
   @Override

@@ -150,7 +150,7 @@ final class SequencerFixture implements BatchDistributor {
   }
 
   @Override
-  public void onCommitted(long batchNumber) {
+  public void onCommitted(long batchNumber, long logIndex) {
     assertEquals(++committedBatchNumber, batchNumber);
   }
 

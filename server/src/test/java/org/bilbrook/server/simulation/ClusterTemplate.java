@@ -16,8 +16,7 @@ record ClusterTemplate(
     // The smallest buffers, because each start of a node allocates them.
     topology
         .withSetting("release.delivery_record_bytes", "0")
-        .withSetting("release.backlog_bytes", "\"8MiB\"")
-        .withSetting("release.replay_cache_bytes", "\"16MiB\"");
+        .withSetting("release.spool_bytes", "\"16MiB\"");
     try (var ports = new PortAllocator()) {
       ClusterConfig config = topology.initializeCluster(directory, ports);
       var certificates = new CertificateStore(config);

@@ -39,15 +39,15 @@ final class EarlyDistributor implements BatchDistributor {
   public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {
     delegate.onProposed(batchNumber, buffer, offset, length);
     if (sendsKeyEarly) {
-      delegate.onCommitted(batchNumber);
+      delegate.onCommitted(batchNumber, 0);
     }
   }
 
   @Override
-  public void onCommitted(long batchNumber) {
+  public void onCommitted(long batchNumber, long logIndex) {
     committedBatchNumber = batchNumber;
     if (!sendsKeyEarly) {
-      delegate.onCommitted(batchNumber);
+      delegate.onCommitted(batchNumber, logIndex);
     }
   }
 

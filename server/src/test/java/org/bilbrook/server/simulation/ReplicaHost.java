@@ -5,15 +5,14 @@ import java.util.List;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.SimulatedReplica;
-import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
-import org.bilbrook.server.node.release.ReleaseService;
 import org.bilbrook.server.replica.ReplicaService;
 import org.bilbrook.server.replica.Sequencer;
+import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.SimulatedNetwork;
 
@@ -49,8 +48,7 @@ final class ReplicaHost extends ServiceHost {
     if (cluster.bug == PlantedBug.NO_RECOVERY_GATE && isDiskReplaced) {
       GateBypass.openGate(replica.getConsensus());
     }
-    BatchDistributor distributor =
-        ReleaseService.start(getContext(), new BatchArchive(replica.openReader()));
+    BatchDistributor distributor = ReleaseService.start(getContext(), replica);
     sequencer =
         ReplicaService.startSequencer(
             getContext(),

@@ -71,7 +71,11 @@ final class BenchmarkThreads implements AutoCloseable {
   }
 
   void startThread(Network network, IdlePolicy idlePolicy, Agent agent) {
-    loops.add(EventLoop.start(agent.roleName(), network, idlePolicy, failure::set, List.of(agent)));
+    startAgents(agent.roleName(), network, idlePolicy, List.of(agent));
+  }
+
+  void startAgents(String name, Network network, IdlePolicy idlePolicy, List<Agent> agents) {
+    loops.add(EventLoop.start(name, network, idlePolicy, failure::set, agents));
   }
 
   /** Waits for {@code condition}, and throws if a thread fails or the timeout passes first. */

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.Connection;
@@ -25,7 +26,6 @@ import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
-import org.bilbrook.transport.feed.FeedCodec;
 
 /**
  * Measures only what is sent at the release time, from busy-polling senders that all start at the

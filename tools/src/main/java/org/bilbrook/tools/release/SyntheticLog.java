@@ -36,6 +36,8 @@ final class SyntheticLog implements LogReader {
     EntryView.writeHeader(entry, entryIndex, entryIndex, 0, batchLength, 0, 0);
     writer.startBatch(
         entry, EntryView.HEADER_LENGTH, entryIndex, entryIndex, 0, new byte[0], 0, 0, 0, 1);
+    // Batch format 1 has no running hash, so any entry can be generated on its own.
+    entry.putInt(EntryView.HEADER_LENGTH, 1);
     return entryIndex <= getLastIndex();
   }
 

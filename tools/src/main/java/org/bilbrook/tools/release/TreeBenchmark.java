@@ -1,6 +1,7 @@
 package org.bilbrook.tools.release;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -8,8 +9,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemNanoClock;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.BatchDecryptor;
@@ -25,16 +28,12 @@ import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.QueuedBatchDistributor;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.ReplayServer;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.server.relay.DeliveryRecorder;
-import org.bilbrook.server.relay.RelayReplayAgent;
-import org.bilbrook.server.relay.RelayWorker;
-import org.bilbrook.server.relay.ReleasedWatermark;
+import org.bilbrook.server.relay.Relay;
+import org.bilbrook.server.replica.release.QueuedBatchDistributor;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
@@ -46,14 +45,16 @@ import org.bilbrook.transport.NioNetwork;
 public final class TreeBenchmark {
   /** The designs that the journal compares; each differs from {@link #DEFAULT} in one respect. */
   public enum Variant {
-    /** The leader feeds every edge worker, during the commit, and relays hold the keys. */
+    /** The leader feeds every edge relay, during the commit, and relays hold the keys. */
     DEFAULT,
     TRUSTED_HOLD,
     /** The batch enters the tree only once it has committed. */
     AFTER_COMMIT,
-    /** Two root relays between the leader and the edge, each a parent of every edge worker. */
+    /** Two root relays between the leader and the edge, each a parent of every edge relay. */
     TWO_LEVELS,
     TWO_LEVELS_SINGLE_PARENT,
+    /** Five root relays, for four data stripes and their parity. */
+    STRIPED,
     /** Like {@link #TWO_LEVELS}, with root relays that stall for 1 ms about 20 times a second. */
     STALLING_HEDGED,
     STALLING_SINGLE_PARENT,
@@ -70,6 +71,7 @@ public final class TreeBenchmark {
   private final ReleaseLoad load;
   private final Variant variant;
   private final BenchmarkThreads threads;
+  private final Arena spoolMemory;
   private final ClusterConfig cluster;
   private final MarketClock marketClock =
       new HostMarketClock(
@@ -77,13 +79,15 @@ public final class TreeBenchmark {
           TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime());
   private final DeliveryTimes times = new DeliveryTimes();
   private final List<ParticipantClient> clients = new ArrayList<>();
-  private final List<RelayReplayAgent> replayAgents = new ArrayList<>();
+  private final AtomicLong replayedCount = new AtomicLong();
   private final long[] proposeTimesNs = new long[DeliveryTimes.MAX_BATCH_COUNT];
   private volatile int committedCount;
   private volatile long pauseEndNs = System.nanoTime();
   private volatile long lastReplayTimeNs;
 
-  private TreeBenchmark(ReleaseLoad load, Variant variant, BenchmarkThreads threads) {
+  private TreeBenchmark(
+      ReleaseLoad load, Variant variant, BenchmarkThreads threads, Arena spoolMemory) {
+    this.spoolMemory = spoolMemory;
     this.load = load;
     this.variant = variant;
     this.threads = threads;
@@ -100,11 +104,12 @@ public final class TreeBenchmark {
     LocalTopology topology =
         LocalTopology.createDefault()
             .withRelays(load.workerCount(), 1)
-            .withRootRelays(hasRoots ? 2 : 0)
-            .withSetting("release.hedge_parents", String.valueOf(!isSingleParent))
+            .withRootRelays(variant == Variant.STRIPED ? 5 : isSingleParent ? 1 : hasRoots ? 2 : 0)
+            .withSetting("release.spool_bytes", "\"512MiB\"")
             .withSetting("release.trusted_hold", String.valueOf(variant == Variant.TRUSTED_HOLD));
-    try (var threads = new BenchmarkThreads(topology)) {
-      return new TreeBenchmark(load, variant, threads).measureSpread();
+    try (Arena spoolMemory = Arena.ofShared();
+        var threads = new BenchmarkThreads(topology)) {
+      return new TreeBenchmark(load, variant, threads, spoolMemory).measureSpread();
     }
   }
 
@@ -138,7 +143,7 @@ public final class TreeBenchmark {
             load.participantCount(),
             batch -> proposeTimesNs[batch] + COMMIT_DELAY_NS)
         + "; replayed "
-        + replayAgents.stream().mapToLong(RelayReplayAgent::getReplayedBatchCount).sum()
+        + replayedCount.get()
         + (isPausing
             ? ", until %.1f s after the pause; ".formatted((lastReplayTimeNs - pauseEndNs) / 1e9)
             : "; ")
@@ -159,7 +164,7 @@ public final class TreeBenchmark {
           proposeBatch(leader, log, batch);
         }
         committedCount = batch;
-        leader.onCommitted(batch);
+        leader.onCommitted(batch, batch);
       } else if (nowNs - nextProposalNs >= 0 && nextProposalNs - endNs < 0) {
         proposeTimesNs[++proposedCount] = nowNs;
         if (variant != Variant.AFTER_COMMIT) {
@@ -177,41 +182,49 @@ public final class TreeBenchmark {
   }
 
   private QueuedBatchDistributor startReplica(NodeConfig replica) {
-    TreeNode replayNode = createNode(replica);
+    TreeNode node = createNode(replica);
+    var distributor = new QueuedBatchDistributor(node, () -> 1, _ -> {});
+    distributor.doWork();
+    threads.startThread(node.network(), IdlePolicy.LOW_LATENCY, distributor.createReleaseAgent());
+    TreeNode fetchNode = createNode(replica);
     var archive = new BatchArchive(new SyntheticLog(load.batchLength(), () -> committedCount));
     threads.startThread(
-        replayNode.network(),
-        IdlePolicy.BLOCKING,
-        ReplayServer.createForReplica(replayNode, archive));
-    TreeNode node = createNode(replica);
-    var distributor = new QueuedBatchDistributor(node);
-    threads.startThread(node.network(), IdlePolicy.LOW_LATENCY, distributor.createReleaseAgent());
+        fetchNode.network(), IdlePolicy.BLOCKING, distributor.createFetchAgent(fetchNode, archive));
     return distributor;
   }
 
   private void startRelay(NodeConfig relay, FirmRegistry registry) {
-    var watermark = new ReleasedWatermark();
-    TreeNode replayNode = createNode(relay);
-    replayAgents.add(
-        new RelayReplayAgent(replayNode, 0, () -> registry, watermark, new DeliveryRecorder()));
-    threads.startThread(replayNode.network(), IdlePolicy.BLOCKING, replayAgents.getLast());
-    TreeNode node = createNode(relay);
-    var worker = new RelayWorker(node, 0, () -> registry, watermark, new DeliveryRecorder());
     boolean isStalling =
         relay.parents().isEmpty()
             && (variant == Variant.STALLING_HEDGED || variant == Variant.STALLING_SINGLE_PARENT);
-    long[] nextStallTimeNs = {System.nanoTime()};
-    threads.startThread(
-        relay.name(),
-        node.network(),
-        IdlePolicy.LOW_LATENCY,
-        () -> {
-          if (isStalling && System.nanoTime() - nextStallTimeNs[0] >= 0) {
-            LockSupport.parkNanos(STALL_NS);
-            nextStallTimeNs[0] += ThreadLocalRandom.current().nextLong(MAX_STALL_GAP_NS);
-          }
-          return worker.doWork();
-        });
+    Relay.start(
+        () -> createNode(relay),
+        () -> registry,
+        length -> spoolMemory.allocate(length).asByteBuffer(),
+        (name, network, idlePolicy, agents) ->
+            threads.startAgents(
+                name,
+                network,
+                idlePolicy,
+                isStalling ? List.of(new StallAgent(), agents.getFirst()) : agents));
+  }
+
+  private static final class StallAgent implements Agent {
+    private long nextStallTimeNs = System.nanoTime();
+
+    @Override
+    public int doWork() {
+      if (System.nanoTime() - nextStallTimeNs >= 0) {
+        LockSupport.parkNanos(STALL_NS);
+        nextStallTimeNs += ThreadLocalRandom.current().nextLong(MAX_STALL_GAP_NS);
+      }
+      return 0;
+    }
+
+    @Override
+    public String roleName() {
+      return "stall";
+    }
   }
 
   private void startParticipants(int threadIndex, int threadCount, X509Certificate caCertificate) {
@@ -221,6 +234,7 @@ public final class TreeBenchmark {
     FeedListener listener =
         delivery -> {
           if (delivery.getReleaseTimeNs() == 0) {
+            replayedCount.incrementAndGet();
             lastReplayTimeNs = delivery.getDeliveryTimeNs();
           }
           recorder.recordDelivery(

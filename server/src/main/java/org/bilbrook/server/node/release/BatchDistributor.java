@@ -24,7 +24,12 @@ public interface BatchDistributor extends Agent {
   void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length);
 
   /** Reports the commit of a batch that was proposed in the current leadership, in order. */
-  void onCommitted(long batchNumber);
+  void onCommitted(long batchNumber, long logIndex);
+
+  /** Reports a commit without its log index. */
+  default void onCommitted(long batchNumber) {
+    onCommitted(batchNumber, 0);
+  }
 
   /**
    * Returns the released watermark: nothing about a later batch may reach a firm. It never

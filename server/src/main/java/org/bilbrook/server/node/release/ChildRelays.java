@@ -3,16 +3,21 @@ package org.bilbrook.server.node.release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.bilbrook.protocol.sbe.feed.TreeHeartbeatEncoder;
-import org.bilbrook.protocol.sbe.feed.TreeReportDecoder;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
+import org.bilbrook.protocol.sbe.feed.StripeEncoder;
+import org.bilbrook.protocol.sbe.feed.StripeRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.StripeTicketEncoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.Security;
-import org.bilbrook.transport.feed.FeedCodec;
 
-/** The key connections of the relay workers below a replica or a relay worker. */
+/**
+ * The relays below a replica or a relay: one key connection each, and one connection per stripe.
+ */
 public final class ChildRelays {
   /** Interval of the heartbeats down the tree and of the reports up the tree. */
   public static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -20,31 +25,37 @@ public final class ChildRelays {
   /** A tree link without a message for this long is closed, by either end. */
   public static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int MAX_QUEUED_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_KEY_BYTES = 1 << 20;
+
+  /** For all data stripes together; about 200 ms of the peak rate. */
+  private static final int MAX_QUEUED_STRIPE_BYTES = 16 << 20;
+
+  private record Subscriber(int stripeIndex, Connection owner, Connection connection) {}
 
   private final TreeNode node;
-  private final CiphertextFanout fanout;
+  private final int dataStripeCount;
+  private final Consumer<RelayReportDecoder> onReport;
+  private final TicketAcceptor tickets;
   private final FeedCodec codec = new FeedCodec();
-  private final TreeReportDecoder reportDecoder = new TreeReportDecoder();
-  private final TreeHeartbeatEncoder heartbeatEncoder = new TreeHeartbeatEncoder();
+  private final RelayReportDecoder reportDecoder = new RelayReportDecoder();
   private final List<Child> children = new ArrayList<>();
+  private final List<Subscriber> subscribers = new ArrayList<>();
 
-  /** Listens for child relays on {@code port}. */
-  public ChildRelays(TreeNode node, int port, CiphertextFanout fanout) {
+  /** {@code onReport} gets the reports of the whole subtree, each in a buffer of its own length. */
+  public ChildRelays(
+      TreeNode node, int keyPort, int dataPort, Consumer<RelayReportDecoder> onReport) {
     this.node = node;
-    this.fanout = fanout;
-    node.network()
-        .listen(
-            node.config().getBindAddress(port),
-            Security.forMutualServer(node.tlsMaterial()),
-            Child::new);
+    this.onReport = onReport;
+    dataStripeCount = new StripeLayout(node.cluster()).getDataStripeCount();
+    tickets = new TicketAcceptor(node, dataPort);
+    node.listenForRelays(keyPort, Child::new);
   }
 
-  /** Writes one message to every child now. */
-  public void broadcastMessage(DirectBuffer buffer, int offset, int length) {
-    for (int i = 0; i < children.size(); i++) {
-      Connection connection = children.get(i).connection;
-      if (connection.send(buffer, offset, length)) {
+  /** Writes the first {@code length} bytes of {@code message} to every child now. */
+  public void broadcastMessage(DirectBuffer message, int length) {
+    for (int index = 0; index < children.size(); index++) {
+      Connection connection = children.get(index).connection;
+      if (connection.send(message, 0, length)) {
         connection.flush();
       } else {
         connection.close("the relay does not read its keys");
@@ -52,72 +63,51 @@ public final class ChildRelays {
     }
   }
 
-  /** Sends a heartbeat, and closes the connections of silent children. */
-  public void sendHeartbeat(long term, long releasedBatchNumber, long nowNs) {
-    codec.startMessage(heartbeatEncoder).term(term).releasedBatchNumber(releasedBatchNumber);
-    broadcastMessage(
-        codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + heartbeatEncoder.encodedLength());
-    for (Child child : children) {
-      if (nowNs - child.lastReportTimeNs > IDLE_TIMEOUT_NS) {
-        child.connection.close("the relay sends no report");
+  /**
+   * Writes a {@code Stripe} message to its subscribers. A full queue drops it, and the edge relay
+   * then uses the parity or fetches the batch.
+   */
+  public void sendStripe(
+      int stripeIndex, DirectBuffer header, DirectBuffer body, int bodyOffset, int bodyLength) {
+    for (int index = 0; index < subscribers.size(); index++) {
+      Subscriber subscriber = subscribers.get(index);
+      if (subscriber.stripeIndex() == stripeIndex) {
+        subscriber
+            .connection()
+            .send(
+                header,
+                0,
+                FeedCodec.HEADER_LENGTH + StripeEncoder.BLOCK_LENGTH,
+                body,
+                bodyOffset,
+                bodyLength);
+        subscriber.connection().flush();
       }
     }
   }
 
-  /**
-   * Returns what the children need together. A child that needs a whole spread target more than the
-   * median one is left out: its participants are marked late instead of everyone waiting for it.
-   */
-  public TreeTiming combineTimings() {
-    List<TreeTiming> timings =
-        children.stream().map(child -> child.timing).filter(t -> t.keyCostNs() > 0).toList();
-    if (timings.isEmpty()) {
-      return TreeTiming.EMPTY;
+  /** Sends a keepalive and applies the timeouts. Call it every {@link #HEARTBEAT_INTERVAL_NS}. */
+  public void runTimers(long nowNs) {
+    broadcastMessage(codec.getSendBuffer(), codec.startMessage(new TreeKeepaliveEncoder()).limit());
+    tickets.closeExpired(nowNs);
+    for (Child child : children) {
+      if (nowNs - child.lastMessageTimeNs > IDLE_TIMEOUT_NS) {
+        child.connection.close("the relay sends no report");
+      }
     }
-    // One slow child must not widen the window until the others' participants are late.
-    long maxWindowNs =
-        Math.max(
-            node.settings().spreadTargetNs() * 3 / 4,
-            sortValues(timings, TreeTiming::sendWindowNs)[(timings.size() - 1) / 2]);
-    return new TreeTiming(
-        selectMaxWithoutOutliers(timings, TreeTiming::keyDelayNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::dataDelayNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::pathCompensationNs),
-        Math.min(maxWindowNs, selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs)),
-        selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs));
   }
 
   public int getChildCount() {
     return children.size();
   }
 
-  private long selectMaxWithoutOutliers(
-      List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
-    long[] sortedNs = sortValues(timings, field);
-    int index = sortedNs.length - 1;
-    long limitNs = sortedNs[index / 2] + node.settings().spreadTargetNs();
-    while (sortedNs[index] > limitNs) {
-      index--;
-    }
-    return sortedNs[index];
-  }
-
-  private static long[] sortValues(List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
-    return timings.stream().mapToLong(field).sorted().toArray();
-  }
-
   private final class Child implements ConnectionHandler {
     private final Connection connection;
-    private final Subscription subscription;
-    private TreeTiming timing = TreeTiming.EMPTY;
-    private long lastReportTimeNs = node.getMonotonicTimeNs();
+    private long lastMessageTimeNs = node.getMonotonicTimeNs();
 
     Child(Connection connection) {
-      node.requireRelay(connection);
       this.connection = connection;
-      connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
-      subscription = fanout.addSubscription(connection, true);
+      connection.setMaxQueuedBytes(MAX_QUEUED_KEY_BYTES);
     }
 
     @Override
@@ -128,16 +118,35 @@ public final class ChildRelays {
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      codec.readMessage(reportDecoder, buffer, offset, length);
-      timing = TreeTiming.decode(reportDecoder);
-      subscription.setRequested(reportDecoder.isDataRequested() != 0);
-      lastReportTimeNs = receiveTimeNs;
+      lastMessageTimeNs = receiveTimeNs;
+      switch (codec.readHeader(buffer, offset, length)) {
+        case RelayReportDecoder.TEMPLATE_ID -> onReport.accept(codec.wrapDecoder(reportDecoder));
+        case TreeKeepaliveDecoder.TEMPLATE_ID -> {}
+        default -> sendTicket(codec.wrapDecoder(new StripeRequestDecoder()).stripeIndex());
+      }
+    }
+
+    private void sendTicket(int stripeIndex) {
+      byte[] ticket = tickets.issueTicket(connection, data -> addSubscriber(stripeIndex, data));
+      var reply = codec.startMessage(new StripeTicketEncoder());
+      codec.sendMessage(
+          connection::send, reply.putTicket(ticket, 0, ticket.length).dataPort(tickets.getPort()));
     }
 
     @Override
     public void onClosed(Connection closed, String reason) {
       children.remove(this);
-      fanout.removeSubscription(subscription);
+      for (Subscriber subscriber : subscribers) {
+        if (subscriber.owner().equals(connection)) {
+          subscriber.connection().close("key connection closed");
+        }
+      }
+      subscribers.removeIf(subscriber -> subscriber.connection().isClosed());
+    }
+
+    private void addSubscriber(int stripeIndex, Connection data) {
+      data.setMaxQueuedBytes(MAX_QUEUED_STRIPE_BYTES / dataStripeCount);
+      subscribers.add(new Subscriber(stripeIndex, connection, data));
     }
   }
 }

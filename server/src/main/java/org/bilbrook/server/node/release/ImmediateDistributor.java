@@ -18,7 +18,7 @@ public final class ImmediateDistributor implements BatchDistributor {
   public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {}
 
   @Override
-  public void onCommitted(long batchNumber) {
+  public void onCommitted(long batchNumber, long logIndex) {
     committedBatchNumber = batchNumber;
   }
 

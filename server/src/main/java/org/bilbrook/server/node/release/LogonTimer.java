@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.feed.FeedCodec;
 
 /** Bounds the number and the lifetime of connections whose peers have not identified themselves. */
 public final class LogonTimer {

@@ -15,14 +15,10 @@ import static org.bilbrook.protocol.SettingRanges.checkRange;
  *     removes the time to send the keys from the spread. Off by default, because a modified client
  *     could read each batch early; turn it on only if the exchange runs every participant's host.
  *     See journal/release-mechanism.md.
- * @param hedgeParents makes a relay take ciphertext from both parents, so that the loss of one
- *     delays no batch. Turn it off to halve the traffic between levels. See journal/relay-tree.md.
  * @param maxConnectionsPerFirm how many feeds one firm may have open on one relay worker
- * @param backlogBytes memory of a node, divided among its workers, from which a reader that is up
- *     to a second behind continues without replay
+ * @param spoolBytes most memory in which an edge relay keeps the last minute of batches
  * @param replayRateBytes most bytes per second that one relay worker replays to one firm
- * @param replayCacheBytes memory in which a relay worker keeps batches that it has fetched for
- *     replay
+ * @param historyRateBytes most bytes per second that a node serves to relays that lack batches
  * @param deliveryRecordBytes disk space for each relay's delivery record; 0 records nothing
  */
 public record ReleaseSettings(
@@ -31,11 +27,10 @@ public record ReleaseSettings(
     long maxReleaseDelayNs,
     long maxBatchIntervalNs,
     boolean trustedHold,
-    boolean hedgeParents,
     int maxConnectionsPerFirm,
-    long backlogBytes,
+    long spoolBytes,
     long replayRateBytes,
-    long replayCacheBytes,
+    long historyRateBytes,
     long deliveryRecordBytes) {
   public static final ReleaseSettings DEFAULTS =
       new ReleaseSettings(
@@ -44,15 +39,11 @@ public record ReleaseSettings(
           30_000_000,
           25_000_000,
           false,
-          true,
           10,
-          128L << 20,
+          4L << 30,
           1L << 30,
-          32L << 20,
+          256L << 20,
           4L << 30);
-
-  /** The least backlog of a worker, which holds a few batches of the largest size. */
-  static final long MIN_BACKLOG_BYTES = 8 << 20;
 
   private static final long ONE_SECOND_NS = 1_000_000_000;
 
@@ -60,12 +51,14 @@ public record ReleaseSettings(
   public ReleaseSettings {
     checkRange("spread_target", spreadTargetNs, 20_000, ONE_SECOND_NS / 10, "ns");
     checkRange("max_path_compensation", maxPathCompensationNs, 0, spreadTargetNs / 2, "ns");
-    checkRange("max_release_delay", maxReleaseDelayNs, 2 * spreadTargetNs, ONE_SECOND_NS, "ns");
+    checkRange("max_release_delay", maxReleaseDelayNs, 1, ONE_SECOND_NS, "ns");
+    // The wait for the tree, a third of it, must be able to cover a spread target.
+    maxReleaseDelayNs = Math.max(maxReleaseDelayNs, 3 * spreadTargetNs);
     checkRange("max_batch_interval", maxBatchIntervalNs, 0, ONE_SECOND_NS, "ns");
     checkRange("max_connections_per_firm", maxConnectionsPerFirm, 1, 1000, "connections");
-    checkRange("backlog_bytes", backlogBytes, MIN_BACKLOG_BYTES, 1 << 30, "bytes");
+    checkRange("spool_bytes", spoolBytes, 16 << 20, 1L << 40, "bytes");
     checkRange("replay_rate_bytes", replayRateBytes, 1 << 20, 1L << 40, "bytes");
-    checkRange("replay_cache_bytes", replayCacheBytes, 16 << 20, 1 << 30, "bytes");
+    checkRange("history_rate_bytes", historyRateBytes, 1 << 20, 1L << 40, "bytes");
     if (deliveryRecordBytes != 0) {
       checkRange("delivery_record_bytes", deliveryRecordBytes, 1 << 20, 1L << 50, "bytes");
     }

@@ -2,6 +2,9 @@ package org.bilbrook.server.node.release;
 
 /** A moving average of the duration of one socket write, which a stall moves only slightly. */
 public final class SendCost {
+  /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
+  public static final int MAX_INLINE_LENGTH = 8 << 10;
+
   private static final long INITIAL_COST_NS = 8_000;
   private static final double MIN_CLIP_NS = 20_000;
   private static final double WEIGHT = 1.0 / 256;
@@ -12,7 +15,7 @@ public final class SendCost {
   private double meanNs = INITIAL_COST_NS;
 
   /** Returns the cost of a write of {@code length} bytes relative to that of an empty one. */
-  static double getLengthFactor(double length) {
+  public static double getLengthFactor(double length) {
     return 1 + length / BYTES_PER_WRITE_COST;
   }
 

@@ -6,8 +6,9 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 
 /**
@@ -42,11 +43,17 @@ public record TreeNode(
     return network.getClock().nanoTime();
   }
 
-  /** Throws unless the peer's certificate is a relay's; other nodes have the same issuer. */
-  void requireRelay(Connection connection) {
-    if (cluster.getNodes(NodeRole.RELAY).stream()
-        .noneMatch(relay -> relay.name().equals(connection.getPeerName()))) {
-      throw new SecurityException(connection.getPeerName() + " is not a relay of this cluster");
-    }
+  /** Listens for peers whose certificate is a relay's; other nodes have the same issuer. */
+  void listenForRelays(int port, Acceptor acceptor) {
+    network.listen(
+        config.getBindAddress(port),
+        Security.forMutualServer(tlsMaterial),
+        connection -> {
+          if (cluster.getNodes(NodeRole.RELAY).stream()
+              .noneMatch(relay -> relay.name().equals(connection.getPeerName()))) {
+            connection.close(connection.getPeerName() + " is not a relay of this cluster");
+          }
+          return acceptor.accept(connection);
+        });
   }
 }

@@ -1,7 +1,7 @@
 package org.bilbrook.server.node.release;
 
-import org.bilbrook.protocol.sbe.feed.TreeReportDecoder;
-import org.bilbrook.protocol.sbe.feed.TreeReportEncoder;
+import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
+import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
 
 /**
  * What a subtree of relay workers needs from the leader's schedule.
@@ -23,7 +23,8 @@ public record TreeTiming(
   /** The timing of a subtree without participants. */
   public static final TreeTiming EMPTY = new TreeTiming(0, 0, 0, 0, 0, 0);
 
-  static TreeTiming decode(TreeReportDecoder report) {
+  /** Reads the fields from {@code report}. */
+  public static TreeTiming decode(RelayReportDecoder report) {
     return new TreeTiming(
         report.keyDelayNs(),
         report.dataDelayNs(),
@@ -34,7 +35,7 @@ public record TreeTiming(
   }
 
   /** Writes the fields into {@code report}. */
-  public void encode(TreeReportEncoder report) {
+  public void encode(RelayReportEncoder report) {
     report
         .keyDelayNs(keyDelayNs)
         .dataDelayNs(dataDelayNs)

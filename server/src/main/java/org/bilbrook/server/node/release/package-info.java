@@ -1,4 +1,4 @@
-/** The leader's end of the relay tree, and the parts that every level of the tree shares. */
+/** The parts of the relay tree that replicas and relays share. */
 @NullMarked
 package org.bilbrook.server.node.release;
 

@@ -1,0 +1,137 @@
+package org.bilbrook.client.participant;
+
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** A client's position and model, and the checks that each batch continues the same history. */
+final class FeedHistory {
+  /** Value of {@link #getNextBatchNumber} until a relay has located the start. */
+  static final long NOT_LOCATED = 0;
+
+  private final long startSequence;
+  private final BatchDecryptor decryptor;
+  private boolean hasPredecessor;
+  private long nextBatchNumber = NOT_LOCATED;
+  private long nextSequence;
+  private long epoch;
+  private long hash;
+  private long modelVersion;
+  private @Nullable PublishedModel model;
+
+  FeedHistory(ParticipantSettings settings, BatchDecryptor decryptor) {
+    this.decryptor = decryptor;
+    startSequence = settings.startSequence();
+    nextSequence = startSequence;
+    FeedPosition position = settings.startPosition();
+    if (position != null) {
+      hasPredecessor = true;
+      nextBatchNumber = position.nextBatchNumber();
+      epoch = position.epoch();
+      hash = position.hash();
+    }
+  }
+
+  /** Forgets a start that was located in another epoch, where it meant another batch. */
+  void onLogon(long sessionEpoch) {
+    if (!hasPredecessor && sessionEpoch != epoch) {
+      epoch = sessionEpoch;
+      nextBatchNumber = NOT_LOCATED;
+      modelVersion = 0;
+      model = null;
+    }
+  }
+
+  void onLocated(long batchNumber) {
+    nextBatchNumber = nextBatchNumber == NOT_LOCATED ? batchNumber : nextBatchNumber;
+  }
+
+  /** Returns the error for a position beyond the end of the log, or null if a retry may succeed. */
+  @Nullable FeedException explainBeyondEnd(long sessionEpoch, String reason) {
+    if (nextBatchNumber == NOT_LOCATED) {
+      return new FeedException(FeedException.Reason.BEYOND_END, reason);
+    }
+    // Within one epoch a delivered batch is committed, so the relay follows a deposed leader.
+    return sessionEpoch == epoch ? null : createError(sessionEpoch, reason);
+  }
+
+  /** Returns why {@code batch} cannot be the next one, or null. */
+  @Nullable FeedException verifyBatch(
+      BatchView batch, PendingBatch key, long sessionEpoch, boolean isResultsOnly) {
+    if (batch.getBatchNumber() != nextBatchNumber || !isContinuedBy(batch, isResultsOnly)) {
+      return createError(
+          sessionEpoch,
+          "batch %d starts at sequence number %d, but batch %d at %d was expected"
+              .formatted(
+                  batch.getBatchNumber(), batch.getFirstSequence(), nextBatchNumber, nextSequence));
+    }
+    if (hasPredecessor && batch.getPreviousHash() != hash) {
+      return createError(
+          sessionEpoch,
+          "batch %d follows the running hash %x, but this client has %x"
+              .formatted(nextBatchNumber, batch.getPreviousHash(), hash));
+    }
+    if (!key.isReplayed && batch.getEpoch() != 0 && batch.getEpoch() != sessionEpoch) {
+      return createError(
+          sessionEpoch,
+          "live batch %d has epoch %d, but the relay has %d"
+              .formatted(nextBatchNumber, batch.getEpoch(), sessionEpoch));
+    }
+    if (!isResultsOnly && batch.computeHash() != key.hash) {
+      return createError(
+          sessionEpoch, "batch " + nextBatchNumber + " does not have the running hash in its key");
+    }
+    return null;
+  }
+
+  /** Moves past a verified batch, and describes it in {@code delivery}. */
+  void advancePast(BatchView batch, long batchHash, long sessionEpoch, Delivery delivery) {
+    adoptModel(batch);
+    hasPredecessor = true;
+    nextBatchNumber++;
+    nextSequence = batch.getNextSequence();
+    epoch = sessionEpoch;
+    hash = batchHash;
+    delivery.setBatch(
+        batch, startSequence, batch.getModelVersion() == modelVersion ? model : null, epoch, hash);
+  }
+
+  void adoptModel(BatchView batch) {
+    if (batch.hasModel()) {
+      modelVersion = batch.getBatchNumber();
+      model = decryptor.internModel(batch);
+    }
+  }
+
+  void encodeSubscription(SubscribeEncoder message) {
+    message.batchNumber(nextBatchNumber).previousHash(hash).modelVersion(modelVersion);
+  }
+
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** A batch of results starts after the orders of the full batch, and ends where that does. */
+  private boolean isContinuedBy(BatchView batch, boolean isResultsOnly) {
+    long firstSequence = batch.getFirstSequence();
+    if (firstSequence == nextSequence || (isResultsOnly && firstSequence > nextSequence)) {
+      return true;
+    }
+    return !hasPredecessor
+        && (startSequence == ParticipantSettings.LIVE_END
+            || (firstSequence < startSequence && startSequence < batch.getNextSequence()));
+  }
+
+  private FeedException createError(long sessionEpoch, String detail) {
+    String cause =
+        sessionEpoch == epoch
+            ? ""
+            : "the epoch changed from %d to %d, as after a restore: "
+                .formatted(epoch, sessionEpoch);
+    return new FeedException(FeedException.Reason.HISTORY_CHANGED, cause + detail);
+  }
+}

@@ -1,0 +1,33 @@
+package org.bilbrook.client.participant;
+
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** The ciphertext and the key of one batch, which may arrive in either order. Reusable. */
+final class PendingBatch {
+  final byte[] key = new byte[BatchCipher.KEY_LENGTH];
+  final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
+  @Nullable SharedBuffer ciphertext;
+  boolean hasKey;
+  long hash;
+  long releaseTimeNs;
+  int pathCompensationNs;
+  int clockBoundNs;
+  boolean isLate;
+  boolean isHeld;
+  boolean isReplayed;
+
+  void setKey(KeyDecoder message) {
+    hasKey = true;
+    message.getKey(key, 0, key.length);
+    message.getDigest(digest, 0, digest.length);
+    hash = message.hash();
+    releaseTimeNs = message.releaseTimeNs();
+    pathCompensationNs = message.pathCompensationNs();
+    clockBoundNs = message.clockBoundNs();
+    isLate = message.flags().late();
+    isHeld = message.flags().hold();
+    isReplayed = message.flags().replayed();
+  }
+}

@@ -1,0 +1,50 @@
+package org.bilbrook.client.participant;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.feed.FeedCodec;
+
+/** The relays that a client knows, and the order in which it tries them. */
+final class RelayList {
+  private final List<Endpoint> endpoints;
+  private int backupIndex;
+
+  RelayList(List<Endpoint> configured) {
+    endpoints = new ArrayList<>(configured);
+  }
+
+  Endpoint getPreferred() {
+    return endpoints.get(0);
+  }
+
+  /** Returns the next endpoint in turn on another node than {@code current}, or else on its own. */
+  Endpoint selectBackup(Endpoint current) {
+    for (int count = 0; count <= endpoints.size(); count++) {
+      backupIndex = (backupIndex + 1) % endpoints.size();
+      if (!endpoints.get(backupIndex).node().equals(current.node())) {
+        break;
+      }
+    }
+    return endpoints.get(backupIndex);
+  }
+
+  /** Appends the endpoints of a {@code LogonReply} whose node is new or has another host. */
+  void addDiscovered(String lines) {
+    List<Endpoint> discovered =
+        FeedCodec.readField(() -> lines.lines().map(RelayList::parseEndpoint).toList());
+    endpoints.addAll(discovered.stream().filter(this::isUnknown).toList());
+  }
+
+  private boolean isUnknown(Endpoint candidate) {
+    return endpoints.stream()
+        .noneMatch(
+            known ->
+                known.node().equals(candidate.node()) && known.host().equals(candidate.host()));
+  }
+
+  private static Endpoint parseEndpoint(String line) {
+    String[] fields = line.split(" ", -1);
+    return new Endpoint(fields[0], fields[1], fields[2], Integer.parseInt(fields[3]));
+  }
+}

@@ -1,0 +1,19 @@
+package org.bilbrook.server.node.release;
+
+import org.bilbrook.protocol.sbe.feed.Status;
+
+/**
+ * How a {@code FetchRequest} ended.
+ *
+ * @param nextBatchNumber the located batch, or the one after the last that was sent
+ * @param reason empty if {@code status} is {@code OK}
+ */
+public record FetchResult(Status status, long nextBatchNumber, String reason) {
+  public static FetchResult createSuccess(long nextBatchNumber) {
+    return new FetchResult(Status.OK, nextBatchNumber, "");
+  }
+
+  public static FetchResult createFailure(Status status, String reason) {
+    return new FetchResult(status, 0, reason);
+  }
+}

@@ -1,0 +1,158 @@
+package org.bilbrook.server.node.release;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.FetchEndEncoder;
+import org.bilbrook.protocol.sbe.feed.FetchRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+
+/**
+ * Serves other relays' requests for missing batches, on a thread that carries no live traffic: gaps
+ * before old history, and all within {@code history_rate_bytes}.
+ */
+public final class FetchServer implements Agent {
+  /** A replica's log, or a relay's spool. It may hold batches that are not released yet. */
+  public interface BatchSource {
+    long getEpoch();
+
+    /**
+     * Sends a {@code TreeKey} with its ciphertexts; returns their length, or 0 without the batch.
+     */
+    int sendBatch(long batchNumber, Connection connection);
+
+    /** Returns why {@link #sendBatch} returned 0. */
+    FetchResult explainMissingBatch(long batchNumber);
+
+    /** Finds the batch of {@code sequence}, as if the log ended with {@code lastBatchNumber}. */
+    FetchResult locateSequence(long sequence, long lastBatchNumber);
+  }
+
+  private static final int MAX_REPLY_LENGTH = 2 << 20;
+
+  /** The send queue length at which a request yields to the others. */
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  /** Each batch counts as at least this long, for the cost of its keys. */
+  private static final int MIN_CHARGED_LENGTH = 2 << 10;
+
+  /** Sending may run this far ahead of the rate, which covers the thread's timer resolution. */
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final TreeNode node;
+  private final BatchSource source;
+  private final ByteRateLimit rateLimit;
+  private final FeedCodec codec = new FeedCodec();
+  private final ArrayDeque<Requester> gapRequesters = new ArrayDeque<>();
+  private final ArrayDeque<Requester> historyRequesters = new ArrayDeque<>();
+
+  public FetchServer(TreeNode node, int port, BatchSource source) {
+    this.node = node;
+    this.source = source;
+    rateLimit =
+        new ByteRateLimit(node.settings().historyRateBytes(), BURST_NS, node.getMonotonicTimeNs());
+    node.listenForRelays(port, Requester::new);
+  }
+
+  @Override
+  public int doWork() {
+    return rateLimit.hasAllowance(node.getMonotonicTimeNs())
+            && (serveNext(gapRequesters) || serveNext(historyRequesters))
+        ? 1
+        : 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "fetch-server";
+  }
+
+  private static boolean serveNext(ArrayDeque<Requester> requesters) {
+    boolean hasServed = false;
+    for (int count = requesters.size(); count > 0 && !hasServed; count--) {
+      Requester requester = requesters.removeFirst();
+      hasServed = requester.serveRequest();
+      if (requester.isActive && !requester.connection.isClosed()) {
+        requesters.addLast(requester);
+      }
+    }
+    return hasServed;
+  }
+
+  private final class Requester implements ConnectionHandler {
+    private final Connection connection;
+    private boolean isActive;
+    private long epoch;
+    private long nextBatchNumber;
+    private long lastBatchNumber;
+    private long sequence;
+    private int replyLength;
+
+    Requester(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(
+        Connection sender, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      var request = codec.readMessage(new FetchRequestDecoder(), buffer, offset, length);
+      if (isActive) {
+        throw codec.createUnexpectedMessageError();
+      }
+      isActive = true;
+      epoch = request.epoch();
+      nextBatchNumber = request.fromBatchNumber();
+      lastBatchNumber = request.lastBatchNumber();
+      sequence = request.sequence();
+      replyLength = 0;
+      (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
+    }
+
+    /** Takes one turn, unless the connection's queue is full. */
+    boolean serveRequest() {
+      if (connection.getQueuedBytes() >= MAX_QUEUED_BYTES) {
+        return false;
+      }
+      if (epoch != source.getEpoch()) {
+        endRequest(FetchResult.createFailure(Status.UNAVAILABLE, "the epochs differ"));
+      } else if (nextBatchNumber == 0) {
+        // A search on disk costs about as much as a turn.
+        rateLimit.chargeBytes(MAX_QUEUED_BYTES, node.getMonotonicTimeNs());
+        endRequest(source.locateSequence(sequence, lastBatchNumber));
+      }
+      int turnEndLength = replyLength + MAX_QUEUED_BYTES;
+      while (isActive && replyLength < turnEndLength) {
+        sendNextBatch();
+      }
+      connection.flush();
+      return true;
+    }
+
+    private void sendNextBatch() {
+      int length = source.sendBatch(nextBatchNumber, connection);
+      if (length > 0) {
+        nextBatchNumber++;
+        replyLength += Math.max(length, MIN_CHARGED_LENGTH);
+        rateLimit.chargeBytes(Math.max(length, MIN_CHARGED_LENGTH), node.getMonotonicTimeNs());
+      }
+      if (replyLength == 0) {
+        endRequest(source.explainMissingBatch(nextBatchNumber));
+      } else if (length == 0
+          || replyLength >= MAX_REPLY_LENGTH
+          || nextBatchNumber > lastBatchNumber) {
+        endRequest(FetchResult.createSuccess(nextBatchNumber));
+      }
+    }
+
+    private void endRequest(FetchResult result) {
+      isActive = false;
+      var end = codec.startMessage(new FetchEndEncoder());
+      end.nextBatchNumber(result.nextBatchNumber()).status(result.status()).reason(result.reason());
+      codec.sendMessage(connection::send, end);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package org.bilbrook.server.node.release;
+
+import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+
+/**
+ * How a ciphertext is divided, and which relay carries which stripe. Both follow from the {@code
+ * parents} in the cluster file: edge relays with five parents get four data stripes and the parity.
+ */
+public final class StripeLayout {
+  public static final int MAX_DATA_STRIPE_COUNT = 8;
+
+  private final ClusterConfig cluster;
+  private final List<NodeConfig> relays;
+  private final List<NodeConfig> edges;
+  private final int dataStripeCount;
+
+  public StripeLayout(ClusterConfig cluster) {
+    this.cluster = cluster;
+    relays = cluster.getNodes(NodeRole.RELAY);
+    edges = cluster.getEdgeRelays();
+    int minParentCount =
+        edges.stream()
+            .mapToInt(edge -> edge.parents().size())
+            .filter(count -> count > 0)
+            .min()
+            .orElse(0);
+    dataStripeCount = Math.clamp(minParentCount - 1L, 1, MAX_DATA_STRIPE_COUNT);
+  }
+
+  public int getDataStripeCount() {
+    return dataStripeCount;
+  }
+
+  /** Returns the length of each stripe, parity included, of {@code totalLength} bytes. */
+  public int getStripeLength(int totalLength) {
+    return BitUtil.align(Math.ceilDiv(totalLength, dataStripeCount), Long.BYTES);
+  }
+
+  /** Sets stripe {@code targetIndex} of {@code stripes} to the XOR of the others. */
+  public void restoreStripe(byte[] stripes, int stripeLength, int targetIndex) {
+    var buffer = new UnsafeBuffer(stripes);
+    int targetOffset = targetIndex * stripeLength;
+    for (int offset = 0; offset < stripeLength; offset += Long.BYTES) {
+      // The loop includes the target's old value, which this start value cancels.
+      long word = buffer.getLong(targetOffset + offset);
+      for (int index = 0; index <= dataStripeCount; index++) {
+        word ^= buffer.getLong(index * stripeLength + offset);
+      }
+      buffer.putLong(targetOffset + offset, word);
+    }
+  }
+
+  /** Returns the nodes from which {@code relay} receives keys. */
+  public List<NodeConfig> getParents(NodeConfig relay) {
+    return relay.parents().isEmpty()
+        ? cluster.getNodes(NodeRole.REPLICA)
+        : relay.parents().stream().map(cluster::getNode).toList();
+  }
+
+  /**
+   * Returns a bit for each stripe that {@code relay} takes from {@code parent}. An edge relay
+   * assigns the stripes to its parents in file order. Another relay takes what its children need
+   * from its first parent, or from the leader.
+   */
+  public int getStripeMask(NodeConfig relay, NodeConfig parent) {
+    List<String> parentNames = relay.parents();
+    if (edges.contains(relay)) {
+      return parentNames.isEmpty() || dataStripeCount == 1
+          ? (1 << dataStripeCount) - 1
+          : getEdgeStripeMask(parentNames, parent);
+    }
+    int mask = 0;
+    if (parentNames.isEmpty() || parentNames.getFirst().equals(parent.name())) {
+      for (NodeConfig child : relays) {
+        mask |= child.parents().contains(relay.name()) ? getStripeMask(child, relay) : 0;
+      }
+    }
+    return mask;
+  }
+
+  private int getEdgeStripeMask(List<String> parentNames, NodeConfig parent) {
+    int rank =
+        relays.stream()
+            .filter(relay -> parentNames.contains(relay.name()))
+            .toList()
+            .indexOf(parent);
+    return rank <= dataStripeCount ? 1 << rank : 0;
+  }
+}

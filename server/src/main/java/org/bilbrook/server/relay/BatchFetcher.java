@@ -1,0 +1,148 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.TreeNode;
+
+/**
+ * Fetches what an edge relay's participants need and its spool lacks. A gap is fetched once for all
+ * readers, from another edge relay if possible. Followers come next, and the leader last.
+ */
+final class BatchFetcher implements Agent {
+  private static final int SIBLING_COUNT = 2;
+
+  /** A gap is also requested from the next source when its request has taken this long. */
+  private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  private final TreeNode node;
+  private final RelayState state;
+  private final int replicaCount;
+  private final List<FetchLink> links = new ArrayList<>();
+  private final Queue<Fetch> submitted = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Fetch> gapFetches = new ArrayDeque<>();
+  private final ArrayDeque<Fetch> historyFetches = new ArrayDeque<>();
+
+  BatchFetcher(TreeNode node, RelayState state) {
+    this.node = node;
+    this.state = state;
+    List<NodeConfig> edges = new ArrayList<>(node.cluster().getEdgeRelays());
+    int edgeIndex = edges.indexOf(node.config());
+    Collections.rotate(edges, -edgeIndex);
+    for (NodeConfig sibling : edges.subList(1, Math.min(edges.size(), SIBLING_COUNT + 1))) {
+      links.add(new FetchLink(node, sibling, sibling.ports().getFirmReplayPort(0)));
+    }
+    List<NodeConfig> replicas = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));
+    Collections.rotate(replicas, -edgeIndex);
+    replicas.forEach(
+        replica -> links.add(new FetchLink(node, replica, replica.ports().getReplayPort())));
+    replicaCount = replicas.size();
+  }
+
+  /** Thread-safe. A session has one request at a time, which bounds their number. */
+  void submitFetch(Fetch fetch) {
+    submitted.add(fetch);
+    node.network().wakeup();
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = 0;
+    for (FetchLink link : links) {
+      workCount += link.maintainLink();
+    }
+    for (Fetch fetch = submitted.poll(); fetch != null; fetch = submitted.poll()) {
+      (fetch.isGap ? gapFetches : historyFetches).addLast(fetch);
+    }
+    long nowNs = node.getMonotonicTimeNs();
+    gapFetches.removeIf(fetch -> advanceFetch(fetch, nowNs));
+    historyFetches.removeIf(fetch -> advanceFetch(fetch, nowNs));
+    return workCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "fetcher";
+  }
+
+  /** Asks the next source if it is time to, and returns whether the request has ended. */
+  private boolean advanceFetch(Fetch fetch, long nowNs) {
+    if (fetch.isGap && fetch.spool.getCompleteEntry(fetch.batchNumber) != null) {
+      fetch.result = FetchResult.createSuccess(fetch.batchNumber + 1);
+    }
+    if (fetch.result != null || fetch.isCancelled) {
+      return true;
+    }
+    if (isInFlight(fetch, nowNs)) {
+      return false;
+    }
+    FetchLink best = null;
+    for (FetchLink link : links) {
+      if (link.isConnected()
+          && !fetch.resultsBySource.containsKey(link.getSource().name())
+          && (fetch.isGap || link.getSource().role() == NodeRole.REPLICA)
+          && (best == null || rankLink(link, fetch, nowNs) < rankLink(best, fetch, nowNs))) {
+        best = link;
+      }
+    }
+    if (best != null && best.getFetch() == null) {
+      best.startFetch(fetch, nowNs);
+    } else if (best == null && !fetch.resultsBySource.containsValue(null)) {
+      fetch.result = combineFailures(fetch);
+    }
+    return fetch.result != null;
+  }
+
+  /** Any request for a gap counts for every gap, since its reply may also fill the others. */
+  private boolean isInFlight(Fetch fetch, long nowNs) {
+    for (FetchLink link : links) {
+      Fetch current = link.getFetch();
+      if (current != null
+          && (fetch.isGap
+              ? current.isGap && link.getBusyDurationNs(nowNs) < HEDGE_DELAY_NS
+              : current.equals(fetch))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lower is better: siblings, followers, the leader, then stalled links; idle before busy. */
+  private int rankLink(FetchLink link, Fetch fetch, long nowNs) {
+    NodeConfig source = link.getSource();
+    int tier = source.role() == NodeRole.RELAY ? 0 : source.name().equals(state.leaderName) ? 2 : 1;
+    boolean isStalled = fetch.isGap && link.getBusyDurationNs(nowNs) >= HEDGE_DELAY_NS;
+    return 2 * (isStalled ? 3 : tier) + (link.getFetch() == null ? 0 : 1);
+  }
+
+  /** One replica may lack history because it is being restored, so expiry takes a majority. */
+  private FetchResult combineFailures(Fetch fetch) {
+    List<FetchResult> results =
+        links.stream()
+            .map(FetchLink::getSource)
+            .filter(source -> source.role() == NodeRole.REPLICA)
+            .map(source -> fetch.resultsBySource.get(source.name()))
+            .filter(Objects::nonNull)
+            .toList();
+    if (results.size() > replicaCount / 2
+        && results.stream().allMatch(result -> result.status() == Status.BEFORE_START)) {
+      return results.getLast();
+    }
+    return results.stream()
+        .filter(result -> result.status() == Status.BEYOND_END)
+        .findFirst()
+        .orElse(
+            FetchResult.createFailure(
+                Status.UNAVAILABLE, "no replica can supply this position now"));
+  }
+}

@@ -1,0 +1,119 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.node.release.FetchResult;
+import org.jspecify.annotations.Nullable;
+
+/** Finds released batches for one participant: in the spool, or else through the fetch thread. */
+final class BatchReader {
+  /** How long a ciphertext whose key is here may take before it is fetched. */
+  private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** After failures for this long, the participant is sent to another relay. */
+  private static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Longer than a deposed leader, whose watermark is stale, goes on sending heartbeats. */
+  private static final long END_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  private final Spool spool;
+  private final BatchFetcher fetcher;
+  private final long logonMarketTimeNs;
+  private @Nullable Fetch fetch;
+  private ArrayDeque<SpoolEntry> history = new ArrayDeque<>();
+  private @Nullable FetchResult failure;
+  private long awaitedBatchNumber = -1;
+  private long waitStartNs;
+  private long retryTimeNs;
+
+  BatchReader(Spool spool, BatchFetcher fetcher, long logonMarketTimeNs) {
+    this.spool = spool;
+    this.fetcher = fetcher;
+    this.logonMarketTimeNs = logonMarketTimeNs;
+  }
+
+  /** Returns the released batch, or null while it is being fetched or after a failure. */
+  @Nullable SpoolEntry readBatch(long batchNumber, long nowNs) {
+    while (!history.isEmpty() && history.getFirst().batchNumber() != batchNumber) {
+      history.removeFirst();
+    }
+    SpoolEntry entry = history.isEmpty() ? spool.getCompleteEntry(batchNumber) : history.getFirst();
+    if (entry == null) {
+      boolean mayArrive =
+          spool.getKey(batchNumber) != null && spool.getLastCiphertextBatchNumber() < batchNumber;
+      pollFetch(batchNumber, 0, mayArrive ? CIPHERTEXT_TIMEOUT_NS : 0, nowNs);
+    }
+    return entry;
+  }
+
+  /** Returns the batch that holds {@code sequence}, or 0 until it is known or after a failure. */
+  long locateSequence(long sequence, long nowNs) {
+    return pollFetch(0, sequence, 0, nowNs);
+  }
+
+  /** Returns why the last read cannot succeed here, or null, and clears it. */
+  @Nullable FetchResult takeFailure() {
+    FetchResult result = failure;
+    failure = null;
+    return result;
+  }
+
+  /** Returns whether a watermark of {@code leaderTimeNs} covers all that preceded the logon. */
+  boolean isEndConfirmed(long leaderTimeNs) {
+    return leaderTimeNs - logonMarketTimeNs > END_CONFIRMATION_NS;
+  }
+
+  /** Returns the heap memory of the fetched batches that have not been read. */
+  long getHistoryBytes() {
+    return history.isEmpty()
+        ? 0
+        : history.stream().mapToLong(entry -> entry.requireCiphertext().totalLength()).sum();
+  }
+
+  void cancelFetch() {
+    if (fetch != null) {
+      fetch.isCancelled = true;
+      fetch = null;
+    }
+  }
+
+  /** Returns the {@code nextBatchNumber} of a fetch that has just succeeded, and otherwise 0. */
+  private long pollFetch(long batchNumber, long sequence, long startDelayNs, long nowNs) {
+    if (batchNumber != awaitedBatchNumber) {
+      cancelFetch();
+      awaitedBatchNumber = batchNumber;
+      waitStartNs = nowNs;
+      retryTimeNs = nowNs;
+    }
+    Fetch current = fetch;
+    if (current == null) {
+      if (nowNs - retryTimeNs >= 0 && nowNs - waitStartNs >= startDelayNs) {
+        fetch = new Fetch(spool, batchNumber, sequence);
+        fetcher.submitFetch(fetch);
+      }
+      return 0;
+    }
+    FetchResult result = current.result;
+    if (result == null) {
+      return 0;
+    }
+    fetch = null;
+    if (result.status() == Status.OK) {
+      history = current.entries;
+      return result.nextBatchNumber();
+    }
+    boolean isFinal =
+        result.status() == Status.BEFORE_START
+            || (result.status() == Status.BEYOND_END && isEndConfirmed(current.leaderTimeNs));
+    if (isFinal) {
+      failure = result;
+    } else if (nowNs - waitStartNs > UNAVAILABLE_TIMEOUT_NS) {
+      failure = FetchResult.createFailure(Status.UNAVAILABLE, result.reason());
+    }
+    retryTimeNs = nowNs + RETRY_DELAY_NS;
+    return 0;
+  }
+}

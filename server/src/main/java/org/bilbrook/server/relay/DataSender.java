@@ -1,0 +1,121 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.bilbrook.server.node.release.SendCost;
+import org.bilbrook.server.node.release.TreeNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills a worker's time between keys, one socket write at a time: first the ciphertexts of proposed
+ * batches for live participants, then backlogs in the order of {@link FeedStream.Priority}.
+ */
+final class DataSender {
+  private static final FeedStream.Priority[] PRIORITIES = FeedStream.Priority.values();
+
+  private final TreeNode node;
+  private final Spool spool;
+  private final List<ParticipantSession> sessions;
+  private final SendCapacity capacity;
+  private final Random orderRandom;
+
+  /** The sessions that have yet to be sent the ciphertext of {@link #roundBatchNumber}. */
+  private final List<ParticipantSession> round = new ArrayList<>();
+
+  private @Nullable Ciphertext roundCiphertext;
+  private long roundBatchNumber;
+
+  DataSender(TreeNode node, Spool spool, List<ParticipantSession> sessions, SendCapacity capacity) {
+    this.node = node;
+    this.spool = spool;
+    this.sessions = sessions;
+    this.capacity = capacity;
+    orderRandom = new Random(node.random().nextLong());
+  }
+
+  /**
+   * Makes one write if it ends before the key that is due in {@code waitNs}, and returns the work
+   * count. A round starts only if it can end by then, so that readers are not busy with it.
+   */
+  int sendNext(long nextKeyBatchNumber, long waitNs) {
+    if (round.isEmpty()) {
+      startRound(Math.max(roundBatchNumber + 1, nextKeyBatchNumber), nextKeyBatchNumber, waitNs);
+    }
+    if (roundCiphertext != null && !round.isEmpty()) {
+      return waitNs > 2 * capacity.getWriteCostNs(roundCiphertext.fullLength())
+          ? sendToNextOfRound(roundCiphertext)
+          : 0;
+    }
+    return waitNs > 2 * capacity.getWriteCostNs(FeedStream.TURN_LENGTH) ? sendBacklog() : 0;
+  }
+
+  /** Sends the ciphertext of {@code batchNumber} to all, or its order would decide who is first. */
+  void finishRound(long batchNumber) {
+    if (roundBatchNumber < batchNumber) {
+      round.clear();
+      startRound(batchNumber, batchNumber, Long.MAX_VALUE);
+    }
+    while (roundCiphertext != null && roundBatchNumber == batchNumber && !round.isEmpty()) {
+      sendToNextOfRound(roundCiphertext);
+    }
+  }
+
+  private void startRound(long batchNumber, long nextKeyBatchNumber, long waitNs) {
+    SpoolEntry entry = spool.getEntry(batchNumber);
+    Ciphertext ciphertext = entry == null ? null : entry.ciphertext();
+    if (ciphertext == null || batchNumber - nextKeyBatchNumber >= FeedWriter.MAX_LEAD_COUNT / 2) {
+      return;
+    }
+    if (ciphertext.fullLength() > SendCost.MAX_INLINE_LENGTH) {
+      if (waitNs <= (sessions.size() + 1) * capacity.getWriteCostNs(ciphertext.fullLength())) {
+        return;
+      }
+      long releasedBatchNumber = spool.getReleasedBatchNumber();
+      for (int index = 0; index < sessions.size(); index++) {
+        if (sessions.get(index).stream.isLiveFor(batchNumber, releasedBatchNumber)) {
+          round.add(sessions.get(index));
+        }
+      }
+      Collections.shuffle(round, orderRandom);
+    }
+    roundBatchNumber = batchNumber;
+    roundCiphertext = ciphertext;
+  }
+
+  private int sendToNextOfRound(Ciphertext ciphertext) {
+    FeedWriter writer = round.removeLast().writer;
+    long startNs = node.getMonotonicTimeNs();
+    if (writer.sendAhead(roundBatchNumber, ciphertext)) {
+      capacity.recordWrite(
+          ciphertext.getLength(writer.isResultsOnly()), node.getMonotonicTimeNs() - startNs);
+    }
+    return 1;
+  }
+
+  /** Starts at a random session, so that no firm is reliably first to get a late batch. */
+  private int sendBacklog() {
+    long releasedBatchNumber = spool.getReleasedBatchNumber();
+    int backlogCount = 0;
+    for (int index = 0; index < sessions.size(); index++) {
+      backlogCount += sessions.get(index).stream.hasBacklog(releasedBatchNumber) ? 1 : 0;
+    }
+    if (backlogCount == 0) {
+      return 0;
+    }
+    long nowNs = node.getMonotonicTimeNs();
+    int startIndex = orderRandom.nextInt(sessions.size());
+    for (FeedStream.Priority priority : PRIORITIES) {
+      for (int count = 0; count < sessions.size(); count++) {
+        FeedStream stream = sessions.get((startIndex + count) % sessions.size()).stream;
+        if (stream.hasBacklog(releasedBatchNumber)
+            && stream.getPriority() == priority
+            && stream.sendBacklog(nowNs)) {
+          return 1;
+        }
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,255 @@
+package org.bilbrook.server.relay;
+
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.LocateDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.server.node.release.ByteRateLimit;
+import org.bilbrook.server.node.release.FetchResult;
+
+/**
+ * One participant's position in the feed. Catching up and live delivery are the same stream: the
+ * first sends released batches as fast as the socket takes them, the second at release times.
+ */
+final class FeedStream {
+  /** The order in which a worker's spare time goes to streams that have a backlog. */
+  enum Priority {
+    NEARLY_LIVE,
+    CATCHING_UP,
+    OLD_HISTORY
+  }
+
+  private enum State {
+    IDLE,
+    LOCATING,
+    VERIFYING_POSITION,
+    SENDING_MODEL,
+    STREAMING
+  }
+
+  /** Bounds the time of one turn, for which a key may have to wait. */
+  static final int TURN_LENGTH = 128 << 10;
+
+  /** What a key's encryption adds to a turn, in bytes of equal cost. */
+  private static final int KEY_COST_BYTES = 4 << 10;
+
+  private final WorkerContext context;
+  private final Spool spool;
+  private final FeedWriter writer;
+  private final BatchReader reader;
+  private final ByteRateLimit replayLimit;
+  private final int firmId;
+  private State state = State.IDLE;
+  private long startSequence;
+  private long nextBatchNumber;
+  private long previousHash;
+  private long modelVersion;
+
+  FeedStream(WorkerContext context, Spool spool, FeedWriter writer, int firmId) {
+    this.context = context;
+    this.spool = spool;
+    this.writer = writer;
+    this.firmId = firmId;
+    reader = new BatchReader(spool, context.fetcher, context.node.marketClock().getTimeNs());
+    replayLimit = context.getReplayLimit(firmId);
+  }
+
+  void onLocate(LocateDecoder message) {
+    if (state != State.IDLE || message.sequence() < 0) {
+      throw new FormatException(
+          "Locate with sequence " + message.sequence() + " in state " + state);
+    }
+    startSequence = message.sequence();
+    state = State.LOCATING;
+  }
+
+  void onSubscribe(SubscribeDecoder message) {
+    if (state != State.IDLE || message.batchNumber() < 1) {
+      throw new FormatException(
+          "Subscribe with batchNumber " + message.batchNumber() + " in state " + state);
+    }
+    nextBatchNumber = message.batchNumber();
+    previousHash = message.previousHash();
+    modelVersion = message.modelVersion();
+    state = State.VERIFYING_POSITION;
+  }
+
+  /** Returns whether every batch up to {@code releasedBatchNumber} has been sent. */
+  boolean isCaughtUp(long releasedBatchNumber) {
+    return state == State.STREAMING && nextBatchNumber > releasedBatchNumber;
+  }
+
+  boolean hasBacklog(long releasedBatchNumber) {
+    return state != State.IDLE && !isCaughtUp(releasedBatchNumber);
+  }
+
+  Priority getPriority() {
+    if (state != State.STREAMING || !writer.wasLastKeyReplayed()) {
+      return Priority.NEARLY_LIVE;
+    }
+    return spool.getEntry(nextBatchNumber) != null || spool.isGap(nextBatchNumber)
+        ? Priority.CATCHING_UP
+        : Priority.OLD_HISTORY;
+  }
+
+  /**
+   * Returns whether {@code batchNumber} is sent at its release time. The watermark may advance just
+   * before a send window, so a stream that lacks only the last released batch is included.
+   */
+  boolean isLiveFor(long batchNumber, long releasedBatchNumber) {
+    return isCaughtUp(releasedBatchNumber - 1) && nextBatchNumber <= batchNumber;
+  }
+
+  /**
+   * Sends a batch whose time has come, after any earlier ones, without flushing.
+   *
+   * @return false if the stream has fallen behind instead
+   */
+  boolean sendDueBatch(SpoolEntry entry, long marketTimeNs, int compensationNs) {
+    long firstBatchNumber = nextBatchNumber;
+    while (nextBatchNumber < entry.batchNumber()) {
+      SpoolEntry earlier = spool.getCompleteEntry(nextBatchNumber);
+      if (earlier == null || !writer.writeBatch(earlier, marketTimeNs, compensationNs, false)) {
+        break;
+      }
+      nextBatchNumber++;
+    }
+    recordReplay(firstBatchNumber, marketTimeNs);
+    boolean isSent =
+        nextBatchNumber == entry.batchNumber()
+            && writer.writeBatch(entry, marketTimeNs, compensationNs, false);
+    nextBatchNumber += isSent ? 1 : 0;
+    return isSent;
+  }
+
+  /** Takes one turn at the backlog, and returns whether it made progress. */
+  boolean sendBacklog(long nowNs) {
+    if (!writer.isWritable() || spool.getReleasedBatchNumber() == FeedCodec.UNKNOWN_BATCH_NUMBER) {
+      return false;
+    }
+    State previousState = state;
+    long firstBatchNumber = nextBatchNumber;
+    switch (state) {
+      case LOCATING -> locateStart(nowNs);
+      case VERIFYING_POSITION -> verifyPosition(nowNs);
+      case SENDING_MODEL -> sendModel(nowNs);
+      case STREAMING -> sendReleasedBatches(nowNs);
+      case IDLE -> {}
+    }
+    FetchResult failure = reader.takeFailure();
+    if (failure != null) {
+      handleFailure(failure);
+    }
+    writer.flush();
+    return state != previousState || nextBatchNumber != firstBatchNumber;
+  }
+
+  long getHistoryBytes() {
+    return reader.getHistoryBytes();
+  }
+
+  void close() {
+    state = State.IDLE;
+    reader.cancelFetch();
+  }
+
+  private void locateStart(long nowNs) {
+    long batchNumber =
+        startSequence == 0
+            ? spool.getReleasedBatchNumber() + 1
+            : reader.locateSequence(startSequence, nowNs);
+    if (batchNumber > 0) {
+      state = State.IDLE;
+      writer.writeLocateReply(batchNumber);
+    }
+  }
+
+  /**
+   * The client verifies the hash in its next batch. Where none is released yet, the relay compares
+   * it, so that a client of another history does not wait as if it were live.
+   */
+  private void verifyPosition(long nowNs) {
+    boolean isEndConfirmed = reader.isEndConfirmed(spool.getLeaderTimeNs());
+    long releasedBatchNumber = spool.getReleasedBatchNumber();
+    if (nextBatchNumber - 1 > releasedBatchNumber) {
+      if (isEndConfirmed) {
+        writer.rejectSession(
+            Status.BEYOND_END,
+            "batch %d is beyond the next one to be released, %d"
+                .formatted(nextBatchNumber, releasedBatchNumber + 1));
+      }
+      return;
+    }
+    if (releasedBatchNumber == 0) {
+      state = State.STREAMING;
+      return;
+    }
+    SpoolEntry entry = reader.readBatch(Math.min(nextBatchNumber, releasedBatchNumber), nowNs);
+    if (entry == null) {
+      return;
+    }
+    TreeKeyDecoder key = entry.requireKey();
+    if (entry.batchNumber() < nextBatchNumber && previousHash != 0 && previousHash != key.hash()) {
+      writer.rejectSession(
+          Status.HISTORY_CHANGED,
+          "batch %d has the running hash %x, but the client has %x"
+              .formatted(entry.batchNumber(), key.hash(), previousHash));
+      return;
+    }
+    boolean needsModel =
+        !writer.isResultsOnly()
+            && key.modelVersion() != modelVersion
+            && key.modelVersion() > 0
+            && key.modelVersion() < nextBatchNumber;
+    modelVersion = key.modelVersion();
+    state = needsModel ? State.SENDING_MODEL : State.STREAMING;
+  }
+
+  private void sendModel(long nowNs) {
+    SpoolEntry entry = reader.readBatch(modelVersion, nowNs);
+    if (entry != null
+        && writer.writeBatch(entry, context.node.marketClock().getTimeNs(), 0, true)) {
+      state = State.STREAMING;
+    }
+  }
+
+  private void sendReleasedBatches(long nowNs) {
+    long firstBatchNumber = nextBatchNumber;
+    long releasedBatchNumber = spool.getReleasedBatchNumber();
+    long marketTimeNs = context.node.marketClock().getTimeNs();
+    int turnLength = 0;
+    while (turnLength < TURN_LENGTH
+        && nextBatchNumber <= releasedBatchNumber
+        && replayLimit.hasAllowance(nowNs)) {
+      SpoolEntry entry = reader.readBatch(nextBatchNumber, nowNs);
+      if (entry == null || !writer.writeBatch(entry, marketTimeNs, 0, false)) {
+        break;
+      }
+      int length = entry.requireCiphertext().getLength(writer.isResultsOnly());
+      replayLimit.chargeBytes(writer.wasLastKeyReplayed() ? length : 0, nowNs);
+      turnLength += length + KEY_COST_BYTES;
+      nextBatchNumber++;
+    }
+    recordReplay(firstBatchNumber, marketTimeNs);
+  }
+
+  private void handleFailure(FetchResult failure) {
+    // Without an expired model or predecessor, the stream can still start.
+    if (failure.status() == Status.BEFORE_START
+        && (state == State.VERIFYING_POSITION || state == State.SENDING_MODEL)) {
+      state = State.STREAMING;
+    } else {
+      writer.rejectSession(failure.status(), failure.reason());
+    }
+  }
+
+  private void recordReplay(long firstBatchNumber, long marketTimeNs) {
+    long batchCount = nextBatchNumber - firstBatchNumber;
+    if (batchCount > 0) {
+      context.replayedBatchCount.addAndGet(batchCount);
+      context.recorder.recordReplay(firmId, firstBatchNumber, batchCount, marketTimeNs);
+    }
+  }
+}

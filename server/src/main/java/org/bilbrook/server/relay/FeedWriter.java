@@ -1,0 +1,258 @@
+package org.bilbrook.server.relay;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
+import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
+import org.bilbrook.protocol.sbe.feed.KeyEncoder;
+import org.bilbrook.protocol.sbe.feed.LocateReplyEncoder;
+import org.bilbrook.protocol.sbe.feed.LogonReplyEncoder;
+import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.SendCost;
+import org.bilbrook.server.node.release.TicketAcceptor;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a relay's messages to one participant, marks them late, and selects their connection. */
+final class FeedWriter {
+  /** No further ciphertext is queued while this much waits for the socket. */
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  /** A key takes the control connection instead of following more later ciphertext than this. */
+  private static final int MAX_LENGTH_BEFORE_KEY = 256 << 10;
+
+  /** A batch that is sent this long after its release time counts as replayed, and not as live. */
+  private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** How many batches a ciphertext may be sent ahead of its key; a power of two. */
+  static final int MAX_LEAD_COUNT = 64;
+
+  private final WorkerContext context;
+  private final Connection control;
+  private final boolean isResultsOnly;
+  private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
+
+  /** For ciphertexts that were sent ahead: the identifier, and {@link #sentBytes} after it. */
+  private final long[] sentIds = new long[MAX_LEAD_COUNT];
+
+  private final long[] sentEndPositions = new long[MAX_LEAD_COUNT];
+  private @Nullable Connection data;
+  private long sentBytes;
+  private long probeMonotonicNs;
+  private long probeReceiveTimeNs;
+  private boolean isSilent;
+  private boolean hasSentKey;
+  private boolean wasLastKeyLate;
+  private boolean wasLastKeyReplayed;
+
+  FeedWriter(WorkerContext context, Connection control, boolean isResultsOnly) {
+    this.context = context;
+    this.control = control;
+    this.isResultsOnly = isResultsOnly;
+    control.setMaxQueuedBytes(MAX_QUEUED_BYTES);
+    context.node.random().nextBytes(secret);
+  }
+
+  void writeLogonReply(TicketAcceptor tickets, long epoch, String endpoints) {
+    byte[] ticket = tickets.issueTicket(control, connection -> data = connection);
+    var reply = context.codec.startMessage(new LogonReplyEncoder());
+    reply
+        .putTicket(ticket, 0, ticket.length)
+        .putSecret(secret, 0, secret.length)
+        .epoch(epoch)
+        .spreadTargetNs((int) context.node.settings().spreadTargetNs())
+        .dataPort(tickets.getPort())
+        .isResultsOnly((short) (isResultsOnly ? 1 : 0))
+        .endpoints(endpoints);
+    context.codec.sendMessage(control::send, reply);
+  }
+
+  void writeLocateReply(long batchNumber) {
+    context.codec.sendMessage(
+        control::send,
+        context.codec.startMessage(new LocateReplyEncoder()).batchNumber(batchNumber));
+  }
+
+  void rejectSession(Status status, String reason) {
+    FirmAcceptor.rejectConnection(control, status, reason);
+  }
+
+  /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
+  boolean sendAhead(long batchNumber, Ciphertext ciphertext) {
+    if (ciphertext.getLength(isResultsOnly) <= SendCost.MAX_INLINE_LENGTH
+        || !writeCiphertext(batchNumber, ciphertext)) {
+      return false;
+    }
+    sentIds[getLeadIndex(batchNumber)] = ciphertext.id();
+    sentEndPositions[getLeadIndex(batchNumber)] = sentBytes;
+    flush();
+    return true;
+  }
+
+  /** Queues a key, after its ciphertext unless that was sent ahead; false if the socket is full. */
+  boolean writeBatch(SpoolEntry entry, long marketTimeNs, int compensationNs, boolean isModelOnly) {
+    Ciphertext ciphertext = entry.requireCiphertext();
+    int leadIndex = getLeadIndex(entry.batchNumber());
+    boolean wasSentAhead = ciphertext.id() != 0 && sentIds[leadIndex] == ciphertext.id();
+    if (data == null
+        || control.isClosed()
+        || !(wasSentAhead || writeCiphertext(entry.batchNumber(), ciphertext))) {
+      return false;
+    }
+    KeyEncoder message = encodeKey(entry.requireKey(), marketTimeNs, compensationNs);
+    message.flags().modelOnly(isModelOnly);
+    boolean isBehindData =
+        wasSentAhead && sentBytes - sentEndPositions[leadIndex] > MAX_LENGTH_BEFORE_KEY;
+    if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
+      writeSealed(data, message);
+    }
+    hasSentKey = true;
+    return true;
+  }
+
+  /** Sends a heartbeat, unless a key was sent since the last call. */
+  void sendHeartbeatIfIdle(boolean isCaughtUp) {
+    if (!hasSentKey && data != null && isWritable()) {
+      HeartbeatEncoder message = context.codec.startMessage(context.heartbeatEncoder);
+      message.flags().clear().relayDegraded(context.state.isDegraded).replayed(!isCaughtUp);
+      encodeRelayTime(message.relayTime(), context.node.marketClock().getTimeNs());
+      writeSealed(data, message);
+      data.flush();
+    }
+    hasSentKey = false;
+  }
+
+  void flush() {
+    if (data != null && data.getQueuedBytes() > 0) {
+      data.flush();
+    }
+    if (control.getQueuedBytes() > 0) {
+      control.flush();
+    }
+  }
+
+  /** Sets the probe that later messages echo. */
+  void setProbe(long monotonicNs, long receiveTimeNs) {
+    probeMonotonicNs = monotonicNs;
+    probeReceiveTimeNs = receiveTimeNs;
+  }
+
+  /** The keys of a participant that sends no reports are marked late. */
+  void setSilent(boolean silent) {
+    isSilent = silent;
+  }
+
+  boolean isSilent() {
+    return isSilent;
+  }
+
+  boolean isWritable() {
+    return data != null && !control.isClosed() && data.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  int getQueuedBytes() {
+    return control.getQueuedBytes() + (data == null ? 0 : data.getQueuedBytes());
+  }
+
+  boolean isResultsOnly() {
+    return isResultsOnly;
+  }
+
+  boolean wasLastKeyLate() {
+    return wasLastKeyLate;
+  }
+
+  boolean wasLastKeyReplayed() {
+    return wasLastKeyReplayed;
+  }
+
+  void close(String reason) {
+    control.close(reason);
+    if (data != null) {
+      data.close(reason);
+    }
+  }
+
+  private boolean writeCiphertext(long batchNumber, Ciphertext ciphertext) {
+    if (data == null || !isWritable()) {
+      return false;
+    }
+    CiphertextEncoder header =
+        context.codec.startMessage(context.ciphertextEncoder).batchNumber(batchNumber);
+    int length = ciphertext.getLength(isResultsOnly);
+    sentBytes += length;
+    return data.send(
+        header.buffer(),
+        0,
+        header.limit(),
+        ciphertext.buffer(),
+        ciphertext.getOffset(isResultsOnly),
+        length);
+  }
+
+  private KeyEncoder encodeKey(TreeKeyDecoder key, long marketTimeNs, int compensationNs) {
+    MarketClock clock = context.node.marketClock();
+    ReleaseSettings settings = context.node.settings();
+    long lagNs = marketTimeNs - key.releaseTimeNs();
+    wasLastKeyReplayed = key.releaseTimeNs() == 0 || lagNs > MAX_LIVE_LAG_NS;
+    wasLastKeyLate =
+        wasLastKeyReplayed
+            || isSilent
+            || !clock.isSynchronized()
+            || lagNs + compensationNs + context.getClockMarginNs() > settings.spreadTargetNs();
+    context.deliveryCount.incrementAndGet();
+    if (wasLastKeyLate) {
+      context.lateDeliveryCount.incrementAndGet();
+    }
+    KeyEncoder message =
+        context
+            .codec
+            .startMessage(context.keyEncoder)
+            .batchNumber(key.batchNumber())
+            .hash(key.hash())
+            .releaseTimeNs(wasLastKeyReplayed ? 0 : key.releaseTimeNs())
+            .pathCompensationNs(compensationNs)
+            .clockBoundNs((int) Math.min(clock.getBoundNs(), Integer.MAX_VALUE));
+    // In both messages, each digest directly follows its key.
+    message
+        .buffer()
+        .putBytes(
+            message.offset() + KeyEncoder.keyEncodingOffset(),
+            key.buffer(),
+            isResultsOnly
+                ? TreeKeyDecoder.resultsKeyEncodingOffset()
+                : TreeKeyDecoder.keyEncodingOffset(),
+            BatchCipher.KEY_LENGTH + BatchCipher.DIGEST_LENGTH);
+    message
+        .flags()
+        .clear()
+        .late(wasLastKeyLate)
+        .replayed(wasLastKeyReplayed)
+        .hold(settings.trustedHold() && clock.isSynchronized() && !wasLastKeyReplayed)
+        .relayDegraded(context.state.isDegraded);
+    encodeRelayTime(message.relayTime(), marketTimeNs);
+    return message;
+  }
+
+  private void encodeRelayTime(RelayTimeEncoder encoder, long marketTimeNs) {
+    encoder
+        .sendTimeNs(context.node.marketClock().isSynchronized() ? marketTimeNs : 0)
+        .probeMonotonicNs(probeMonotonicNs)
+        .probeReceiveTimeNs(probeReceiveTimeNs);
+  }
+
+  private void writeSealed(Connection connection, MessageEncoderFlyweight message) {
+    DirectBuffer sealed = context.seal.sealMessage(secret, message.buffer(), message.limit());
+    connection.send(sealed, 0, sealed.capacity());
+  }
+
+  private static int getLeadIndex(long batchNumber) {
+    return (int) batchNumber & (MAX_LEAD_COUNT - 1);
+  }
+}

@@ -1,0 +1,55 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.bilbrook.server.node.release.FetchResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's request to the fetch thread, for missing batches or the batch of a sequence number.
+ */
+final class Fetch {
+  final Spool spool;
+
+  /** The first batch to fetch, or 0 to locate {@link #sequence}. */
+  final long batchNumber;
+
+  final long sequence;
+
+  /** The watermark at the time of the request; no later batch is fetched. */
+  final long releasedBatchNumber;
+
+  /** The market time at which the leader had released no later batch. */
+  final long leaderTimeNs;
+
+  /** Whether the batches go into the spool for all readers, instead of into {@link #entries}. */
+  final boolean isGap;
+
+  /** Consecutive batches of old history. The worker may use it once {@link #result} is set. */
+  final ArrayDeque<SpoolEntry> entries = new ArrayDeque<>();
+
+  /** For the fetch thread: what each source that was asked has answered, or null until it does. */
+  final Map<String, @Nullable FetchResult> resultsBySource = new HashMap<>();
+
+  volatile @Nullable FetchResult result;
+  volatile boolean isCancelled;
+
+  Fetch(Spool spool, long batchNumber, long sequence) {
+    this.spool = spool;
+    this.batchNumber = batchNumber;
+    this.sequence = sequence;
+    leaderTimeNs = spool.getLeaderTimeNs();
+    releasedBatchNumber = spool.getReleasedBatchNumber();
+    isGap = batchNumber > 0 && spool.isGap(batchNumber);
+  }
+
+  /** Returns the last batch to request: the end of the gap, or else the watermark. */
+  long findLastBatchNumber() {
+    long last = isGap ? batchNumber : releasedBatchNumber;
+    while (last < releasedBatchNumber && spool.getCompleteEntry(last + 1) == null) {
+      last++;
+    }
+    return last;
+  }
+}

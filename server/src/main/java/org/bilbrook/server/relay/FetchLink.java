@@ -1,0 +1,150 @@
+package org.bilbrook.server.relay;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.FetchEndDecoder;
+import org.bilbrook.protocol.sbe.feed.FetchRequestEncoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
+
+/** A relay's connection to the {@link FetchServer} of a replica or another edge relay. */
+final class FetchLink implements ConnectionHandler {
+  private static final long MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final NodeConfig source;
+  private final ReconnectingLink link;
+  private final FeedCodec codec = new FeedCodec();
+  private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
+  private @Nullable Fetch fetch;
+  private long startTimeNs;
+
+  FetchLink(TreeNode node, NodeConfig source, int port) {
+    this.source = source;
+    link =
+        new ReconnectingLink(
+            node.network(),
+            source.getAddress(port),
+            Security.forClient(node.tlsMaterial(), source.name()),
+            this);
+    link.setRetryDelayNs(MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+  }
+
+  NodeConfig getSource() {
+    return source;
+  }
+
+  boolean isConnected() {
+    return link.isConnected();
+  }
+
+  /** Returns the request in flight, or null. */
+  @Nullable Fetch getFetch() {
+    return fetch;
+  }
+
+  /** Returns the age of the request in flight, or 0. */
+  long getBusyDurationNs(long nowNs) {
+    return fetch == null ? 0 : nowNs - startTimeNs;
+  }
+
+  int maintainLink() {
+    return link.doWork();
+  }
+
+  void startFetch(Fetch request, long nowNs) {
+    fetch = request;
+    startTimeNs = nowNs;
+    request.resultsBySource.put(source.name(), null);
+    var message = codec.startMessage(new FetchRequestEncoder());
+    message
+        .epoch(request.spool.getEpoch())
+        .fromBatchNumber(request.batchNumber)
+        .lastBatchNumber(request.findLastBatchNumber())
+        .sequence(request.sequence)
+        .isGap((short) (request.isGap ? 1 : 0));
+    codec.sendMessage(link::send, message);
+    link.restartIdleTimer();
+    link.setIdleTimeoutNs(ChildRelays.IDLE_TIMEOUT_NS);
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    connection.setMaxMessageLength(BatchEncryptor.MAX_MESSAGE_LENGTH);
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    int templateId = codec.readHeader(buffer, offset, length);
+    if (fetch == null) {
+      throw codec.createUnexpectedMessageError();
+    }
+    if (templateId == FetchEndDecoder.TEMPLATE_ID) {
+      var end = codec.wrapDecoder(new FetchEndDecoder());
+      endFetch(
+          new FetchResult(
+              FeedCodec.readField(end::status),
+              end.nextBatchNumber(),
+              FeedCodec.readField(end::reason)));
+    } else {
+      storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    endFetch(FetchResult.createFailure(Status.UNAVAILABLE, reason));
+  }
+
+  private void storeBatch(Fetch request, TreeKeyDecoder key) {
+    int length = codec.getBodyLength();
+    if (key.epoch() != request.spool.getEpoch()
+        || key.batchNumber() > request.releasedBatchNumber
+        || key.fullLength() < 0
+        || key.fullLength() > length) {
+      throw new FormatException("batch " + key.batchNumber() + " does not match the FetchRequest");
+    }
+    var ciphertext =
+        new Ciphertext(
+            key.ciphertextId(),
+            codec.getMessage(),
+            codec.getBodyOffset(),
+            key.fullLength(),
+            length,
+            0);
+    if (request.isGap) {
+      request.spool.putFetched(key, ciphertext);
+    } else {
+      request.entries.addLast(
+          new SpoolEntry(
+              key.batchNumber(), key, ciphertext.copyTo(new UnsafeBuffer(new byte[length]), 0)));
+    }
+  }
+
+  private void endFetch(FetchResult result) {
+    if (fetch != null) {
+      fetch.resultsBySource.put(source.name(), result);
+      if (result.status() == Status.OK) {
+        fetch.result = result;
+      } else if (!fetch.isGap) {
+        fetch.entries.clear();
+      }
+    }
+    fetch = null;
+    link.setIdleTimeoutNs(Long.MAX_VALUE);
+  }
+}

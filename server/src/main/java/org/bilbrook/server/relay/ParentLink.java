@@ -1,0 +1,152 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.AttachEncoder;
+import org.bilbrook.protocol.sbe.feed.StripeDecoder;
+import org.bilbrook.protocol.sbe.feed.StripeRequestEncoder;
+import org.bilbrook.protocol.sbe.feed.StripeTicketDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.StripeLayout;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+
+/**
+ * A relay's key connection to one parent or replica, and its stripe connections. Links to all
+ * replicas stay open, so that a failover needs no handshake.
+ */
+final class ParentLink implements ConnectionHandler {
+  /** Receives the messages of all links, duplicates included, as the last read of {@code codec}. */
+  interface Receiver {
+    void onTreeMessage(int templateId, FeedCodec codec);
+
+    void onStripe(StripeDecoder stripe, FeedCodec codec);
+  }
+
+  private static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final TreeNode node;
+  private final String name;
+  private final int stripeMask;
+  private final Receiver receiver;
+  private final ReconnectingLink link;
+  private final FeedCodec codec = new FeedCodec();
+  private final StripeDecoder stripeDecoder = new StripeDecoder();
+  private final List<Connection> stripeConnections = new ArrayList<>();
+  private long lastStripeBatchNumber;
+
+  ParentLink(TreeNode node, NodeConfig parent, int stripeMask, Receiver receiver) {
+    this.node = node;
+    this.stripeMask = stripeMask;
+    this.receiver = receiver;
+    name = parent.name();
+    int port =
+        parent.role() == NodeRole.REPLICA
+            ? parent.ports().getDistributionPort()
+            : parent.ports().getPeerPort(0);
+    link =
+        new ReconnectingLink(
+            node.network(),
+            parent.getAddress(port),
+            Security.forClient(node.tlsMaterial(), name),
+            this);
+    link.setIdleTimeoutNs(ChildRelays.IDLE_TIMEOUT_NS);
+    link.setConnectTimeoutNs(CONNECT_TIMEOUT_NS);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns the batch of the last stripe, or {@link Long#MAX_VALUE} if the link carries none. */
+  long getLastStripeBatchNumber() {
+    return stripeMask == 0 ? Long.MAX_VALUE : lastStripeBatchNumber;
+  }
+
+  /** Reconnects and applies the timeouts. */
+  void maintainLink() {
+    link.doWork();
+  }
+
+  void sendKeepalive() {
+    codec.sendMessage(link::send, codec.startMessage(new TreeKeepaliveEncoder()));
+  }
+
+  boolean sendMessage(DirectBuffer message, int length) {
+    return link.send(message, 0, length);
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    for (short index = 0; index <= StripeLayout.MAX_DATA_STRIPE_COUNT; index++) {
+      if ((stripeMask >> index & 1) != 0) {
+        codec.sendMessage(
+            connection::send, codec.startMessage(new StripeRequestEncoder()).stripeIndex(index));
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    int templateId = codec.readHeader(buffer, offset, length);
+    if (templateId == StripeTicketDecoder.TEMPLATE_ID) {
+      connectStripe(connection, codec.wrapDecoder(new StripeTicketDecoder()));
+    } else if (templateId != TreeKeepaliveDecoder.TEMPLATE_ID) {
+      receiver.onTreeMessage(templateId, codec);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    stripeConnections.forEach(data -> data.close("key connection closed"));
+    stripeConnections.clear();
+  }
+
+  private void connectStripe(Connection keyConnection, StripeTicketDecoder reply) {
+    byte[] ticket = new byte[StripeTicketDecoder.ticketLength()];
+    reply.getTicket(ticket, 0, ticket.length);
+    Connection data =
+        node.network()
+            .connect(
+                keyConnection.getRemoteAddress(reply.dataPort()),
+                Security.PLAIN,
+                new StripeHandler(keyConnection));
+    data.setMaxMessageLength(BatchEncryptor.MAX_MESSAGE_LENGTH);
+    codec.sendMessage(
+        data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
+    stripeConnections.add(data);
+  }
+
+  private final class StripeHandler implements ConnectionHandler {
+    private final Connection keyConnection;
+
+    StripeHandler(Connection keyConnection) {
+      this.keyConnection = keyConnection;
+    }
+
+    @Override
+    public void onMessage(
+        Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      codec.readMessage(stripeDecoder, buffer, offset, length);
+      lastStripeBatchNumber = stripeDecoder.batchNumber();
+      receiver.onStripe(stripeDecoder, codec);
+    }
+
+    @Override
+    public void onClosed(Connection closed, String reason) {
+      keyConnection.close("stripe connection closed: " + reason);
+    }
+  }
+}

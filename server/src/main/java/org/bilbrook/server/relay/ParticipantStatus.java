@@ -1,0 +1,18 @@
+package org.bilbrook.server.relay;
+
+/**
+ * One feed in a relay's status.
+ *
+ * @param pathDelayNs the measured one-way delay, or -1 until it is known
+ * @param compensationNs how much earlier than the release time its keys are sent
+ * @param isPathOutlier whether its delay is not pinned, and far above the median of its zone
+ * @param isLate whether it is catching up, silent or beyond the spread target
+ */
+public record ParticipantStatus(
+    int firmId,
+    String firm,
+    String zone,
+    int pathDelayNs,
+    int compensationNs,
+    boolean isPathOutlier,
+    boolean isLate) {}

@@ -1,0 +1,28 @@
+package org.bilbrook.server.relay;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a relay's tree thread publishes to its other threads. */
+final class RelayState {
+  /**
+   * The median path delays of the firms, as the leader computed them.
+   *
+   * @param marketDelayNs applies to a zone that {@code delaysByZoneNs} does not list
+   */
+  record ZoneDelays(long marketDelayNs, Map<String, Long> delaysByZoneNs) {
+    long getDelayNs(String zone) {
+      return delaysByZoneNs.getOrDefault(zone, marketDelayNs);
+    }
+  }
+
+  /** Null until a leader has named its epoch, and always on a relay that is not an edge. */
+  volatile @Nullable Spool spool;
+
+  volatile ZoneDelays zoneDelays = new ZoneDelays(0, Map.of());
+
+  /** Whether participants should move: the leader has excluded this relay, or is out of reach. */
+  volatile boolean isDegraded;
+
+  volatile String leaderName = "";
+}

@@ -1,0 +1,71 @@
+package org.bilbrook.server.relay;
+
+import java.util.List;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
+
+/** Encodes a relay's periodic report to the replicas. */
+final class ReportWriter {
+  /** Each report carries the next firms in turn. */
+  private static final int MAX_FIRM_COUNT = 64;
+
+  private final TreeNode node;
+  private final ArrivalMeasurements arrivals;
+  private final List<RelayWorker> workers;
+  private final FeedCodec codec = new FeedCodec();
+  private int firmIndex;
+
+  ReportWriter(TreeNode node, ArrivalMeasurements arrivals, List<RelayWorker> workers) {
+    this.node = node;
+    this.arrivals = arrivals;
+    this.workers = workers;
+  }
+
+  RelayReportEncoder writeReport(
+      long epoch, long observedCommitIndex, long arrivalLagNs, String slowParent) {
+    List<WorkerStatus> statuses = workers.stream().map(RelayWorker::getStatus).toList();
+    RelayReportEncoder report =
+        codec
+            .startMessage(new RelayReportEncoder())
+            .timeNs(node.getMonotonicTimeNs())
+            .epoch(epoch)
+            .observedCommitIndex(observedCommitIndex)
+            .arrivalLagNs(arrivalLagNs)
+            .sendLagNs(statuses.stream().mapToLong(WorkerStatus::sendLagNs).max().orElse(0))
+            .participantCount(statuses.stream().mapToInt(WorkerStatus::participantCount).sum())
+            .participantCapacity(
+                statuses.stream().mapToInt(WorkerStatus::participantCapacity).sum());
+    TreeTiming timing =
+        statuses.stream()
+            .map(WorkerStatus::timing)
+            .reduce(TreeTiming.EMPTY, TreeTiming::combineWith);
+    timing.encode(report);
+    long heldKeyCostNs = node.settings().trustedHold() ? timing.keyCostNs() : 0;
+    report
+        .keyDelayNs(arrivals.computeKeyDelayNs() + heldKeyCostNs)
+        .dataDelayNs(arrivals.computeDataDelayNs());
+    writeFirms(report, statuses);
+    return report.relay(node.config().name()).slowParent(slowParent);
+  }
+
+  private void writeFirms(RelayReportEncoder report, List<WorkerStatus> statuses) {
+    List<ParticipantStatus> measured =
+        statuses.stream()
+            .flatMap(status -> status.participants().stream())
+            .filter(participant -> participant.pathDelayNs() != PathCompensation.UNKNOWN_DELAY)
+            .toList();
+    int firmCount = Math.min(MAX_FIRM_COUNT, measured.size());
+    RelayReportEncoder.FirmsEncoder firms = report.firmsCount(firmCount);
+    for (int count = 0; count < firmCount; count++) {
+      firmIndex = (firmIndex + 1) % measured.size();
+      ParticipantStatus participant = measured.get(firmIndex);
+      firms
+          .next()
+          .firmId(participant.firmId())
+          .delayNs(participant.pathDelayNs())
+          .zone(participant.zone());
+    }
+  }
+}

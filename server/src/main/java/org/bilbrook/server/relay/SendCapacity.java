@@ -1,0 +1,60 @@
+package org.bilbrook.server.relay;
+
+import java.util.concurrent.TimeUnit;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.SendCost;
+
+/** Measures what a worker's writes cost, and so how many participants it can keep live. */
+final class SendCapacity {
+  /** Bounds a worker's descriptors and session state at any rate. */
+  static final int MAX_PARTICIPANT_COUNT = 4096;
+
+  /** The rest of the worker's time is left for catching up. */
+  private static final double MAX_UTILIZATION = 0.9;
+
+  private static final long RATE_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final SendCost keyCost = new SendCost();
+  private final SendCost writeCost = new SendCost();
+  private final long maxBatchIntervalNs;
+  private long periodStartNs;
+  private long periodBytes;
+  private double feedBytesPerNs;
+
+  SendCapacity(ReleaseSettings settings, long nowNs) {
+    maxBatchIntervalNs = Math.max(settings.maxBatchIntervalNs(), settings.spreadTargetNs());
+    periodStartNs = nowNs;
+  }
+
+  void recordKey(long durationNs) {
+    keyCost.addSample(durationNs);
+  }
+
+  void recordWrite(int length, long durationNs) {
+    writeCost.addSample((long) (durationNs / SendCost.getLengthFactor(length)));
+  }
+
+  void recordBatch(int length) {
+    periodBytes += length;
+  }
+
+  long getKeyCostNs() {
+    return keyCost.getMeanNs();
+  }
+
+  long getWriteCostNs(double length) {
+    return (long) (writeCost.getMeanNs() * SendCost.getLengthFactor(length));
+  }
+
+  /** Returns how many participants fit at the recent feed rate and the longest batch interval. */
+  int computeParticipantCapacity(long nowNs) {
+    if (nowNs - periodStartNs >= RATE_PERIOD_NS) {
+      feedBytesPerNs = (double) periodBytes / (nowNs - periodStartNs);
+      periodStartNs = nowNs;
+      periodBytes = 0;
+    }
+    long costNs = getKeyCostNs() + getWriteCostNs(feedBytesPerNs * maxBatchIntervalNs);
+    return Math.clamp(
+        (long) (MAX_UTILIZATION * maxBatchIntervalNs / costNs), 1, MAX_PARTICIPANT_COUNT);
+  }
+}

@@ -1,0 +1,121 @@
+package org.bilbrook.server.relay;
+
+import java.util.Arrays;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
+import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.FetchServer;
+import org.bilbrook.transport.Connection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The background work on a relay's spool: it allocates memory ahead of the tree thread, removes
+ * ciphertexts whose digest is wrong, and serves the others to sibling relays. Clients verify every
+ * digest themselves, so the live path does not wait for this.
+ */
+final class SpoolKeeper implements Agent, FetchServer.BatchSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpoolKeeper.class);
+
+  private final RelayState state;
+  private final BatchCipher cipher = new BatchCipher();
+  private final ExpandableArrayBuffer content = new ExpandableArrayBuffer();
+  private final byte[] actualDigest = new byte[BatchCipher.DIGEST_LENGTH];
+  private final byte[] expectedDigest = new byte[BatchCipher.DIGEST_LENGTH];
+  private final TreeKeyEncoder header = new FeedCodec().startMessage(new TreeKeyEncoder());
+  private long verifiedEpoch;
+  private long verifiedBatchNumber;
+
+  SpoolKeeper(RelayState state) {
+    this.state = state;
+  }
+
+  @Override
+  public int doWork() {
+    Spool spool = state.spool;
+    if (spool == null) {
+      return 0;
+    }
+    spool.prepareSpareChunk();
+    long lastBatchNumber =
+        Math.min(spool.getLastKeyBatchNumber(), spool.getLastCiphertextBatchNumber());
+    verifiedBatchNumber =
+        Math.max(
+            verifiedEpoch == spool.getEpoch() ? verifiedBatchNumber : 0,
+            lastBatchNumber - Spool.MAX_BATCH_COUNT);
+    verifiedEpoch = spool.getEpoch();
+    while (verifiedBatchNumber < lastBatchNumber) {
+      SpoolEntry entry = spool.getCompleteEntry(++verifiedBatchNumber);
+      if (entry != null) {
+        if (!hasExpectedDigest(entry, false) || !hasExpectedDigest(entry, true)) {
+          LOGGER.warn("The ciphertext of batch {} was altered in transit", entry.batchNumber());
+          spool.removeCiphertext(entry);
+        }
+        return 1;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "spool";
+  }
+
+  @Override
+  public long getEpoch() {
+    return verifiedEpoch;
+  }
+
+  @Override
+  public int sendBatch(long batchNumber, Connection connection) {
+    Spool spool = state.spool;
+    SpoolEntry entry = spool == null ? null : spool.getCompleteEntry(batchNumber);
+    if (entry == null || batchNumber > verifiedBatchNumber || state.isDegraded) {
+      return 0;
+    }
+    Ciphertext ciphertext = entry.requireCiphertext();
+    header
+        .buffer()
+        .putBytes(header.offset(), entry.requireKey().buffer(), 0, TreeKeyEncoder.BLOCK_LENGTH);
+    connection.send(
+        header.buffer(),
+        0,
+        header.limit(),
+        ciphertext.buffer(),
+        ciphertext.offset(),
+        ciphertext.totalLength());
+    return ciphertext.totalLength();
+  }
+
+  @Override
+  public FetchResult explainMissingBatch(long batchNumber) {
+    return FetchResult.createFailure(Status.UNAVAILABLE, "this relay lacks batch " + batchNumber);
+  }
+
+  @Override
+  public FetchResult locateSequence(long sequence, long lastBatchNumber) {
+    return FetchResult.createFailure(Status.UNAVAILABLE, "only replicas locate sequence numbers");
+  }
+
+  private boolean hasExpectedDigest(SpoolEntry entry, boolean isResultsOnly) {
+    Ciphertext ciphertext = entry.requireCiphertext();
+    int length = ciphertext.getLength(isResultsOnly);
+    content.putBytes(0, ciphertext.buffer(), ciphertext.getOffset(isResultsOnly), length);
+    cipher.computeDigest(content.byteArray(), length, actualDigest);
+    entry
+        .requireKey()
+        .buffer()
+        .getBytes(
+            isResultsOnly
+                ? TreeKeyDecoder.resultsDigestEncodingOffset()
+                : TreeKeyDecoder.digestEncodingOffset(),
+            expectedDigest);
+    return Arrays.equals(expectedDigest, actualDigest);
+  }
+}

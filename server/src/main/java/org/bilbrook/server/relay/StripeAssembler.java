@@ -1,0 +1,134 @@
+package org.bilbrook.server.relay;
+
+import java.util.ArrayDeque;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.sbe.feed.StripeDecoder;
+import org.bilbrook.server.node.release.StripeLayout;
+import org.bilbrook.server.node.time.MarketClock;
+
+/** Rebuilds each ciphertext from the first stripes that suffice, and ignores the last one. */
+final class StripeAssembler {
+  /** Receives a ciphertext whose buffer is valid only during the call. */
+  interface Receiver {
+    void onCiphertext(long batchNumber, Ciphertext ciphertext);
+  }
+
+  /** About a second of the peak rate by which the parents that are needed may differ. */
+  private static final long MAX_PENDING_BYTES = 128 << 20;
+
+  private static final int MAX_PENDING_COUNT = 4096;
+  private static final int MAX_SPARE_COUNT = 32;
+
+  private static final class Assembly {
+    final ExpandableArrayBuffer stripes = new ExpandableArrayBuffer();
+    int totalLength;
+    int stripeMask;
+  }
+
+  private final StripeLayout layout;
+  private final MarketClock marketClock;
+  private final Receiver receiver;
+  private final TreeMap<Long, Assembly> assembliesById = new TreeMap<>();
+  private final ArrayDeque<Assembly> spares = new ArrayDeque<>();
+  private long pendingBytes;
+  private long lastCompletedId;
+
+  StripeAssembler(StripeLayout layout, MarketClock marketClock, Receiver receiver) {
+    this.layout = layout;
+    this.marketClock = marketClock;
+    this.receiver = receiver;
+  }
+
+  /** Takes a stripe, whose body is at {@code bodyOffset} of its buffer. */
+  void addStripe(StripeDecoder stripe, int bodyOffset, int bodyLength) {
+    checkStripe(stripe, bodyLength);
+    long id = stripe.ciphertextId();
+    if (id <= lastCompletedId) {
+      return;
+    }
+    int dataStripeCount = layout.getDataStripeCount();
+    if (dataStripeCount == 1) {
+      completeCiphertext(stripe, stripe.buffer(), bodyOffset);
+      return;
+    }
+    Assembly assembly =
+        assembliesById.computeIfAbsent(id, _ -> startAssembly(stripe.totalLength()));
+    if (assembly.totalLength != stripe.totalLength()) {
+      throw new FormatException("the stripes of ciphertextId " + id + " differ in totalLength");
+    }
+    assembly.stripes.putBytes(
+        stripe.stripeIndex() * bodyLength, stripe.buffer(), bodyOffset, bodyLength);
+    assembly.stripeMask |= 1 << stripe.stripeIndex();
+    if (Integer.bitCount(assembly.stripeMask) == dataStripeCount) {
+      int missingIndex = Integer.numberOfTrailingZeros(~assembly.stripeMask);
+      if (missingIndex < dataStripeCount) {
+        layout.restoreStripe(assembly.stripes.byteArray(), bodyLength, missingIndex);
+      }
+      completeCiphertext(stripe, assembly.stripes, 0);
+    }
+    removeObsoleteAssemblies();
+  }
+
+  /** Accepts any identifier again, after a change of epoch or a corrupt identifier. */
+  void resetOrder() {
+    lastCompletedId = Long.MAX_VALUE;
+    removeObsoleteAssemblies();
+    lastCompletedId = 0;
+  }
+
+  private void checkStripe(StripeDecoder stripe, int bodyLength) {
+    if (stripe.dataStripeCount() != layout.getDataStripeCount()) {
+      throw new FormatException(
+          "dataStripeCount is %d, but the parents in this relay's cluster file give %d"
+              .formatted(stripe.dataStripeCount(), layout.getDataStripeCount()));
+    }
+    if (stripe.stripeIndex() > layout.getDataStripeCount()
+        || stripe.batchNumber() < 1
+        || stripe.fullLength() < 0
+        || stripe.fullLength() > stripe.totalLength()
+        || stripe.totalLength() > BatchEncryptor.MAX_MESSAGE_LENGTH
+        || bodyLength != layout.getStripeLength(stripe.totalLength())) {
+      throw new FormatException("a stripe of length " + bodyLength + " has the fields " + stripe);
+    }
+  }
+
+  private Assembly startAssembly(int totalLength) {
+    Assembly assembly = spares.isEmpty() ? new Assembly() : spares.removeLast();
+    assembly.totalLength = totalLength;
+    assembly.stripeMask = 0;
+    assembly.stripes.checkLimit(
+        (layout.getDataStripeCount() + 1) * layout.getStripeLength(totalLength));
+    pendingBytes += assembly.stripes.capacity();
+    return assembly;
+  }
+
+  private void completeCiphertext(StripeDecoder stripe, DirectBuffer buffer, int offset) {
+    lastCompletedId = stripe.ciphertextId();
+    receiver.onCiphertext(
+        stripe.batchNumber(),
+        new Ciphertext(
+            lastCompletedId,
+            buffer,
+            offset,
+            stripe.fullLength(),
+            stripe.totalLength(),
+            marketClock.getTimeNs()));
+  }
+
+  private void removeObsoleteAssemblies() {
+    while (!assembliesById.isEmpty()
+        && (assembliesById.firstKey() <= lastCompletedId
+            || pendingBytes > MAX_PENDING_BYTES
+            || assembliesById.size() > MAX_PENDING_COUNT)) {
+      Assembly assembly = assembliesById.pollFirstEntry().getValue();
+      pendingBytes -= assembly.stripes.capacity();
+      if (spares.size() < MAX_SPARE_COUNT) {
+        spares.addLast(assembly);
+      }
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package org.bilbrook.server.relay;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableDirectByteBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
+import org.bilbrook.protocol.sbe.feed.StripeDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeHeartbeatDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.ZoneDelaysDecoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.StripeLayout;
+import org.bilbrook.server.node.release.TreeNode;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's thread in the tree. It forwards keys and stripes to child relays at once or, on an edge
+ * relay, stores one copy of each batch in the spool for all workers.
+ */
+public final class TreeAgent implements Agent, ParentLink.Receiver {
+  /**
+   * The {@code tree} section of a relay's status.
+   *
+   * @param slowParent the parent whose stripes trail the others', or empty
+   */
+  public record TreeStatus(
+      long epoch,
+      long term,
+      boolean hasLeader,
+      boolean isDegraded,
+      int childCount,
+      String slowParent) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TreeAgent.class);
+  private static final long LINK_TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Longer than an election, during which no relay is better than another. */
+  private static final long MAX_LEADER_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Each report takes this many paths, so that one slow parent does not delay it. */
+  private static final int REPORT_PATH_COUNT = 2;
+
+  /** A parent whose stripes trail by this many batches is reported. */
+  private static final int SLOW_PARENT_BATCH_COUNT = 100;
+
+  private final TreeNode node;
+  private final RelayState state;
+  private final List<RelayWorker> workers;
+  private final IntFunction<ByteBuffer> spoolAllocator;
+  private final List<ParentLink> parents = new ArrayList<>();
+  private final @Nullable ChildRelays children;
+  private final StripeAssembler assembler;
+  private final LeaderTracker leader;
+  private final ArrivalMeasurements arrivals;
+  private final ReportWriter reports;
+  private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
+
+  /** Direct memory, so that the writes to all children need no further copy. */
+  private final ExpandableDirectByteBuffer stripeBody = new ExpandableDirectByteBuffer();
+
+  private long lastKeyBatchNumber;
+  private long observedCommitIndex;
+  private boolean isExcluded;
+  private long nextLinkTimerTimeNs;
+  private long nextReportTimeNs;
+  private volatile TreeStatus status = new TreeStatus(0, 0, false, false, 0, "");
+
+  /** {@code workers} is empty unless the relay is an edge. */
+  TreeAgent(
+      TreeNode node,
+      RelayState state,
+      List<RelayWorker> workers,
+      IntFunction<ByteBuffer> spoolAllocator) {
+    this.node = node;
+    this.state = state;
+    this.workers = workers;
+    this.spoolAllocator = spoolAllocator;
+    var layout = new StripeLayout(node.cluster());
+    for (NodeConfig parent : layout.getParents(node.config())) {
+      parents.add(new ParentLink(node, parent, layout.getStripeMask(node.config(), parent), this));
+    }
+    Collections.rotate(parents, node.cluster().getRoleIndex(node.config()));
+    NodePorts ports = node.config().ports();
+    children =
+        workers.isEmpty()
+            ? new ChildRelays(
+                node,
+                ports.getPeerPort(0),
+                ports.getFirmDataPort(0),
+                report -> sendReport(report.buffer(), report.buffer().capacity()))
+            : null;
+    assembler = new StripeAssembler(layout, node.marketClock(), this::onCiphertext);
+    nextLinkTimerTimeNs = node.getMonotonicTimeNs();
+    nextReportTimeNs = nextLinkTimerTimeNs;
+    leader = new LeaderTracker(this::onEpochChanged, nextReportTimeNs);
+    arrivals = new ArrivalMeasurements(node.settings());
+    reports = new ReportWriter(node, arrivals, workers);
+  }
+
+  /** Returns a recent status. Thread-safe. */
+  public TreeStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = node.getMonotonicTimeNs();
+    if (nowNs - nextLinkTimerTimeNs >= 0) {
+      nextLinkTimerTimeNs = nowNs + LINK_TIMER_INTERVAL_NS;
+      parents.forEach(ParentLink::maintainLink);
+    }
+    if (nowNs - nextReportTimeNs >= 0) {
+      nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
+      runPeriodicTasks(nowNs);
+    }
+    return 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "relay-tree";
+  }
+
+  @Override
+  public void onTreeMessage(int templateId, FeedCodec codec) {
+    boolean isNew =
+        switch (templateId) {
+          case TreeKeyDecoder.TEMPLATE_ID -> acceptKey(codec.wrapDecoder(keyDecoder));
+          case TreeHeartbeatDecoder.TEMPLATE_ID ->
+              acceptHeartbeat(codec.wrapDecoder(new TreeHeartbeatDecoder()));
+          default -> acceptZoneDelays(codec.wrapDecoder(new ZoneDelaysDecoder()));
+        };
+    if (isNew && children != null) {
+      children.broadcastMessage(codec.getMessage(), codec.getMessage().capacity());
+    }
+  }
+
+  @Override
+  public void onStripe(StripeDecoder stripe, FeedCodec codec) {
+    if (children != null) {
+      stripeBody.putBytes(0, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+      children.sendStripe(
+          stripe.stripeIndex(), codec.getMessage(), stripeBody, 0, codec.getBodyLength());
+    } else if (stripe.epoch() == leader.getEpoch()) {
+      assembler.addStripe(stripe, codec.getBodyOffset(), codec.getBodyLength());
+    }
+  }
+
+  private boolean acceptKey(TreeKeyDecoder key) {
+    if (!leader.acceptLeader(key.epoch(), key.term(), node.getMonotonicTimeNs())
+        || key.batchNumber() <= lastKeyBatchNumber) {
+      return false;
+    }
+    lastKeyBatchNumber = key.batchNumber();
+    observedCommitIndex = key.logIndex();
+    Spool spool = state.spool;
+    if (spool != null) {
+      spool.putKey(SpoolEntry.copyKey(key));
+      arrivals.recordKey(key, node.marketClock().getTimeNs());
+      onStored(spool, lastKeyBatchNumber);
+    }
+    return true;
+  }
+
+  private void onCiphertext(long batchNumber, Ciphertext ciphertext) {
+    Spool spool = state.spool;
+    if (spool != null) {
+      spool.putCiphertext(batchNumber, ciphertext);
+      onStored(spool, batchNumber);
+    }
+  }
+
+  private void onStored(Spool spool, long batchNumber) {
+    workers.forEach(RelayWorker::wakeUp);
+    SpoolEntry entry = spool.getCompleteEntry(batchNumber);
+    if (entry != null) {
+      arrivals.recordCompletion(entry, node.marketClock().getTimeNs());
+    }
+  }
+
+  private boolean acceptHeartbeat(TreeHeartbeatDecoder heartbeat) {
+    if (!leader.acceptLeader(heartbeat.epoch(), heartbeat.term(), node.getMonotonicTimeNs())
+        || !leader.acceptHeartbeat(heartbeat.term(), heartbeat.heartbeatIndex())) {
+      return false;
+    }
+    state.leaderName = FeedCodec.readField(heartbeat::leader);
+    isExcluded =
+        List.of(FeedCodec.readField(heartbeat::excludedRelays).split(" "))
+            .contains(node.config().name());
+    Spool spool = state.spool;
+    if (spool != null && heartbeat.releasedBatchNumber() != FeedCodec.UNKNOWN_BATCH_NUMBER) {
+      spool.setLeaderWatermark(heartbeat.releasedBatchNumber(), heartbeat.timeNs());
+    }
+    return true;
+  }
+
+  private boolean acceptZoneDelays(ZoneDelaysDecoder message) {
+    if (!leader.acceptHeartbeat(message.term(), message.heartbeatIndex())) {
+      return false;
+    }
+    Map<String, Long> delaysByZoneNs = new HashMap<>();
+    for (ZoneDelaysDecoder.ZonesDecoder zone : FeedCodec.readField(message::zones)) {
+      delaysByZoneNs.put(FeedCodec.readField(zone::zone), (long) zone.delayNs());
+    }
+    state.zoneDelays = new RelayState.ZoneDelays(message.marketDelayNs(), delaysByZoneNs);
+    return true;
+  }
+
+  private void onEpochChanged(long epoch) {
+    lastKeyBatchNumber = 0;
+    observedCommitIndex = 0;
+    assembler.resetOrder();
+    if (children == null) {
+      var spool =
+          new Spool(epoch, node.settings().spoolBytes(), spoolAllocator, node.network().getClock());
+      Spool previous = state.spool;
+      if (previous != null) {
+        LOGGER.warn(
+            "The epoch changed from {} to {}; discarding the spool", previous.getEpoch(), epoch);
+        previous.discardInto(spool);
+      }
+      state.spool = spool;
+    }
+  }
+
+  private void runPeriodicTasks(long nowNs) {
+    if (children != null) {
+      children.runTimers(nowNs);
+    }
+    long silenceNs = leader.getSilenceNs(nowNs);
+    state.isDegraded = isExcluded || silenceNs > MAX_LEADER_SILENCE_NS;
+    Spool spool = state.spool;
+    long arrivalLagNs = 0;
+    if (spool != null) {
+      long marketTimeNs = node.marketClock().getTimeNs();
+      arrivalLagNs = arrivals.takeLagNs(spool, marketTimeNs);
+      // Stripes are not authenticated, and one corrupt identifier would hide all later ones.
+      if (arrivals.getIncompleteDurationNs(spool, marketTimeNs) > ChildRelays.IDLE_TIMEOUT_NS) {
+        assembler.resetOrder();
+      }
+    }
+    String slowParent = spool == null ? "" : findSlowParent(spool);
+    RelayReportEncoder report =
+        reports.writeReport(leader.getEpoch(), observedCommitIndex, arrivalLagNs, slowParent);
+    sendReport(report.buffer(), report.limit());
+    status =
+        new TreeStatus(
+            leader.getEpoch(),
+            leader.getTerm(),
+            silenceNs < LeaderTracker.LEADER_TIMEOUT_NS,
+            state.isDegraded,
+            children == null ? 0 : children.getChildCount(),
+            slowParent);
+    parents.forEach(ParentLink::sendKeepalive);
+  }
+
+  private String findSlowParent(Spool spool) {
+    ParentLink slowest =
+        Collections.min(parents, Comparator.comparingLong(ParentLink::getLastStripeBatchNumber));
+    boolean isSlow =
+        !node.config().parents().isEmpty()
+            && slowest.getLastStripeBatchNumber()
+                < spool.getLastKeyBatchNumber() - SLOW_PARENT_BATCH_COUNT;
+    return isSlow ? slowest.getName() : "";
+  }
+
+  /** A root relay reports to every replica, so that a new leader already knows the tree. */
+  private void sendReport(DirectBuffer report, int length) {
+    int pathCount = node.config().parents().isEmpty() ? parents.size() : REPORT_PATH_COUNT;
+    for (int index = 0; index < parents.size() && pathCount > 0; index++) {
+      pathCount -= parents.get(index).sendMessage(report, length) ? 1 : 0;
+    }
+  }
+}

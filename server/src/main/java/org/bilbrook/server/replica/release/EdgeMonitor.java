@@ -1,0 +1,178 @@
+package org.bilbrook.server.replica.release;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bilbrook.core.health.PeerHealth;
+import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
+
+/**
+ * Compares the edge relays' reports: what the schedule must allow for, and which relays are slow.
+ */
+final class EdgeMonitor {
+  private static final long LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** After this time without a report, a relay is no longer waited for. */
+  private static final long REPORT_TIMEOUT_NS = 10 * ChildRelays.HEARTBEAT_INTERVAL_NS;
+
+  private static final class Edge {
+    final String name;
+    final PeerHealth.Node health;
+    TreeTiming timing = TreeTiming.EMPTY;
+    String slowParent = "";
+    boolean isReporting;
+    long reportTimeNs;
+    long receiveTimeNs;
+    long arrivalLagNs;
+    long lagNs;
+
+    Edge(String name, PeerHealth.Node health) {
+      this.name = name;
+      this.health = health;
+    }
+  }
+
+  private final long spreadTargetNs;
+  private final PeerHealth health;
+  private final Map<String, Edge> edgesByName = new LinkedHashMap<>();
+
+  EdgeMonitor(TreeNode node) {
+    spreadTargetNs = node.settings().spreadTargetNs();
+    health = new PeerHealth(spreadTargetNs, LAG_WINDOW_NS, HOLD_DOWN_NS);
+    for (NodeConfig relay : node.cluster().getEdgeRelays()) {
+      edgesByName.put(relay.name(), new Edge(relay.name(), health.addNode()));
+    }
+  }
+
+  /** Records a report, unless a newer one has already come through another parent. */
+  void recordReport(String relay, String slowParent, RelayReportDecoder report, long nowNs) {
+    // An edge relay that was added since this replica started counts too.
+    Edge edge =
+        report.participantCapacity() > 0
+            ? edgesByName.computeIfAbsent(relay, name -> new Edge(name, health.addNode()))
+            : null;
+    if (edge == null || (edge.isReporting && report.timeNs() - edge.reportTimeNs <= 0)) {
+      return;
+    }
+    edge.isReporting = true;
+    edge.reportTimeNs = report.timeNs();
+    edge.receiveTimeNs = nowNs;
+    edge.timing = TreeTiming.decode(report);
+    edge.slowParent = slowParent;
+    edge.arrivalLagNs = report.arrivalLagNs();
+    edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
+    edge.health.setDelayNs(edge.lagNs);
+    edge.health.setLoad(report.participantCount(), report.participantCapacity());
+  }
+
+  /** Updates the verdicts. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
+  void updateHealth(long nowNs) {
+    for (Edge edge : edgesByName.values()) {
+      if (edge.isReporting && nowNs - edge.receiveTimeNs > REPORT_TIMEOUT_NS) {
+        edge.isReporting = false;
+        edge.health.clearDelay();
+        edge.health.setLoad(0, 0);
+      }
+    }
+    health.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
+  }
+
+  int getEdgeCount() {
+    return (int) streamReportingEdges().count();
+  }
+
+  List<String> getExcludedRelays() {
+    return edgesByName.values().stream()
+        .filter(edge -> edge.health.isExcluded())
+        .map(edge -> edge.name)
+        .toList();
+  }
+
+  /** Names the edge relay that lags most, if by more than the spread target, and slow parents. */
+  List<String> describeBottlenecks() {
+    List<String> descriptions = new ArrayList<>();
+    streamReportingEdges()
+        .filter(edge -> edge.lagNs > spreadTargetNs)
+        .max(Comparator.comparingLong(edge -> edge.lagNs))
+        .map(EdgeMonitor::describeLag)
+        .ifPresent(descriptions::add);
+    streamReportingEdges()
+        .filter(edge -> !edge.slowParent.isEmpty())
+        .collect(
+            Collectors.groupingBy(
+                edge -> edge.slowParent,
+                TreeMap::new,
+                Collectors.mapping(edge -> edge.name, Collectors.joining(", "))))
+        .forEach(
+            (parent, edges) ->
+                descriptions.add("stripes from " + parent + " are late at " + edges));
+    return descriptions;
+  }
+
+  /**
+   * Returns what the edges need together. One that needs a whole spread target more than the median
+   * one is left out: its participants are marked late instead of everyone waiting for it.
+   */
+  TreeTiming combineTimings() {
+    List<TreeTiming> timings =
+        streamReportingEdges()
+            .map(edge -> edge.timing)
+            .filter(timing -> timing.keyCostNs() > 0)
+            .toList();
+    if (timings.isEmpty()) {
+      return TreeTiming.EMPTY;
+    }
+    // One slow edge must not widen the window until the others' participants are late.
+    long maxWindowNs =
+        Math.max(
+            spreadTargetNs * 3 / 4,
+            sortValues(timings, TreeTiming::sendWindowNs)[(timings.size() - 1) / 2]);
+    return new TreeTiming(
+        selectMaxWithoutOutliers(timings, TreeTiming::keyDelayNs),
+        selectMaxWithoutOutliers(timings, TreeTiming::dataDelayNs),
+        selectMaxWithoutOutliers(timings, TreeTiming::pathCompensationNs),
+        Math.min(maxWindowNs, selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs)),
+        selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
+        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs));
+  }
+
+  private Stream<Edge> streamReportingEdges() {
+    return edgesByName.values().stream().filter(edge -> edge.isReporting);
+  }
+
+  private static String describeLag(Edge edge) {
+    String stage =
+        edge.arrivalLagNs > edge.lagNs / 2
+            ? "receiving from its parents"
+            : "sending to its participants";
+    return "%s is %d ms late in %s"
+        .formatted(edge.name, TimeUnit.NANOSECONDS.toMillis(edge.lagNs), stage);
+  }
+
+  private long selectMaxWithoutOutliers(
+      List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
+    long[] sortedNs = sortValues(timings, field);
+    int index = sortedNs.length - 1;
+    long limitNs = sortedNs[index / 2] + spreadTargetNs;
+    while (sortedNs[index] > limitNs) {
+      index--;
+    }
+    return sortedNs[index];
+  }
+
+  private static long[] sortValues(List<TreeTiming> timings, ToLongFunction<TreeTiming> field) {
+    return timings.stream().mapToLong(field).sorted().toArray();
+  }
+}

@@ -1,0 +1,213 @@
+package org.bilbrook.server.replica.release;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.bilbrook.log.archive.BatchArchive;
+import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.release.FetchServer;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.transport.StandbyAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands the sequencer's events to the release thread, which encrypts and sends. The sequencer's
+ * thread pays for one copy of each batch and for no system call while the release thread polls.
+ */
+public final class QueuedBatchDistributor implements BatchDistributor {
+  private static final int QUEUE_CAPACITY = 1 << 17;
+  private static final int MAX_SPARE_EVENT_COUNT = 8;
+  private static final long MAX_QUEUED_BATCH_BYTES = 64 << 20;
+
+  /**
+   * A batch makes two events. With one event per duty cycle, a thread that gets as many cycles as
+   * the sequencer's would fall behind for good.
+   */
+  private static final int MAX_EVENTS_PER_CYCLE = 4;
+
+  private enum EventType {
+    LEADERSHIP_GAINED,
+    LEADERSHIP_LOST,
+    PROPOSED,
+    COMMITTED
+  }
+
+  private static final class Event {
+    final ExpandableArrayBuffer batch = new ExpandableArrayBuffer(0);
+    EventType type = EventType.LEADERSHIP_LOST;
+    long epoch;
+    long term;
+    long logIndex;
+    long batchNumber;
+    long proposeTimeNs;
+    int batchLength;
+  }
+
+  private final TreeNode node;
+  private final ReleaseCoordinator coordinator;
+  private final OneToOneConcurrentArrayQueue<Event> events =
+      new OneToOneConcurrentArrayQueue<>(QUEUE_CAPACITY);
+  private final OneToOneConcurrentArrayQueue<Event> spareEvents =
+      new OneToOneConcurrentArrayQueue<>(MAX_SPARE_EVENT_COUNT);
+  private final AtomicLong queuedBatchBytes = new AtomicLong();
+
+  private final LongSupplier logEpoch;
+  private final LongConsumer onCommitObserved;
+  private ReleaseCoordinator.@Nullable ObservedCommit reportedCommit;
+  private volatile long epoch;
+
+  /**
+   * Listens for root relays on the network of {@code node}, which is the release thread's.
+   *
+   * @param logEpoch called on the sequencer's thread
+   * @param onCommitObserved gets, on that thread, the log index that a relay has seen committed
+   */
+  public QueuedBatchDistributor(
+      TreeNode node, LongSupplier logEpoch, LongConsumer onCommitObserved) {
+    this.node = node;
+    this.logEpoch = logEpoch;
+    this.onCommitObserved = onCommitObserved;
+    coordinator = new ReleaseCoordinator(node, () -> epoch);
+  }
+
+  /**
+   * Returns the agent that serves {@code archive} to relays, on the thread of {@code fetchNode}.
+   */
+  public Agent createFetchAgent(TreeNode fetchNode, BatchArchive archive) {
+    return new FetchServer(
+        fetchNode,
+        fetchNode.config().ports().getReplayPort(),
+        new ArchiveBatchSource(archive, () -> epoch, fetchNode.random()));
+  }
+
+  /** Returns the agent that must run on the thread of the network given to the constructor. */
+  public Agent createReleaseAgent() {
+    return new StandbyAgent() {
+      @Override
+      public boolean isOnStandby() {
+        return !coordinator.isLeading();
+      }
+
+      @Override
+      public int doWork() {
+        int eventCount = 0;
+        while (eventCount < MAX_EVENTS_PER_CYCLE && dispatchEvent(events.poll()) > 0) {
+          eventCount++;
+        }
+        return eventCount + coordinator.doWork();
+      }
+
+      @Override
+      public String roleName() {
+        return "release";
+      }
+    };
+  }
+
+  /** Thread-safe. */
+  public ReleaseStatus getStatus() {
+    return coordinator.getStatus();
+  }
+
+  @Override
+  public void onLeadershipGained(long term, long lastCommittedBatchNumber) {
+    Event event = claimEvent(EventType.LEADERSHIP_GAINED, lastCommittedBatchNumber);
+    epoch = logEpoch.getAsLong();
+    event.epoch = epoch;
+    event.term = term;
+    publishEvent(event);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    publishEvent(claimEvent(EventType.LEADERSHIP_LOST, 0));
+  }
+
+  @Override
+  public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {
+    if (queuedBatchBytes.get() > MAX_QUEUED_BATCH_BYTES) {
+      return;
+    }
+    queuedBatchBytes.addAndGet(length);
+    Event event = claimEvent(EventType.PROPOSED, batchNumber);
+    event.proposeTimeNs = node.marketClock().getTimeNs();
+    event.batch.putBytes(0, buffer, offset, length);
+    event.batchLength = length;
+    publishEvent(event);
+  }
+
+  @Override
+  public void onCommitted(long batchNumber, long logIndex) {
+    Event event = claimEvent(EventType.COMMITTED, batchNumber);
+    event.logIndex = logIndex;
+    publishEvent(event);
+  }
+
+  @Override
+  public long getReleasedBatchNumber() {
+    return coordinator.getReleasedBatchNumber(epoch);
+  }
+
+  @Override
+  public long getMinBatchIntervalNs() {
+    return coordinator.getStatus().minBatchIntervalNs();
+  }
+
+  /** Exchanges the epoch and the relays' observed commit with the log. */
+  @Override
+  public int doWork() {
+    long currentEpoch = logEpoch.getAsLong();
+    if (epoch != currentEpoch) {
+      epoch = currentEpoch;
+    }
+    ReleaseCoordinator.ObservedCommit commit = coordinator.getObservedCommit();
+    if (commit.epoch() == currentEpoch && commit.index() > 0 && !commit.equals(reportedCommit)) {
+      reportedCommit = commit;
+      onCommitObserved.accept(commit.index());
+    }
+    return 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "distributor";
+  }
+
+  private Event claimEvent(EventType type, long batchNumber) {
+    Event spare = spareEvents.poll();
+    Event event = spare == null ? new Event() : spare;
+    event.type = type;
+    event.batchNumber = batchNumber;
+    return event;
+  }
+
+  private void publishEvent(Event event) {
+    if (!events.offer(event)) {
+      throw new IllegalStateException(
+          "the release thread has not taken any of the last " + QUEUE_CAPACITY + " events");
+    }
+    node.network().wakeup();
+  }
+
+  private int dispatchEvent(@Nullable Event event) {
+    if (event == null) {
+      return 0;
+    }
+    switch (event.type) {
+      case LEADERSHIP_GAINED ->
+          coordinator.onLeadershipGained(event.epoch, event.term, event.batchNumber);
+      case LEADERSHIP_LOST -> coordinator.onLeadershipLost();
+      case PROPOSED -> {
+        coordinator.onProposed(event.proposeTimeNs, event.batch, event.batchLength);
+        queuedBatchBytes.addAndGet(-event.batchLength);
+      }
+      case COMMITTED -> coordinator.onCommitted(event.batchNumber, event.logIndex);
+    }
+    spareEvents.offer(event);
+    return 1;
+  }
+}

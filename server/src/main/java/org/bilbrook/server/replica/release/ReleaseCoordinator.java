@@ -1,0 +1,263 @@
+package org.bilbrook.server.replica.release;
+
+import java.util.function.LongSupplier;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayQueue;
+import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
+import org.bilbrook.protocol.sbe.feed.ZoneDelaysEncoder;
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.StripeLayout;
+import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
+import org.bilbrook.server.node.time.MarketClock;
+
+/**
+ * The root of the relay tree, on a replica's release thread: encrypts proposed batches, sends each
+ * key after its commit, and maintains the released watermark.
+ */
+final class ReleaseCoordinator {
+  /** The highest log index that a relay has seen committed in {@code epoch}. */
+  record ObservedCommit(long epoch, long index) {}
+
+  /** A {@code TreeKey} message that waits for its batch's commit. */
+  private static final class Proposal {
+    final TreeKeyEncoder encoder = new FeedCodec().startMessage(new TreeKeyEncoder());
+    final TreeKeyDecoder decoder =
+        new TreeKeyDecoder().wrapAndApplyHeader(encoder.buffer(), 0, new MessageHeaderDecoder());
+  }
+
+  /** A ciphertext identifier is the term followed by this many bits of a counter. */
+  private static final int COUNTER_BIT_COUNT = 40;
+
+  private static final long NOT_LEADING = 0;
+  private static final int HEARTBEATS_PER_ZONE_UPDATE = 4;
+
+  private final TreeNode node;
+  private final MarketClock marketClock;
+  private final LongSupplier logEpoch;
+  private final ChildRelays children;
+  private final StripeWriter stripes;
+  private final EdgeMonitor edges;
+  private final ZoneDelayTable zoneDelays = new ZoneDelayTable();
+  private final ReleaseSchedule schedule;
+  private final BatchEncryptor encryptor;
+  private final FeedCodec codec = new FeedCodec();
+  private final PooledQueue<Proposal> proposals = new PooledQueue<>(Proposal::new);
+
+  /** Pairs of a market time and the batch number that counts as released from then on. */
+  private final LongArrayQueue pendingReleases = new LongArrayQueue();
+
+  private volatile long epoch;
+  private long term = NOT_LEADING;
+  private long lastCiphertextId;
+  private long inheritedBatchNumber;
+  private boolean isHoldOffPending;
+  private long publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long heartbeatIndex;
+  private long nextTimerTimeNs;
+  private volatile long releasedBatchNumber;
+  private volatile ObservedCommit observedCommit = new ObservedCommit(0, 0);
+  private volatile ReleaseStatus status = ReleaseStatus.INITIAL;
+
+  ReleaseCoordinator(TreeNode node, LongSupplier logEpoch) {
+    this.node = node;
+    this.logEpoch = logEpoch;
+    marketClock = node.marketClock();
+    NodePorts ports = node.config().ports();
+    edges = new EdgeMonitor(node);
+    children =
+        new ChildRelays(
+            node, ports.getDistributionPort(), ports.getDistributionDataPort(), this::onReport);
+    stripes = new StripeWriter(new StripeLayout(node.cluster()), children);
+    schedule = new ReleaseSchedule(node.settings());
+    encryptor = new BatchEncryptor(node.random());
+    nextTimerTimeNs = node.getMonotonicTimeNs();
+  }
+
+  void onLeadershipGained(long newEpoch, long newTerm, long lastCommittedBatchNumber) {
+    onLeadershipLost();
+    if (newEpoch != epoch) {
+      pendingReleases.clear();
+      releasedBatchNumber = 0;
+    }
+    epoch = newEpoch;
+    term = newTerm;
+    lastCiphertextId = newTerm << COUNTER_BIT_COUNT;
+    inheritedBatchNumber = lastCommittedBatchNumber;
+    isHoldOffPending = true;
+    sendHeartbeat();
+  }
+
+  boolean isLeading() {
+    return term != NOT_LEADING;
+  }
+
+  void onLeadershipLost() {
+    term = NOT_LEADING;
+    isHoldOffPending = false;
+    publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+    proposals.clear();
+  }
+
+  void onProposed(long proposeTimeNs, ExpandableArrayBuffer batch, int length) {
+    Proposal proposal = proposals.addLast();
+    proposal
+        .encoder
+        .epoch(epoch)
+        .term(term)
+        .ciphertextId(++lastCiphertextId)
+        .proposeTimeNs(proposeTimeNs)
+        .shuffleSeed(node.random().nextLong());
+    int totalLength = encryptor.encryptBatch(batch, length, proposal.encoder);
+    stripes.sendStripes(proposal.decoder, encryptor.getCiphertexts(), totalLength);
+  }
+
+  void onCommitted(long batchNumber, long logIndex) {
+    // The sequencer proposes only with a synchronized clock.
+    startHoldOff();
+    long commitTimeNs = marketClock.getTimeNs();
+    Proposal proposal = proposals.peekFirst();
+    long releaseTimeNs;
+    if (proposal != null && proposal.decoder.batchNumber() == batchNumber) {
+      releaseTimeNs =
+          schedule.selectReleaseTimeNs(
+              proposal.decoder.proposeTimeNs(), commitTimeNs, proposal.decoder.fullLength());
+      TreeKeyEncoder key = proposals.removeFirst().encoder;
+      key.logIndex(logIndex)
+          .commitTimeNs(commitTimeNs)
+          .releaseTimeNs(releaseTimeNs)
+          .sendWindowNs(schedule.getSendWindowNs());
+      children.broadcastMessage(key.buffer(), key.limit());
+    } else {
+      // A batch that overflowed the queue to this thread has no key, and relays fetch it.
+      releaseTimeNs = schedule.selectReleaseTimeNs(commitTimeNs, commitTimeNs, 0);
+    }
+    // After the whole window, so that an acknowledgement does not precede anyone's feed.
+    addPendingRelease(
+        Math.max(releaseTimeNs, commitTimeNs) + schedule.getSendWindowNs(), batchNumber);
+  }
+
+  int doWork() {
+    if (isHoldOffPending && marketClock.isSynchronized()) {
+      startHoldOff();
+    }
+    int workCount = advanceWatermark();
+    long nowNs = node.getMonotonicTimeNs();
+    if (nowNs - nextTimerTimeNs >= 0) {
+      nextTimerTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
+      runTimers(nowNs);
+    }
+    return workCount;
+  }
+
+  /** Returns 0 while the watermark is of another epoch than {@code currentEpoch}. Thread-safe. */
+  long getReleasedBatchNumber(long currentEpoch) {
+    return epoch == currentEpoch ? releasedBatchNumber : 0;
+  }
+
+  /** Thread-safe. */
+  ObservedCommit getObservedCommit() {
+    return observedCommit;
+  }
+
+  /** Thread-safe. */
+  ReleaseStatus getStatus() {
+    return status;
+  }
+
+  private void runTimers(long nowNs) {
+    children.runTimers(nowNs);
+    edges.updateHealth(nowNs);
+    TreeTiming timing = edges.combineTimings();
+    schedule.setTiming(timing);
+    status =
+        new ReleaseStatus(
+            releasedBatchNumber,
+            edges.getEdgeCount(),
+            schedule.getMinBatchIntervalNs(),
+            timing,
+            edges.getExcludedRelays(),
+            edges.describeBottlenecks());
+    if (!isLeading()) {
+      return;
+    }
+    sendHeartbeat();
+    if (heartbeatIndex % HEARTBEATS_PER_ZONE_UPDATE == 0) {
+      var message = codec.startMessage(new ZoneDelaysEncoder());
+      zoneDelays.encodeMedians(message.term(term).heartbeatIndex(++heartbeatIndex), nowNs);
+      children.broadcastMessage(message.buffer(), message.limit());
+    }
+  }
+
+  private void sendHeartbeat() {
+    var heartbeat = codec.startMessage(new TreeHeartbeatEncoder());
+    heartbeat
+        .epoch(epoch)
+        .term(term)
+        .heartbeatIndex(++heartbeatIndex)
+        .timeNs(marketClock.getTimeNs())
+        .releasedBatchNumber(publishedBatchNumber)
+        .leader(node.config().name())
+        .excludedRelays(String.join(" ", status.excludedRelays()));
+    children.broadcastMessage(heartbeat.buffer(), heartbeat.limit());
+  }
+
+  private void onReport(RelayReportDecoder report) {
+    long nowNs = node.getMonotonicTimeNs();
+    for (RelayReportDecoder.FirmsDecoder firm : FeedCodec.readField(report::firms)) {
+      zoneDelays.recordDelay(firm.firmId(), FeedCodec.readField(firm::zone), firm.delayNs(), nowNs);
+    }
+    String relay = FeedCodec.readField(report::relay);
+    edges.recordReport(relay, FeedCodec.readField(report::slowParent), report, nowNs);
+    ObservedCommit known = observedCommit;
+    if (report.epoch() == logEpoch.getAsLong()
+        && (known.epoch() != report.epoch() || report.observedCommitIndex() > known.index())) {
+      observedCommit = new ObservedCommit(report.epoch(), report.observedCommitIndex());
+    }
+  }
+
+  /**
+   * Every committed batch of an earlier term was proposed before now, so none has a release time
+   * later than {@code max_release_delay} from now. A replica can be elected before it has market
+   * time, and its clock then shows the host's time, so the hold-off must not start earlier.
+   */
+  private void startHoldOff() {
+    if (isHoldOffPending) {
+      isHoldOffPending = false;
+      long endNs = marketClock.getTimeNs() + node.settings().maxReleaseDelayNs();
+      schedule.postponeUntil(endNs);
+      addPendingRelease(endNs + 2 * marketClock.getBoundNs(), inheritedBatchNumber);
+    }
+  }
+
+  private void addPendingRelease(long timeNs, long batchNumber) {
+    pendingReleases.addLong(timeNs);
+    pendingReleases.addLong(batchNumber);
+  }
+
+  private int advanceWatermark() {
+    if (pendingReleases.isEmpty()
+        || marketClock.getTimeNs() - marketClock.getBoundNs() < pendingReleases.peekLong()) {
+      return 0;
+    }
+    pendingReleases.pollLong();
+    long batchNumber = Math.max(releasedBatchNumber, pendingReleases.pollLong());
+    releasedBatchNumber = batchNumber;
+    if (isLeading() && batchNumber >= inheritedBatchNumber) {
+      boolean isFirst = publishedBatchNumber == FeedCodec.UNKNOWN_BATCH_NUMBER;
+      publishedBatchNumber = batchNumber;
+      if (isFirst) {
+        // Relays may be waiting to fetch what the previous leader left without a key.
+        sendHeartbeat();
+      }
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,85 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedPosition;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What relays and participants do when the log is restored to batch 100 of 150. */
+class ChangedHistoryTest {
+  private SimulatedTree tree;
+  private FeedPosition restoredPosition;
+  private RecordingParticipant ahead;
+
+  @BeforeEach
+  void fillLog(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRootRelays(3));
+    tree.electLeader(1);
+    tree.addLiveParticipants(1);
+    ahead = tree.participants.getFirst();
+    tree.runBatches(100);
+    tree.awaitLive();
+    restoredPosition = ahead.position;
+    tree.runBatches(50);
+    tree.awaitLive();
+  }
+
+  /** The new history is shorter, as long and longer, with batches of equal length. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 80})
+  void endsFeedOfParticipantThatWasAhead(int newBatchCount) {
+    tree.restoreLog(100);
+    tree.runBatches(newBatchCount);
+    RecordingParticipant resumed = resumeFrom(ahead.position);
+
+    tree.simulation.runFor(2 * SECOND_NS);
+
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, ahead.error.getReason());
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, resumed.error.getReason());
+    assertEquals(150, ahead.getLastBatchNumber());
+    assertEquals(List.of(), resumed.deliveries);
+  }
+
+  @Test
+  void servesOnlyTheNewHistoryFromTheRestoredPosition() {
+    tree.restoreLog(100);
+    tree.runBatches(80);
+
+    RecordingParticipant resumed = resumeFrom(restoredPosition);
+    tree.awaitLive();
+
+    assertNull(resumed.error);
+    assertEquals(80, resumed.deliveries.size());
+    assertEquals(tree.epoch, resumed.position.epoch());
+  }
+
+  @Test
+  void reportsObservedCommitOnlyWithinItsEpoch() {
+    tree.simulation.runFor(100 * MILLISECOND_NS);
+    assertEquals(150, tree.observedCommitIndex);
+
+    tree.restoreLog(100);
+    tree.observedCommitIndex = 0;
+    tree.simulation.runFor(SECOND_NS);
+
+    assertEquals(0, tree.observedCommitIndex);
+  }
+
+  private RecordingParticipant resumeFrom(FeedPosition position) {
+    return tree.addParticipant(
+        tree.addFirm(), ParticipantSettings.createDefault().withStartPosition(position));
+  }
+}
