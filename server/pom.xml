@@ -11,8 +11,14 @@
   <dependencies>
     <dependency>
       <groupId>org.bilbrook</groupId>
+      <artifactId>bilbrook-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.bilbrook</groupId>
       <artifactId>bilbrook-client</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.bilbrook</groupId>

@@ -37,6 +37,7 @@ final class FirmCsvReader {
   private final List<String> columns = new ArrayList<>();
   private final List<FirmSpec> firms = new ArrayList<>();
   private final Map<String, Integer> lineNumbersByName = new HashMap<>();
+  private final Map<String, String> zonesByKey = new HashMap<>();
 
   private FirmCsvReader(List<String> ignoredColumns) {
     this.ignoredColumns = ignoredColumns.stream().map(FirmCsvReader::normalizeColumn).toList();
@@ -129,6 +130,11 @@ final class FirmCsvReader {
 
   private void addFirm(Map<String, String> values, int lineNumber) {
     String name = values.getOrDefault("name", "");
+    if (name.matches("(?i)(sub)?totals?|sum")) {
+      throw new IllegalArgumentException("\"" + name + "\" marks a summary row; delete this line");
+    }
+    String zone = values.getOrDefault("zone", Firm.NO_ZONE);
+    checkZoneSpelling(zone);
     Integer earlierLineNumber = lineNumbersByName.put(name.toLowerCase(Locale.ROOT), lineNumber);
     if (earlierLineNumber != null) {
       throw new IllegalArgumentException("firm " + name + " is also on line " + earlierLineNumber);
@@ -142,8 +148,18 @@ final class FirmCsvReader {
             name,
             roles,
             parseGatewayCount(values.get("gateways"), roles),
-            values.getOrDefault("zone", Firm.NO_ZONE),
+            zone,
             limits.applyOptions(FirmLimits.NONE)));
+  }
+
+  /** A second spelling would split a zone, and so change its firms' path compensation. */
+  private void checkZoneSpelling(String zone) {
+    String key = zone.toLowerCase(Locale.ROOT).replaceAll("[._-]+$", "").replaceAll("[._]", "-");
+    String earlierZone = zonesByKey.putIfAbsent(key, zone);
+    if (earlierZone != null && !earlierZone.equals(zone)) {
+      throw new IllegalArgumentException(
+          "zone \"%s\" is spelled \"%s\" on an earlier line".formatted(zone, earlierZone));
+    }
   }
 
   private static Set<FirmRole> parseRoles(String text) {

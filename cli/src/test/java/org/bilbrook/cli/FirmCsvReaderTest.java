@@ -60,6 +60,8 @@ class FirmCsvReaderTest {
           name,roles/a,trader    | line 2: a role is
           name,zone/a,"west      | line 2: Missing closing quote
           name,zone/a/name,zone  | line 3: the header is repeated
+          name,gateways/a/Total,1 | line 3: "Total" marks a summary row
+          name,zone/a,x/b,X.     | line 3: zone "X." is spelled "x"
           name,zone              | no firm follows
           """)
   void namesLineOfInvalidRow(String lines, String expectedPrefix) {

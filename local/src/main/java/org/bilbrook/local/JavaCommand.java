@@ -1,20 +1,26 @@
 package org.bilbrook.local;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.bilbrook.transport.Processors;
 
 /** Builds the command line of a node's JVM from this JVM and the option files of the launcher. */
 public final class JavaCommand {
   /** bin/bilbrook applies the same limit to the load generator. */
   private static final int MIN_UNSHARED_CORE_COUNT = 6;
+
+  private static final Pattern TOOL_JAR = Pattern.compile("bilbrook-(tools|checker)-[^/]*\\.jar$");
 
   private JavaCommand() {}
 
@@ -40,8 +46,19 @@ public final class JavaCommand {
     if (!extraOptions.isEmpty()) {
       command.addAll(List.of(extraOptions.split("\\s+")));
     }
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    String classPath = selectClassPath(System.getProperty("java.class.path"), mainClass.getName());
+    command.addAll(List.of("-cp", classPath, mainClass.getName()));
     return command;
+  }
+
+  /** Removes the test tools from {@code classPath}, unless the main class is one of them. */
+  static String selectClassPath(String classPath, String mainClassName) {
+    if (mainClassName.startsWith("org.bilbrook.tools.")) {
+      return classPath;
+    }
+    return Arrays.stream(classPath.split(File.pathSeparator))
+        .filter(entry -> !TOOL_JAR.matcher(entry).find())
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   /** Replaces the file atomically, because another process may be starting a node from it. */

@@ -18,6 +18,18 @@ class JavaCommandTest {
 
   @TempDir Path directory;
 
+  @Test
+  void classPathHasToolsOnlyForMainClassOfTools() {
+    String nodeClassPath = "/opt/bilbrook-tools-1/lib/bilbrook-server-0.2.0.jar";
+    String fullClassPath =
+        nodeClassPath + ":lib/tools/bilbrook-checker-0.2.0.jar:lib/tools/bilbrook-tools-0.2.0.jar";
+
+    assertEquals(
+        nodeClassPath, JavaCommand.selectClassPath(fullClassPath, NodeMain.class.getName()));
+    assertEquals(
+        fullClassPath, JavaCommand.selectClassPath(fullClassPath, "org.bilbrook.tools.Main"));
+  }
+
   /** Several load processes can start their nodes from one cluster directory. */
   @Test
   void optionFileStaysCompleteDuringConcurrentStarts() throws Exception {

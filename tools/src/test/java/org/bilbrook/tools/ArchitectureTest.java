@@ -19,7 +19,8 @@ class ArchitectureTest {
               "audit",
               "server",
               "log",
-              "client",
+              "client.*", // The package client itself holds the credentials, in the transport
+                          // module.
               "core",
               "transport",
               "checker",
@@ -50,6 +51,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.bilbrook.transport..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void serverDoesNotDependOnClient() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.bilbrook.server..", "org.bilbrook.log..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.bilbrook.client.*..")
         .check(CLASSES);
   }
 

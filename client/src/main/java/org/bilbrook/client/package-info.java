@@ -1,2 +1,0 @@
-/** The client library for gateways, publishers and participants. */
-package org.bilbrook.client;
