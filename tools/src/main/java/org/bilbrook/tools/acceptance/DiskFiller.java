@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.bilbrook.checker.RunDescription;
 
 /**
  * Takes the free space of a local cluster below its reserve with one large file. The reserve is 70%
@@ -11,7 +12,7 @@ import java.time.Duration;
  * above the reserve, so the run itself must use less than a fifth.
  */
 final class DiskFiller {
-  private static final Duration HALT_TIMEOUT = Duration.ofNanos(RefusalCheck.HALT_TIMEOUT_NS);
+  private static final Duration HALT_TIMEOUT = Duration.ofSeconds(2);
 
   private final Path clusterDirectory;
   private final long reserveBytes;
@@ -21,14 +22,8 @@ final class DiskFiller {
     reserveBytes = getFreeBytes() / 10 * 7;
   }
 
-  /** Sets the reserve in the cluster file, before the nodes start. */
-  void configureReserve() throws IOException {
-    Path file = clusterDirectory.resolve("cluster.toml");
-    Files.writeString(
-        file,
-        Files.readString(file)
-            .replaceFirst(
-                "(?m)^# reserved_space_bytes = .*$", "reserved_space_bytes = " + reserveBytes));
+  long getReserveBytes() {
+    return reserveBytes;
   }
 
   /** Returns once the space has been free again for long enough that trading must have resumed. */
@@ -37,13 +32,19 @@ final class DiskFiller {
     Path file = clusterDirectory.resolve("filler");
     long length = Math.max(1, getFreeBytes() - reserveBytes / 20 * 19);
     file.toFile().deleteOnExit();
-    long startNs = System.nanoTime();
+    context.reportFault("full_disk for " + durationMs + " ms beyond the halt");
+    long startNs = context.getClock().nanoTime();
     try {
-      ClusterNode.runCommand(
-          new ProcessBuilder("fallocate", "--length", Long.toString(length), file.toString()));
+      int exitStatus =
+          new ProcessBuilder("fallocate", "--length", Long.toString(length), file.toString())
+              .start()
+              .waitFor();
+      if (exitStatus != 0) {
+        throw new IOException("fallocate of " + length + " bytes exited with status " + exitStatus);
+      }
       Thread.sleep(HALT_TIMEOUT.plusSeconds(1).plusMillis(durationMs));
     } finally {
-      context.reportFullDisk(startNs);
+      context.addNodeFault("full_disk", startNs, RunDescription.Fault.Effect.HALT);
       Files.deleteIfExists(file);
     }
     Thread.sleep(HALT_TIMEOUT);

@@ -2,6 +2,9 @@ package org.bilbrook.tools.acceptance;
 
 import java.util.EnumSet;
 import java.util.Set;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.scenario.Scenario.Fault.Kind;
 
 /** The faults that a recording can inject. Those of nodes need a {@link LocalFaultRun}. */
 public enum FaultKind {
@@ -11,6 +14,15 @@ public enum FaultKind {
   TERMINATE,
   /** SIGSTOP of the same. */
   PAUSE,
+  /**
+   * The same lose all their links. Like the next two, it is off by default, because it runs the
+   * nodes on the benchmark's network layer instead of the product's alone.
+   */
+  PARTITION,
+  /** What the same send is delayed by 20 ms. */
+  DELAY,
+  /** The same lose a fifth of their datagrams. */
+  PACKET_LOSS,
   /** A minority of replicas, or a relay, restarts on an empty disk. */
   WIPE,
   /** A minority of replicas restarts on an earlier copy of its disk. */
@@ -38,17 +50,34 @@ public enum FaultKind {
 
   /** Returns the faults of a run that selects none. */
   public static Set<FaultKind> listDefaults(boolean isOneAtATime) {
-    return isOneAtATime ? EnumSet.range(KILL, PAUSE) : EnumSet.complementOf(EnumSet.of(FULL_DISK));
+    return isOneAtATime
+        ? EnumSet.range(KILL, PAUSE)
+        : EnumSet.complementOf(EnumSet.of(PARTITION, DELAY, PACKET_LOSS, FULL_DISK));
   }
 
   /** Returns the faults that can hit one node of {@code role}. */
-  static Set<FaultKind> listNodeFaults(String role) {
+  static Set<FaultKind> listNodeFaults(NodeRole role) {
     return EnumSet.range(
         KILL,
         switch (role) {
-          case "ingress" -> PAUSE;
-          case "relay" -> WIPE;
-          default -> OLD_DISK;
+          case INGRESS -> PACKET_LOSS;
+          case RELAY -> WIPE;
+          case REPLICA -> OLD_DISK;
         });
+  }
+
+  /** Returns the fault injector's form of a fault of single nodes. */
+  ActiveFault toActiveFault() {
+    return switch (this) {
+      case KILL -> new ActiveFault(Kind.KILL, 0, Set.of());
+      case TERMINATE -> new ActiveFault(Kind.TERMINATE, 0, Set.of());
+      case PAUSE -> new ActiveFault(Kind.PAUSE, 0, Set.of());
+      case PARTITION -> new ActiveFault(Kind.PARTITION, 0, Set.of());
+      case DELAY -> new ActiveFault(Kind.DELAY, 20e6, Set.of());
+      case PACKET_LOSS -> new ActiveFault(Kind.PACKET_LOSS, 0.2, Set.of());
+      case WIPE -> new ActiveFault(Kind.WIPE_DISK, 0, Set.of());
+      case OLD_DISK -> new ActiveFault(Kind.RESTORE_OLD_DISK, 0, Set.of());
+      default -> throw new IllegalStateException(this + " is no fault of single nodes");
+    };
   }
 }

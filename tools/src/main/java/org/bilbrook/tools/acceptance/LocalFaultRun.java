@@ -1,24 +1,22 @@
 package org.bilbrook.tools.acceptance;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.http.HttpClient;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.tools.fault.ImpairedNodeMain;
+import org.bilbrook.tools.fault.SimulatedHost;
 
 /**
- * Creates a cluster on this host with the operator's commands, and records a run with random
- * faults.
+ * Starts a cluster on this host, and records a run with random faults.
  *
  * @param workerCount threads of each of the two ingresses and two relays
  * @param isOneAtATime whether each fault hits one node, and waits for the recovery from the last
@@ -29,13 +27,11 @@ public record LocalFaultRun(
     int participantCount,
     int workerCount,
     boolean isOneAtATime) {
+
   private static final int EDGE_NODES_PER_ROLE = 2;
 
-  /** The distance between the base ports that {@code init} assigns on one host. */
-  private static final int PORTS_PER_NODE = 100;
-
   /** Leaves the record and {@code cluster/} with the nodes' logs in the output directory. */
-  public void recordRun(RecordOptions options)
+  public void recordRun(RecordOptions options, PrintWriter output)
       throws IOException, InterruptedException, ExecutionException {
     if (isOneAtATime
         && !Collections.disjoint(
@@ -47,87 +43,48 @@ public record LocalFaultRun(
     Path directory =
         Files.createDirectory(Files.createDirectories(options.outputDirectory()).resolve("cluster"))
             .toAbsolutePath();
-    int basePort = findFreePorts(PORTS_PER_NODE * (replicaCount + 2 * EDGE_NODES_PER_ROLE));
-    runCommand(
-        directory,
-        "init --retention keep --base-port %d --replicas %s --ingresses %s --relays %s --ingress-threads %d --relay-threads %d"
-            .formatted(
-                basePort,
-                listHosts(replicaCount),
-                listHosts(EDGE_NODES_PER_ROLE),
-                listHosts(EDGE_NODES_PER_ROLE),
-                workerCount,
-                workerCount));
     var diskFiller = new DiskFiller(directory);
+    LocalTopology topology =
+        LocalTopology.createDefault()
+            .withReplicas(replicaCount)
+            .withIngresses(EDGE_NODES_PER_ROLE, workerCount)
+            .withRelays(EDGE_NODES_PER_ROLE, workerCount);
     if (options.faultKinds().contains(FaultKind.FULL_DISK)) {
-      diskFiller.configureReserve();
+      topology.withSetting("log.reserved_space_bytes", Long.toString(diskFiller.getReserveBytes()));
     }
-    List<ClusterNode> nodes = new CopyOnWriteArrayList<>();
-    Runnable killNodes =
-        () ->
-            nodes.stream().map(ClusterNode::killProcess).toList().forEach(CompletableFuture::join);
-    Runtime.getRuntime().addShutdownHook(new Thread(killNodes));
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (String role : List.of("replica", "ingress", "relay")) {
-        boolean isReplica = role.equals("replica");
-        for (int number = 1; number <= (isReplica ? replicaCount : EDGE_NODES_PER_ROLE); number++) {
-          nodes.add(
-              new ClusterNode(
-                  directory, role + "-" + number, basePort + PORTS_PER_NODE * nodes.size(), http));
-          nodes.getLast().startProcess(isReplica);
-        }
+    if (!Collections.disjoint(
+        options.faultKinds(), EnumSet.range(FaultKind.PARTITION, FaultKind.PACKET_LOSS))) {
+      topology.withMainClass(ImpairedNodeMain.class);
+    }
+    try (LocalCluster cluster = LocalCluster.start(directory, topology)) {
+      for (LocalNode node : cluster.getNodes()) {
+        SimulatedHost.UNCHANGED.writeFile(cluster.getConfig(), node.getName());
       }
-      runCommand(directory, "status --wait 120s");
-      for (String firm :
-          List.of(
-              "gateway --roles gateway --count " + gatewayCount,
-              "participant --roles participant --count " + participantCount,
-              "publisher --roles publisher",
-              "limited --roles gateway --gateways 2 --rate " + Recorder.LIMITED_FIRM_RATE,
-              "revoked")) {
-        runCommand(directory, "firm add " + firm + " --output-directory firms");
-      }
-      List<ClusterNode> replicas = nodes.subList(0, replicaCount);
-      new Recorder(options, directory.resolve("firms"), directory.resolve("cluster.toml"))
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      addFirms(cluster.getConfig());
+      var faults = new ClusterFaults(cluster);
+      new Recorder(options, directory.resolve("firms"), cluster.getConfig(), output)
           .recordRun(
+              cluster,
               isOneAtATime
-                  ? new SingleFaults(nodes)
-                  : new RandomFaults(
-                      replicas, nodes.subList(replicaCount, nodes.size()), diskFiller),
-              (context, lastSequence) ->
-                  ReplicaAudit.verifyDisks(context, directory, replicas, lastSequence));
-    } finally {
-      killNodes.run();
+                  ? List.of(new SingleFaults(faults))
+                  : new RandomFaults(faults, diskFiller).listSources());
     }
   }
 
-  private static void runCommand(Path directory, String arguments)
-      throws IOException, InterruptedException {
-    ClusterNode.runCommand(ClusterNode.createCommand(directory, "commands", arguments));
-  }
-
-  private static String listHosts(int count) {
-    return IntStream.range(0, count)
-        .mapToObj(index -> "127.0.0.1@zone-" + index)
-        .collect(Collectors.joining(","));
-  }
-
-  /** Searches below the usual ephemeral ranges, so that a restarted node finds its ports free. */
-  private static int findFreePorts(int count) throws IOException {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(10_000, 15_000);
-      if (IntStream.range(basePort, basePort + count).allMatch(LocalFaultRun::isPortFree)) {
-        return basePort;
+  private void addFirms(ClusterConfig cluster) throws IOException, InterruptedException {
+    for (String firm :
+        List.of(
+            "gateway --roles gateway --count " + gatewayCount,
+            "participant --roles participant --count " + participantCount,
+            "publisher --roles publisher",
+            "limited --roles gateway --gateways 2 --rate " + Firms.LIMITED_FIRM_RATE,
+            "revoked")) {
+      CommandRunner.Result result =
+          CommandRunner.runCommand(cluster, "firm add " + firm + " --output-directory firms");
+      if (result.exitStatus() != 0) {
+        throw new IOException("firm add " + firm + " failed: " + result.output());
       }
-    }
-    throw new IOException("no range of " + count + " free ports was found");
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException _) {
-      return false;
     }
   }
 }

@@ -8,8 +8,7 @@ import java.util.Set;
  * The parameters of one recording.
  *
  * @param outputDirectory must not hold an earlier record
- * @param spreadTarget the cluster's {@code spread_target}
- * @param isOnClusterHost whether every node runs on this host, whose clock is then market time
+ * @param spreadTarget the cluster's {@code spread_target}, used if its file is not given
  * @param commonOffset how far the gateways' common time source is ahead of this host's clock
  */
 public record RecordOptions(
@@ -19,7 +18,6 @@ public record RecordOptions(
     Duration duration,
     int gatewayThreadCount,
     Duration spreadTarget,
-    boolean isOnClusterHost,
     Duration commonOffset,
     Set<FaultKind> faultKinds) {
   /** Validates the values. */

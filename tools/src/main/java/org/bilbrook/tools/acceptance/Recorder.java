@@ -1,248 +1,270 @@
 package org.bilbrook.tools.acceptance;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.bilbrook.checker.ExactChecks;
+import org.bilbrook.checker.RunDescription;
+import org.bilbrook.checker.RunDescription.Gateway.Role;
+import org.bilbrook.checker.recording.RecordingSet;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.client.Endpoint;
-import org.bilbrook.client.gateway.GatewaySettings;
-import org.bilbrook.transport.Poller;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.tools.fault.NodeControl;
+import org.bilbrook.tools.load.LoadGenerator;
+import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.ThreadedClientGroup;
+import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.run.LoadSession;
+import org.bilbrook.tools.run.RunDescriptionBuilder;
+import org.bilbrook.tools.run.RunPlan;
+import org.bilbrook.tools.scenario.Workload;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Drives gateways, a publisher and participants against a cluster, and records what they send and
- * receive. The credentials directory holds {@code gateway*.credentials}, {@code
- * participant*.credentials} and {@code publisher.credentials}, of firms that have never traded. It
- * may also hold {@code limited.credentials}, of a firm with two gateways and the rate limit {@link
- * #LIMITED_FIRM_RATE}, and {@code revoked.credentials}.
- */
+/** Drives the load generator against a cluster, and stores what its clients send and receive. */
 public final class Recorder {
-  /** Runs during the load, and returns once the load has ended and every node has been started. */
+  /** Runs during the load, and returns once the load has ended and every fault with it. */
   interface FaultSource {
-    void injectFaults(RecordingContext context)
-        throws IOException, InterruptedException, ExecutionException;
+    void injectFaults(RecordingContext context) throws IOException, InterruptedException;
   }
 
-  /** Runs after the final replay, while the cluster is still up. */
-  interface ClusterCheck {
-    void checkCluster(RecordingContext context, long lastSequence)
-        throws IOException, InterruptedException;
-  }
+  private static final long START_DELAY_NS = 1_000_000_000;
 
-  static final int LIMITED_FIRM_RATE = 1000;
+  /** The time after the last fault in which draining need not make progress. */
+  private static final long RECOVERY_TIMEOUT_NS = 40_000_000_000L;
 
-  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(60);
-  private static final int RESULTS_PER_SECOND = 1000;
+  private static final int MAX_THREADED_GATEWAY_COUNT = 4;
+  private static final int PARTICIPANTS_PER_THREAD = 4;
 
   private final RecordOptions options;
-  private final Path credentialsDirectory;
-  private final @Nullable Path clusterFile;
-  private final SplittableRandom random;
-  private final List<Credentials> participantFirms;
-  private final List<GatewaySettings> gateways = new ArrayList<>();
-  private final List<GatewayLoop.Source> fixedRateSources = new ArrayList<>();
-  private final GatewaySettings publisher;
+  private final Firms firms;
+  private final @Nullable ClusterConfig cluster;
+  private final PrintWriter output;
+  private final RecordingContext context;
+  private final Workload workload;
 
-  /** Revoking a firm needs {@code clusterFile}, with the admin certificate beside it. */
-  public Recorder(RecordOptions options, Path credentialsDirectory, @Nullable Path clusterFile)
+  /** Revoking a firm needs {@code cluster}, with the admin certificate beside its file. */
+  public Recorder(
+      RecordOptions options,
+      Path credentialsDirectory,
+      @Nullable ClusterConfig cluster,
+      PrintWriter output)
       throws IOException {
-    this.credentialsDirectory = credentialsDirectory;
-    this.clusterFile = clusterFile;
     this.options = options;
-    random = new SplittableRandom(options.seed());
-    participantFirms = loadCredentials(credentialsDirectory, "participant*.credentials");
-    for (Credentials firm : loadCredentials(credentialsDirectory, "gateway*.credentials")) {
-      firm.gatewayIds().forEach(id -> gateways.add(GatewaySettings.create(firm, id)));
-    }
-    publisher =
-        GatewaySettings.create(
-                Credentials.load(credentialsDirectory.resolve("publisher.credentials")))
-            .asPublisher();
-    Path limitedFile = credentialsDirectory.resolve("limited.credentials");
-    if (Files.exists(limitedFile)) {
-      addLimitedFirm(Credentials.load(limitedFile));
-    }
-    fixedRateSources.add(new GatewayLoop.Source(publisher, RESULTS_PER_SECOND, 0));
+    this.cluster = cluster;
+    this.output = output;
+    firms = Firms.loadFirms(credentialsDirectory);
+    context = new RecordingContext(options);
+    workload = new RandomWorkload(options, firms).drawWorkload();
   }
 
-  /** The firm's first gateway sends three times its share of the limit, and any other half. */
-  private void addLimitedFirm(Credentials issued) {
-    // Each worker grants its own burst, but a client names only its node. So that every move is
-    // visible, the firm uses one worker of each node.
-    Map<String, Endpoint> ingresses = new LinkedHashMap<>();
-    issued.ingresses().forEach(endpoint -> ingresses.putIfAbsent(endpoint.node(), endpoint));
-    var firm =
-        new Credentials(
-            issued.firm(),
-            issued.token(),
-            issued.caCertificate(),
-            issued.gatewayIds(),
-            List.copyOf(ingresses.values()),
-            issued.relays());
-    int share = LIMITED_FIRM_RATE / firm.gatewayIds().size();
-    for (int id : firm.gatewayIds()) {
-      double rate = id == firm.gatewayIds().getFirst() ? 3.0 * share : 0.5 * share;
-      fixedRateSources.add(new GatewayLoop.Source(GatewaySettings.create(firm, id), rate, share));
-    }
-  }
-
-  /** Writes the record. Faults, if any, are the caller's. */
+  /** Writes the record. Faults of nodes, if any, are the caller's. */
   public void recordRun() throws IOException, InterruptedException, ExecutionException {
-    recordRun(_ -> {}, (_, _) -> {});
+    recordRun(null, List.of());
   }
 
-  void recordRun(FaultSource faults, ClusterCheck clusterCheck)
+  void recordRun(@Nullable LocalCluster localCluster, List<FaultSource> nodeFaults)
       throws IOException, InterruptedException, ExecutionException {
-    Files.createDirectories(options.outputDirectory());
-    try (ExecutorService fileExecutor = Executors.newSingleThreadExecutor();
-        ExecutorService threads = Executors.newCachedThreadPool()) {
-      var context = new RecordingContext(options, fileExecutor);
-      List<GatewayLoop> gatewayLoops = createGatewayLoops(context);
-      List<ParticipantLoop> participantLoops = createParticipantLoops(context);
-      List<Future<Long>> lastSequences = gatewayLoops.stream().map(threads::submit).toList();
-      List<Future<Long>> lastBatchNumbers = participantLoops.stream().map(threads::submit).toList();
-      Future<Timeline.Revocation> revocation = null;
-      try {
-        if (!waitForGateways(context, gatewayLoops, lastSequences)
-            || !waitForParticipants(participantLoops, 0)) {
-          throw new IOException(
-              "not every client logged on within " + PHASE_TIMEOUT.toSeconds() + " s");
+    Path directory = Files.createDirectories(options.outputDirectory());
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (var recordings = new RecordingSet(directory, context.getClock(), true)) {
+      RevokedFirmLoop revokedFirm = null;
+      Future<ExactChecks.Revocation> revocation = null;
+      long startNs;
+      long lastSequence;
+      try (LoadGenerator load = startClients()) {
+        load.startRecording(recordings);
+        var session =
+            new LoadSession(
+                workload, context.getClock(), load, createControl(localCluster), output);
+        session.awaitLogons();
+        startNs = context.getClock().nanoTime() + START_DELAY_NS;
+        context.setLoading(true);
+        if (cluster != null && context.isSelected(FaultKind.REVOCATION)) {
+          revokedFirm =
+              new RevokedFirmLoop(context, Credentials.load(firms.revokedFile()), cluster);
+          revocation = threads.submit(revokedFirm);
         }
-        context.setPhase(RecordingContext.Phase.LOADING);
-        if (clusterFile != null && options.faultKinds().contains(FaultKind.REVOCATION)) {
-          Credentials firm = Credentials.load(credentialsDirectory.resolve("revoked.credentials"));
-          revocation = threads.submit(new RevokedFirmLoop(context, firm, clusterFile));
-        }
-        Future<?> injection =
-            threads.submit(
-                () -> {
-                  faults.injectFaults(context);
-                  return null;
-                });
-        Thread.sleep(options.duration());
-        context.setPhase(RecordingContext.Phase.DRAINING);
-        injection.get();
-        if (!waitForGateways(context, gatewayLoops, lastSequences)) {
-          context.reportError(
-              "gateways were disconnected or had outstanding orders at the timeout");
-        }
-        context.setPhase(RecordingContext.Phase.STOPPED);
-        if (!waitForParticipants(participantLoops, getMaximum(lastSequences))) {
-          context.reportError("participants were not live at the timeout");
-        }
-      } finally {
-        context.setPhase(RecordingContext.Phase.STOPPED);
-        participantLoops.forEach(ParticipantLoop::stopLoop);
+        List<FaultSource> sources = new ArrayList<>(nodeFaults);
+        sources.addAll(new ClientFaults(load, firms, countEmbeddedTraders()).listSources(context));
+        runLoad(session, startNs, sources, threads);
+        lastSequence = load.getStatus().getLastSequence();
+      }
+      if (revokedFirm != null) {
+        revokedFirm.stopLoop();
       }
       ReplayRecorder.recordReplay(
-          context, participantFirms.getFirst(), getMaximum(lastBatchNumbers));
-      clusterCheck.checkCluster(context, getMaximum(lastSequences));
-      context
-          .createTimeline(revocation == null ? null : revocation.get())
-          .writeTimeline(options.outputDirectory());
-      List<Integer> gatewayIds =
-          Stream.concat(
-                  gateways.stream(), fixedRateSources.stream().map(GatewayLoop.Source::settings))
-              .map(GatewaySettings::gatewayId)
-              .sorted()
-              .toList();
-      context
-          .createManifest(gatewayIds, publisher.gatewayId(), participantFirms.size())
-          .writeManifest(options.outputDirectory());
-    }
-  }
-
-  /** Gives the gateways Zipf rates in random order, and each to the least loaded thread. */
-  private List<GatewayLoop> createGatewayLoops(RecordingContext context) {
-    Collections.shuffle(gateways, random);
-    int threadCount = Math.min(options.gatewayThreadCount(), gateways.size());
-    List<List<GatewayLoop.Source>> groups =
-        Stream.<List<GatewayLoop.Source>>generate(ArrayList::new).limit(threadCount).toList();
-    double harmonicSum =
-        IntStream.rangeClosed(1, gateways.size()).mapToDouble(rank -> 1.0 / rank).sum();
-    for (int index = 0; index < gateways.size(); index++) {
-      Collections.min(
-              groups,
-              Comparator.comparingDouble(
-                  group -> group.stream().mapToDouble(GatewayLoop.Source::ordersPerSecond).sum()))
-          .add(
-              new GatewayLoop.Source(
-                  gateways.get(index), options.ordersPerSecond() / harmonicSum / (index + 1), 0));
-    }
-    groups.getFirst().addAll(fixedRateSources);
-    return groups.stream().map(group -> new GatewayLoop(context, group, random.split())).toList();
-  }
-
-  private List<ParticipantLoop> createParticipantLoops(RecordingContext context) {
-    Map<Integer, Map<Integer, Credentials>> groups = new TreeMap<>();
-    for (int index = 0; index < participantFirms.size(); index++) {
-      groups
-          .computeIfAbsent(ParticipantLoop.getThreadIndex(index), _ -> new TreeMap<>())
-          .put(index, participantFirms.get(index));
-    }
-    return groups.values().stream()
-        .map(
-            group ->
-                new ParticipantLoop(context, group, group.containsKey(0) ? random.split() : null))
-        .toList();
-  }
-
-  private static boolean waitForGateways(
-      RecordingContext context, List<GatewayLoop> loops, List<Future<Long>> results)
-      throws InterruptedException, ExecutionException {
-    boolean isComplete =
-        Poller.waitUntil(
-            () ->
-                results.stream().anyMatch(Future::isDone)
-                    || loops.stream().allMatch(loop -> loop.hasCompleted(context.getPhase())),
-            PHASE_TIMEOUT);
-    // A loop that has already ended has failed; this throws its exception.
-    getMaximum(results.stream().filter(Future::isDone).toList());
-    return isComplete;
-  }
-
-  private static boolean waitForParticipants(List<ParticipantLoop> loops, long sequence)
-      throws InterruptedException {
-    return Poller.waitUntil(
-        () -> loops.stream().allMatch(loop -> loop.hasReached(sequence)), PHASE_TIMEOUT);
-  }
-
-  private static long getMaximum(List<Future<Long>> results)
-      throws InterruptedException, ExecutionException {
-    long maximum = 0;
-    for (Future<Long> result : results) {
-      maximum = Math.max(maximum, result.get());
-    }
-    return maximum;
-  }
-
-  private static List<Credentials> loadCredentials(Path directory, String glob) throws IOException {
-    List<Credentials> firms = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
-      for (Path file : files) {
-        firms.add(Credentials.load(file));
+          context, firms, recordings.createDeliveryRecorder(), lastSequence);
+      if (localCluster != null) {
+        ReplicaAudit.verifyDisks(context, localCluster, lastSequence);
       }
+      RunDescription run =
+          describeRun(startNs, localCluster != null, revocation == null ? null : revocation.get());
+      context.createManifest(run, recordings.finish()).writeManifest(directory);
+    } finally {
+      threads.shutdownNow();
+      threads.close();
     }
-    if (firms.isEmpty()) {
-      throw new IOException(directory + " has no file that matches " + glob);
+  }
+
+  private static @Nullable NodeControl createControl(@Nullable LocalCluster localCluster) {
+    return localCluster == null
+        ? null
+        : new NodeControl(
+            localCluster.getConfig(), localCluster.getAdminClient(), localCluster.getNodes());
+  }
+
+  /** The last traders use the threaded client. */
+  private int countEmbeddedTraders() {
+    return firms.traders().size()
+        - Math.min(MAX_THREADED_GATEWAY_COUNT, firms.traders().size() / 2);
+  }
+
+  /** Participant 0 is the target of faults, so it has a thread of its own. */
+  private LoadGenerator startClients() {
+    int participantCount = firms.participants().size();
+    IntPredicate isThreadedGateway =
+        rank -> rank >= countEmbeddedTraders() && rank < firms.traders().size();
+
+    var clients =
+        new LoadGenerator.Clients(
+            mapByIndex(firms.listGateways()),
+            mapByIndex(firms.participants()),
+            Set.of(0),
+            Set.of(),
+            1);
+    return new LoadGenerator(
+        workload,
+        context.getClock(),
+        clients.selectClients(isThreadedGateway.negate(), _ -> true),
+        new ThreadedClientGroup(
+            workload, context.getClock(), clients.selectClients(isThreadedGateway, _ -> false)),
+        options.gatewayThreadCount(),
+        Math.max(1, Math.ceilDiv(participantCount - 1, PARTICIPANTS_PER_THREAD)));
+  }
+
+  private void runLoad(
+      LoadSession session, long startNs, List<FaultSource> sources, ExecutorService threads)
+      throws IOException, InterruptedException, ExecutionException {
+    TrueClock clock = context.getClock();
+    List<Future<?>> injections = new ArrayList<>();
+    for (FaultSource source : sources) {
+      injections.add(
+          threads.submit(
+              () -> {
+                source.injectFaults(context);
+                return null;
+              }));
     }
-    firms.sort(Comparator.comparing(Credentials::firm));
-    return firms;
+    Future<Long> faultsEndNs =
+        threads.submit(
+            () -> {
+              clock.sleepUntil(startNs + options.duration().toNanos());
+              context.setLoading(false);
+              for (Future<?> injection : injections) {
+                injection.get();
+              }
+              return clock.nanoTime();
+            });
+    var drainTarget =
+        new LoadSession.DrainTarget() {
+          @Override
+          public boolean isDrained(LoadStatus status) {
+            return faultsEndNs.isDone()
+                && status.isEveryOrderResolved()
+                && status.isEveryClientReady()
+                && status.countParticipantsBefore(status.getLastSequence()) == 0;
+          }
+
+          @Override
+          public long getProgressCount(LoadStatus status) {
+            return switch (faultsEndNs.state()) {
+              case RUNNING -> clock.nanoTime();
+              case SUCCESS ->
+                  Math.min(clock.nanoTime(), faultsEndNs.resultNow() + RECOVERY_TIMEOUT_NS);
+              case FAILED, CANCELLED -> 0;
+            };
+          }
+        };
+    session.runLoad(new RunPlan(startNs, List.of(), List.of()), drainTarget, (_, _) -> {});
+    faultsEndNs.get();
+    session.getFailures().forEach(context::reportFailure);
+  }
+
+  private RunDescription describeRun(
+      long startNs, boolean isLocal, ExactChecks.@Nullable Revocation revocation) {
+    List<RunDescription.Gateway> gateways = new ArrayList<>();
+    Map<Integer, RunDescription.Degradation> requiredFlags = new HashMap<>();
+    if (revocation != null) {
+      setGateway(gateways, revocation.gatewayId(), RunDescription.Gateway.UNRECORDED);
+    }
+    for (int rank = 0; rank < workload.getScenario().load().gatewayCount(); rank++) {
+      int gatewayId = workload.getServiceId(rank);
+      Role role = workload.isPublisher(rank) ? Role.PUBLISHER : Role.TRADER;
+      setGateway(
+          gateways,
+          gatewayId,
+          new RunDescription.Gateway(
+              false,
+              true,
+              RunDescription.NEVER,
+              RunDescription.NEVER,
+              List.of(),
+              false,
+              role,
+              firms.getRateLimit(rank)));
+      RandomWorkload.findDegradation(workload, rank, startNs)
+          .ifPresent(period -> requiredFlags.put(gatewayId, period));
+    }
+    // Participant 0 has faults, and the one after the last is the final replay.
+    int participantCount = firms.participants().size();
+    return new RunDescription(
+        "acceptance",
+        startNs,
+        startNs,
+        startNs + options.duration().toNanos(),
+        gateways,
+        IntStream.rangeClosed(0, participantCount)
+            .mapToObj(
+                index ->
+                    new RunDescription.Participant(
+                        index > 0 && index < participantCount, List.of()))
+            .toList(),
+        context.getNodeFaults(),
+        cluster == null
+            ? new RunDescription.Settings(
+                options.spreadTarget().toNanos(), ClockSettings.DEFAULTS.maxWindowNs())
+            : RunDescriptionBuilder.readSettings(cluster),
+        isLocal ? -options.commonOffset().toNanos() : RunDescription.UNKNOWN_OFFSET,
+        0,
+        new ExactChecks(isLocal, requiredFlags, revocation));
+  }
+
+  private static void setGateway(
+      List<RunDescription.Gateway> gateways, int gatewayId, RunDescription.Gateway gateway) {
+    while (gateways.size() <= gatewayId) {
+      gateways.add(RunDescription.Gateway.UNRECORDED);
+    }
+    gateways.set(gatewayId, gateway);
+  }
+
+  private static Map<Integer, Credentials> mapByIndex(List<Credentials> credentials) {
+    return IntStream.range(0, credentials.size())
+        .boxed()
+        .collect(Collectors.toMap(index -> index, credentials::get));
   }
 }

@@ -1,148 +1,90 @@
 package org.bilbrook.tools.acceptance;
 
-import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import org.bilbrook.checker.RunDescription;
+import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.transport.Poller;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The state that the threads of one recording share. */
 final class RecordingContext {
-  enum Phase {
-    CONNECTING,
-    LOADING,
-    DRAINING,
-    STOPPED
-  }
-
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordingContext.class);
 
   private final RecordOptions options;
-  private final Executor fileExecutor;
-  private final List<String> errors = new CopyOnWriteArrayList<>();
-  private final List<String> faults = new CopyOnWriteArrayList<>();
-  private final List<Manifest.Restart> restarts = new CopyOnWriteArrayList<>();
-  private final List<Timeline.SingleFault> singleFaults = new CopyOnWriteArrayList<>();
-  private final List<Timeline.FullDisk> fullDisks = new CopyOnWriteArrayList<>();
-  private final List<Timeline.RateLimit> rateLimits = new CopyOnWriteArrayList<>();
-  private final AtomicInteger ingressRestartCount = new AtomicInteger();
-  private final long startNs = System.nanoTime();
-  private volatile Phase phase = Phase.CONNECTING;
+  private final TrueClock clock = new TrueClock();
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+  private final List<RunDescription.Fault> nodeFaults = new CopyOnWriteArrayList<>();
+  private final Map<String, Integer> faultCounts = new ConcurrentHashMap<>();
+  private volatile boolean isLoading;
 
-  RecordingContext(RecordOptions options, Executor fileExecutor) {
+  RecordingContext(RecordOptions options) {
     this.options = options;
-    this.fileExecutor = fileExecutor;
+    clock.stepClock(options.commonOffset().toNanos());
   }
 
   RecordOptions getOptions() {
     return options;
   }
 
-  Phase getPhase() {
-    return phase;
+  /** Returns the gateways' common time source, which is the true time of the recording. */
+  TrueClock getClock() {
+    return clock;
   }
 
-  void setPhase(Phase value) {
-    LOGGER.info("phase {}", value);
-    phase = value;
+  void setLoading(boolean value) {
+    isLoading = value;
   }
 
   boolean isLoadOver() {
-    return phase != Phase.LOADING;
+    return !isLoading;
   }
 
-  /** Returns whether faults of this kind are due now. */
-  boolean isInjecting(FaultKind kind) {
-    return phase == Phase.LOADING && options.faultKinds().contains(kind);
+  /** Returns false, possibly before {@code durationMs}, if the load has ended. */
+  boolean sleepDuringLoad(long durationMs) throws InterruptedException {
+    return !Poller.waitUntil(this::isLoadOver, Duration.ofMillis(durationMs));
   }
 
-  NoisyClock createClock(int gatewayId) {
-    return new NoisyClock(options, gatewayId, startNs);
+  boolean isSelected(FaultKind kind) {
+    return options.faultKinds().contains(kind);
   }
 
-  void reportRestart(Manifest.Restart restart) {
-    restarts.add(restart);
-  }
-
-  RowWriter createWriter(Path file, int columnCount) throws IOException {
-    return new RowWriter(file, columnCount, fileExecutor);
-  }
-
-  void reportError(String message) {
+  void reportFailure(String message) {
     LOGGER.error(message);
-    errors.add(message);
+    failures.add(message);
   }
 
+  /** The first word of {@code description} is the kind by which faults are counted. */
   void reportFault(String description) {
     LOGGER.info("fault {}", description);
-    faults.add(description + " at " + Instant.now());
+    faultCounts.merge(description.split(" ", 2)[0], 1, Integer::sum);
   }
 
-  /** From now on, refusals are counted for {@code kind}. */
-  void startSingleFault(String kind) {
-    singleFaults.add(new Timeline.SingleFault(kind, System.nanoTime()));
+  /** Adds a fault that ends now to those that the checker attributes refusals to. */
+  void addNodeFault(String kind, long startNs, RunDescription.Fault.Effect effect) {
+    nodeFaults.add(new RunDescription.Fault(kind, startNs, clock.nanoTime(), startNs, effect));
   }
 
-  /** Reports that the disks have been full from {@code fullSinceNs} until now. */
-  void reportFullDisk(long fullSinceNs) {
-    fullDisks.add(new Timeline.FullDisk(fullSinceNs, System.nanoTime()));
+  List<RunDescription.Fault> getNodeFaults() {
+    return nodeFaults.stream()
+        .sorted(Comparator.comparingLong(RunDescription.Fault::startNs))
+        .toList();
   }
 
-  void reportIngressRestart() {
-    ingressRestartCount.incrementAndGet();
-  }
-
-  /**
-   * Returns a number that differs from every earlier one if an ingress may have restarted since.
-   */
-  int getIngressGeneration() {
-    return options.isOnClusterHost()
-        ? ingressRestartCount.get()
-        : ingressRestartCount.incrementAndGet();
-  }
-
-  void reportRateLimit(Timeline.RateLimit limit) {
-    rateLimits.add(limit);
-  }
-
-  Timeline createTimeline(Timeline.@Nullable Revocation revocation) {
-    return new Timeline(
-        Timeline.FORMAT_VERSION,
-        List.copyOf(singleFaults),
-        options.isOnClusterHost() ? List.copyOf(fullDisks) : null,
-        List.copyOf(rateLimits),
-        revocation);
-  }
-
-  Manifest createManifest(List<Integer> gatewayIds, int publisherId, int participantCount) {
+  Manifest createManifest(RunDescription run, List<Path> files) {
     return new Manifest(
         Manifest.FORMAT_VERSION,
         options.seed(),
-        options.spreadTarget().toNanos(),
-        gatewayIds.stream().filter(this::isReferenceGateway).toList(),
-        gatewayIds,
-        publisherId,
-        participantCount,
-        List.copyOf(restarts),
-        gatewayIds.stream()
-            .filter(id -> id != publisherId)
-            .flatMap(id -> createClock(id).getDegradation().stream())
-            .toList(),
-        List.copyOf(faults),
-        List.copyOf(errors));
-  }
-
-  /**
-   * Without a reported bound, the declared bound is around market time. With one it is around the
-   * gateways' time source, which need not be market time.
-   */
-  private boolean isReferenceGateway(int gatewayId) {
-    return (options.isOnClusterHost() && options.commonOffset().isZero())
-        || createClock(gatewayId).getBoundNs() == NoisyClock.NO_BOUND;
+        run,
+        files.stream().map(file -> file.getFileName().toString()).toList(),
+        new TreeMap<>(faultCounts),
+        List.copyOf(failures));
   }
 }

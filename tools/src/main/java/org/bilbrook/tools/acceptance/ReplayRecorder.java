@@ -1,57 +1,53 @@
 package org.bilbrook.tools.acceptance;
 
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import org.bilbrook.client.Credentials;
+import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
-import org.bilbrook.protocol.BatchView;
+import org.bilbrook.tools.load.DeliveryConverter;
 import org.bilbrook.transport.Poller;
 
-/** A new participant that stores the whole feed, as the service has it after the last fault. */
+/** A new participant that reads the whole feed, as the service has it after the last fault. */
 final class ReplayRecorder implements FeedListener {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   private final RecordingContext context;
-  private final DataOutputStream output;
-  private volatile long batchNumber;
+  private final DeliveryRecorder recorder;
+  private final DeliveryConverter converter;
 
-  private ReplayRecorder(RecordingContext context, DataOutputStream output) {
+  private ReplayRecorder(
+      RecordingContext context, DeliveryRecorder recorder, int participantIndex) {
     this.context = context;
-    this.output = output;
+    this.recorder = recorder;
+    converter = new DeliveryConverter(participantIndex);
   }
 
-  /** Replays from sequence number 1 to the live end, and at least to {@code lastBatchNumber}. */
-  static void recordReplay(RecordingContext context, Credentials credentials, long lastBatchNumber)
-      throws IOException, InterruptedException {
-    Path file = Manifest.getReplayFile(context.getOptions().outputDirectory());
-    try (var output =
-        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 20))) {
-      output.writeInt(Manifest.FORMAT_VERSION);
-      var recorder = new ReplayRecorder(context, output);
-      var settings = ParticipantSettings.createDefault().withStartSequence(1);
-      try (var client = ParticipantClient.start(credentials, settings, recorder)) {
-        BooleanSupplier isComplete =
-            () -> client.getState() == FeedState.LIVE && recorder.batchNumber >= lastBatchNumber;
-        while (!isComplete.getAsBoolean()) {
-          long previous = recorder.batchNumber;
-          if (!Poller.waitUntil(
-              () -> recorder.batchNumber > previous || isComplete.getAsBoolean(),
-              PROGRESS_TIMEOUT)) {
-            context.reportError(
-                "the replay stalled after batch " + previous + " of " + lastBatchNumber);
-            return;
-          }
+  /** Replays from sequence number 1 to the live end, and at least to {@code lastSequence}. */
+  static void recordReplay(
+      RecordingContext context, Firms firms, DeliveryRecorder recorder, long lastSequence)
+      throws InterruptedException {
+    if (lastSequence == 0) {
+      context.reportFailure("the feed has no record");
+    }
+    var listener = new ReplayRecorder(context, recorder, firms.participants().size());
+    var settings = ParticipantSettings.createDefault().withStartSequence(1);
+    try (var client =
+        ParticipantClient.start(firms.participants().getFirst(), settings, listener)) {
+      BooleanSupplier isComplete =
+          () -> client.getState() == FeedState.LIVE && client.getNextSequence() > lastSequence;
+      while (!isComplete.getAsBoolean()) {
+        long sequence = client.getNextSequence();
+        if (!Poller.waitUntil(
+            () -> client.getNextSequence() > sequence || isComplete.getAsBoolean(),
+            PROGRESS_TIMEOUT)) {
+          context.reportFailure(
+              "the replay stalled at sequence " + sequence + " of " + lastSequence);
+          return;
         }
       }
     }
@@ -59,20 +55,13 @@ final class ReplayRecorder implements FeedListener {
 
   @Override
   public void onBatch(Delivery delivery) {
-    BatchView batch = delivery.getBatch();
-    byte[] bytes = new byte[batch.getLength()];
-    batch.getBuffer().getBytes(batch.getOffset(), bytes);
-    try {
-      output.writeInt(bytes.length);
-      output.write(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    batchNumber = batch.getBatchNumber();
+    long timeNs = context.getClock().toTrueTimeNs(delivery.getDeliveryTimeNs());
+    recorder.flush();
+    recorder.onDelivered(converter.convertDelivery(delivery, timeNs, true));
   }
 
   @Override
   public void onError(FeedException error) {
-    context.reportError("the replay failed: " + error);
+    context.reportFailure("the replay failed: " + error);
   }
 }

@@ -1,47 +1,41 @@
 package org.bilbrook.tools.acceptance;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.config.NodeRole;
 
 /** Runs {@code bilbrook verify} on every replica's disk, including the wiped and restored ones. */
 final class ReplicaAudit {
   private static final Pattern RANGE = Pattern.compile("holds sequence numbers 1 to (\\d+)");
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
   private ReplicaAudit() {}
 
-  /** Reports an error for each disk that fails or does not reach {@code lastSequence}. */
-  static void verifyDisks(
-      RecordingContext context,
-      Path clusterDirectory,
-      List<ClusterNode> replicas,
-      long lastSequence)
+  /**
+   * Reports a failure for each disk that has a difference or does not reach {@code lastSequence}.
+   */
+  static void verifyDisks(RecordingContext context, LocalCluster cluster, long lastSequence)
       throws IOException, InterruptedException {
-    if (ClusterNode.createCommand(clusterDirectory, "commands", "status --wait 300s")
-            .start()
-            .waitFor()
-        != 0) {
-      context.reportError("not every node was ready 300 s after the load");
+    CommandRunner.Result status =
+        CommandRunner.runCommand(
+            cluster.getConfig(), "status --wait " + READY_TIMEOUT.toSeconds() + "s");
+    if (status.exitStatus() != 0) {
+      context.reportFailure("the cluster was not ready after the load: " + status.output());
     }
-    List<Process> processes = new ArrayList<>();
-    for (ClusterNode replica : replicas) {
-      String name = replica.getName();
-      processes.add(
-          ClusterNode.createCommand(clusterDirectory, "verify-" + name, "verify data/" + name)
-              .start());
-    }
-    for (int index = 0; index < replicas.size(); index++) {
-      int exitStatus = processes.get(index).waitFor();
-      String name = replicas.get(index).getName();
-      String output = Files.readString(clusterDirectory.resolve("verify-" + name + ".log"));
-      if (exitStatus != 0 || !hasCompleteRange(output, lastSequence)) {
-        context.reportError(
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      Path dataDirectory =
+          cluster.getConfig().getDirectory().relativize(replica.getDataDirectory());
+      CommandRunner.Result result =
+          CommandRunner.runCommand(cluster.getConfig(), "verify " + dataDirectory);
+      if (result.exitStatus() != 0 || !hasCompleteRange(result.output(), lastSequence)) {
+        context.reportFailure(
             "expected %s to hold sequence numbers 1 to %d, but verify exited with %d: %s"
-                .formatted(name, lastSequence, exitStatus, output));
+                .formatted(replica.getName(), lastSequence, result.exitStatus(), result.output()));
       }
     }
   }

@@ -2,8 +2,6 @@ package org.bilbrook.tools.acceptance;
 
 import java.io.IOException;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +10,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.ExactChecks;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.gateway.EmbeddedGatewayClient;
@@ -28,6 +27,11 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.FirmManager;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 
@@ -36,41 +40,47 @@ import org.bilbrook.transport.NioNetwork;
  * clients at every endpoint until the recording stops. Each of its payloads is its true time.
  */
 final class RevokedFirmLoop
-    implements Callable<Timeline.Revocation>, GatewayListener, FeedListener {
+    implements Callable<ExactChecks.Revocation>, GatewayListener, FeedListener {
   private static final long ORDER_INTERVAL_NS = 10_000_000;
   private static final long RESTART_INTERVAL_NS = 500_000_000;
   private static final long IDLE_TIMEOUT_NS = 200_000;
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
   private final RecordingContext context;
   private final Credentials firm;
-  private final Path clusterFile;
+  private final ClusterConfig cluster;
   private final int gatewayId;
-  private final NoisyClock clock;
+  private final TrueClock clock;
   private final FutureTask<Long> confirmationTimeNs = new FutureTask<>(this::revokeFirm);
   private volatile boolean isRevoking;
+  private volatile boolean isStopped;
   private long gatewayStartNs;
   private long lastLogonNs = Long.MIN_VALUE;
   private long lastBatchNumber;
   private int rejectedGatewayCount;
   private int rejectedParticipantCount;
 
-  RevokedFirmLoop(RecordingContext context, Credentials firm, Path clusterFile) {
+  RevokedFirmLoop(RecordingContext context, Credentials firm, ClusterConfig cluster) {
     this.context = context;
     this.firm = firm;
-    this.clusterFile = clusterFile;
+    this.cluster = cluster;
     gatewayId = firm.gatewayIds().getFirst();
-    clock = context.createClock(gatewayId);
+    clock = context.getClock();
+  }
+
+  void stopLoop() {
+    isStopped = true;
   }
 
   /** Runs until the recording stops, and at least until the revocation must have taken effect. */
   @Override
-  public Timeline.Revocation call() throws InterruptedException, ExecutionException {
+  public ExactChecks.Revocation call() throws InterruptedException, ExecutionException {
     Thread.ofPlatform().daemon().start(confirmationTimeNs);
-    try (var network = new NioNetwork()) {
+    try (var network = new NioNetwork(clock)) {
       pollUntilStopped(network);
     }
-    return new Timeline.Revocation(
+    return new ExactChecks.Revocation(
         gatewayId,
         confirmationTimeNs.get(),
         lastLogonNs,
@@ -84,14 +94,17 @@ final class RevokedFirmLoop
     var payload = new UnsafeBuffer(new byte[Long.BYTES]);
     EmbeddedGatewayClient gateway = startGateway(network);
     ParticipantClient participant = startParticipant(network, decryptor);
-    long nextOrderNs = System.nanoTime();
+    long nextOrderNs = clock.nanoTime();
     long nextRestartNs = nextOrderNs;
     while (!isComplete()) {
-      long nowNs = System.nanoTime();
-      if (nowNs >= nextOrderNs && context.getPhase() == RecordingContext.Phase.LOADING) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      long nowNs = clock.nanoTime();
+      if (nowNs >= nextOrderNs && !context.isLoadOver()) {
         nextOrderNs = nowNs + ORDER_INTERVAL_NS;
         payload.putLong(0, nowNs, ByteOrder.LITTLE_ENDIAN);
-        gateway.submit(clock.readClock(nowNs), payload, 0, Long.BYTES);
+        gateway.submit(payload, 0, Long.BYTES);
       }
       if (nowNs >= nextRestartNs) {
         nextRestartNs = nowNs + RESTART_INTERVAL_NS;
@@ -112,15 +125,15 @@ final class RevokedFirmLoop
   }
 
   private boolean isComplete() throws InterruptedException, ExecutionException {
-    return context.getPhase() == RecordingContext.Phase.STOPPED
+    return isStopped
         && confirmationTimeNs.isDone()
-        && System.nanoTime() > confirmationTimeNs.get() + 3 * RevocationCheck.TIMEOUT_NS;
+        && clock.nanoTime() > confirmationTimeNs.get() + 3 * ExactChecks.Revocation.TIMEOUT_NS;
   }
 
   private EmbeddedGatewayClient startGateway(Network network) {
-    gatewayStartNs = System.nanoTime();
+    gatewayStartNs = clock.nanoTime();
     return new EmbeddedGatewayClient(
-        GatewaySettings.create(rotateEndpoints(rejectedGatewayCount)).withClockSource(clock),
+        GatewaySettings.create(rotateEndpoints(rejectedGatewayCount)),
         network,
         this,
         new SplittableRandom());
@@ -144,7 +157,7 @@ final class RevokedFirmLoop
         firm.firm(), firm.token(), firm.caCertificate(), firm.gatewayIds(), ingresses, relays);
   }
 
-  /** Repeats the command until it names no node as unconfirmed, and returns that time. */
+  /** Repeats the revocation until every ingress and relay confirms it, and returns that time. */
   private long revokeFirm() throws IOException, InterruptedException {
     RecordOptions options = context.getOptions();
     Thread.sleep(
@@ -154,24 +167,30 @@ final class RevokedFirmLoop
             .dividedBy(100));
     context.reportFault("revoke_firm " + firm.firm());
     isRevoking = true;
-    Path logFile = options.outputDirectory().resolve("revoke.log");
-    ProcessBuilder command =
-        ClusterNode.createCommand(options.outputDirectory(), "revoke", "firm revoke " + firm.firm())
-            .redirectOutput(logFile.toFile());
-    command.environment().put("BILBROOK_CONFIG", clusterFile.toAbsolutePath().toString());
-    long deadlineNs = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
-    while (command.start().waitFor() != 0 || namesEndpoint(Files.readString(logFile))) {
-      if (System.nanoTime() > deadlineNs) {
-        context.reportError("the revocation was not confirmed: " + Files.readString(logFile));
-        break;
+    long deadlineNs = clock.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+    try (AdminClient client = AdminClient.open(cluster)) {
+      for (String reason = tryRevoke(client); !reason.isEmpty(); reason = tryRevoke(client)) {
+        if (clock.nanoTime() > deadlineNs) {
+          context.reportFailure("the revocation was not confirmed: " + reason);
+          break;
+        }
+        AdminClient.awaitRetry();
       }
     }
-    return System.nanoTime();
+    return clock.nanoTime();
   }
 
-  private boolean namesEndpoint(String output) {
-    return Stream.concat(firm.ingresses().stream(), firm.relays().stream())
-        .anyMatch(endpoint -> output.contains(endpoint.node()));
+  /** Returns why the revocation is unconfirmed, or an empty string. */
+  private String tryRevoke(AdminClient client) {
+    try {
+      var manager = new FirmManager(client, ATTEMPT_TIMEOUT);
+      manager.revokeFirm(firm.firm());
+      return manager.awaitPropagation().stream()
+          .filter(name -> cluster.getNode(name).role() != NodeRole.REPLICA)
+          .collect(Collectors.joining(", "));
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   @Override
@@ -194,7 +213,7 @@ final class RevokedFirmLoop
     if (state == GatewayState.REJECTED && isRevoking) {
       rejectedGatewayCount++;
     } else if (state == GatewayState.REJECTED || state == GatewayState.FENCED) {
-      context.reportError("gateway " + gatewayId + " is " + state + ": " + reason);
+      context.reportFailure("gateway " + gatewayId + " is " + state + ": " + reason);
     }
   }
 
@@ -208,7 +227,7 @@ final class RevokedFirmLoop
     if (error.getReason() == FeedException.Reason.UNAUTHORIZED && isRevoking) {
       rejectedParticipantCount++;
     } else {
-      context.reportError("the participant of firm " + firm.firm() + " failed: " + error);
+      context.reportFailure("the participant of firm " + firm.firm() + " failed: " + error);
     }
   }
 }

@@ -5,9 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.bilbrook.checker.RunDescription;
+import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.transport.Poller;
 
 /**
@@ -17,10 +20,16 @@ import org.bilbrook.transport.Poller;
  */
 final class SingleFaults implements Recorder.FaultSource {
   private enum Target {
-    LEADER,
-    FOLLOWER,
-    INGRESS,
-    RELAY
+    LEADER(NodeRole.REPLICA),
+    FOLLOWER(NodeRole.REPLICA),
+    INGRESS(NodeRole.INGRESS),
+    RELAY(NodeRole.RELAY);
+
+    private final NodeRole role;
+
+    Target(NodeRole role) {
+      this.role = role;
+    }
   }
 
   private record Fault(FaultKind kind, Target target) {}
@@ -31,20 +40,20 @@ final class SingleFaults implements Recorder.FaultSource {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_FAULT_DURATION_MS = 1000;
 
-  private final List<ClusterNode> nodes;
+  private final ClusterFaults cluster;
 
-  SingleFaults(List<ClusterNode> nodes) {
-    this.nodes = nodes;
+  SingleFaults(ClusterFaults cluster) {
+    this.cluster = cluster;
   }
 
   @Override
   public void injectFaults(RecordingContext context) throws IOException, InterruptedException {
     var random = new SplittableRandom(~context.getOptions().seed());
     List<Fault> remaining = new ArrayList<>();
-    context.startSingleFault("load_start");
+    startInterval(context, "load_start");
     while (waitForRecovery(context)) {
       if (remaining.isEmpty()) {
-        context.startSingleFault("no_fault");
+        startInterval(context, "no_fault");
         remaining.addAll(listFaults(context));
         Collections.shuffle(remaining, random);
       } else {
@@ -56,14 +65,8 @@ final class SingleFaults implements Recorder.FaultSource {
   private static List<Fault> listFaults(RecordingContext context) {
     List<Fault> faults = new ArrayList<>();
     for (Target target : Target.values()) {
-      for (FaultKind kind :
-          FaultKind.listNodeFaults(
-              switch (target) {
-                case LEADER, FOLLOWER -> "replica";
-                case INGRESS -> "ingress";
-                case RELAY -> "relay";
-              })) {
-        if (context.getOptions().faultKinds().contains(kind)) {
+      for (FaultKind kind : FaultKind.listNodeFaults(target.role)) {
+        if (context.isSelected(kind)) {
           faults.add(new Fault(kind, target));
         }
       }
@@ -74,37 +77,34 @@ final class SingleFaults implements Recorder.FaultSource {
   /** Returns false after the load, or if the cluster has failed. */
   private boolean waitForRecovery(RecordingContext context) throws InterruptedException {
     if (!Poller.waitUntil(
-        () -> context.isLoadOver() || nodes.stream().allMatch(ClusterNode::isReady),
+        () -> context.isLoadOver() || cluster.areReady(cluster.getNodes(NodeRole.values())),
         RECOVERY_TIMEOUT)) {
-      context.reportError(
+      context.reportFailure(
           "not every node was ready " + RECOVERY_TIMEOUT.toSeconds() + " s after a fault");
       return false;
     }
-    boolean isOver = Poller.waitUntil(context::isLoadOver, STABLE_DURATION);
-    return NodeFaults.checkProcesses(context, nodes) && !isOver;
+    return context.sleepDuringLoad(STABLE_DURATION.toMillis());
   }
 
   private void injectFault(RecordingContext context, Fault fault, RandomGenerator random)
       throws IOException, InterruptedException {
-    List<ClusterNode> candidates =
-        nodes.stream().filter(node -> getTarget(node) == fault.target()).toList();
+    LocalNode leader = cluster.findLeader().orElse(null);
+    List<LocalNode> candidates =
+        cluster.getNodes(fault.target().role).stream()
+            .filter(node -> node.equals(leader) == (fault.target() == Target.LEADER))
+            .toList();
     if (candidates.isEmpty()) {
       // An election is in progress.
       return;
     }
-    ClusterNode node = candidates.get(random.nextInt(candidates.size()));
-    long durationMs = Math.min(NodeFaults.drawDurationMs(random), MAX_FAULT_DURATION_MS);
-    String kind = (fault.kind() + "_" + fault.target()).toLowerCase(Locale.ROOT);
-    context.reportFault(kind + " " + node.getName() + " for " + durationMs + " ms");
-    context.startSingleFault(kind);
-    NodeFaults.injectFault(context, fault.kind(), List.of(node), durationMs);
+    LocalNode node = candidates.get(random.nextInt(candidates.size()));
+    long durationMs = Math.min(ClusterFaults.drawDurationMs(random), MAX_FAULT_DURATION_MS);
+    cluster.injectFaults(
+        context, fault.kind() + "_" + fault.target(), Map.of(node, fault.kind()), durationMs);
   }
 
-  private static Target getTarget(ClusterNode node) {
-    return switch (node.getRole()) {
-      case "ingress" -> Target.INGRESS;
-      case "relay" -> Target.RELAY;
-      default -> node.isLeader() ? Target.LEADER : Target.FOLLOWER;
-    };
+  /** From now on, the checker attributes refusals to {@code name}. */
+  private static void startInterval(RecordingContext context, String name) {
+    context.addNodeFault(name, context.getClock().nanoTime(), RunDescription.Fault.Effect.OTHER);
   }
 }

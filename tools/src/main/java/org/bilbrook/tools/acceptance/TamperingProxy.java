@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.bilbrook.client.Credentials;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.ForwardingNetwork;
@@ -38,15 +37,12 @@ final class TamperingProxy extends ForwardingNetwork {
   private final RecordingContext context;
   private final SplittableRandom random;
   private final KeyCollector keys;
-  private final Thread keyThread;
 
-  /** Takes ownership of {@code network}; {@code credentials} are for the proxy's own session. */
-  TamperingProxy(RecordingContext context, Network network, Credentials credentials) {
+  TamperingProxy(RecordingContext context, Network network, KeyCollector keys) {
     super(network);
     this.context = context;
-    random = new SplittableRandom(Payloads.mixBits(~context.getOptions().seed()));
-    keys = new KeyCollector(credentials);
-    keyThread = Thread.startVirtualThread(keys);
+    random = new SplittableRandom();
+    this.keys = keys;
   }
 
   @Override
@@ -86,7 +82,7 @@ final class TamperingProxy extends ForwardingNetwork {
     } catch (IOException e) {
       LOGGER.debug("the connection to {} ended", relayAddress, e);
     } catch (GeneralSecurityException | InterruptedException e) {
-      context.reportError("the proxy could not forge a batch: " + e);
+      context.reportFailure("the proxy could not forge a batch: " + e);
     }
   }
 
@@ -99,7 +95,7 @@ final class TamperingProxy extends ForwardingNetwork {
       ByteBuffer message = FeedMessages.readMessage(input);
       if (FeedMessages.getTemplateId(message) == FeedMessages.CIPHERTEXT
           && System.nanoTime() >= nextFaultNs
-          && context.isInjecting(FaultKind.TAMPERING)) {
+          && !context.isLoadOver()) {
         tamperWithCiphertext(message, output, connectionRandom);
         nextFaultNs = System.nanoTime() + connectionRandom.nextLong(MAX_FAULT_INTERVAL_NS);
       } else {
@@ -134,11 +130,5 @@ final class TamperingProxy extends ForwardingNetwork {
         FeedMessages.writeMessage(message, output);
       }
     }
-  }
-
-  @Override
-  public void close() {
-    keyThread.interrupt();
-    super.close();
   }
 }

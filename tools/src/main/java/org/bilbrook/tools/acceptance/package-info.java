@@ -1,5 +1,5 @@
 /**
- * A black-box check of the service's promises. It uses only the public clients and the command
- * line, and shares no logic with the service or with the benchmark's checker.
+ * Records a cluster under random faults for the promise checker. It uses only the public clients
+ * and the operator's interfaces.
  */
 package org.bilbrook.tools.acceptance;

@@ -8,10 +8,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.bilbrook.checker.report.Report;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.tools.acceptance.FaultKind;
-import org.bilbrook.tools.acceptance.Findings;
 import org.bilbrook.tools.acceptance.LocalFaultRun;
-import org.bilbrook.tools.acceptance.RecordChecker;
+import org.bilbrook.tools.acceptance.Manifest;
 import org.bilbrook.tools.acceptance.RecordOptions;
 import org.bilbrook.tools.acceptance.Recorder;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "acceptance",
     description = "Check every promise from outside, through the public clients.",
-    footer = "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input.")
+    footer =
+        "%nExit status: 0, no promise broken; 1, a promise broken, or a node or client that"
+            + " failed by itself; 2, bad input.")
 final class AcceptanceCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -67,12 +70,12 @@ final class AcceptanceCommand {
         paramLabel = "KIND",
         split = ",",
         description =
-            "Faults to inject, of ${COMPLETION-CANDIDATES} (default: all but FULL_DISK)."
+            "Faults to inject, of ${COMPLETION-CANDIDATES} "
+                + "(default: all but PARTITION, DELAY, PACKET_LOSS and FULL_DISK)."
                 + " record injects only CLIENT, CLOCK, TAMPERING and, with --config, REVOCATION.")
     private @Nullable Set<FaultKind> faultKinds;
 
-    RecordOptions createOptions(
-        long spreadTargetUs, boolean isOnClusterHost, boolean isOneAtATime) {
+    RecordOptions createOptions(long spreadTargetUs, boolean isOneAtATime) {
       return new RecordOptions(
           Objects.requireNonNull(outputDirectory),
           seed,
@@ -80,7 +83,6 @@ final class AcceptanceCommand {
           Duration.ofSeconds(durationSeconds),
           gatewayThreadCount,
           Duration.ofNanos(1000 * spreadTargetUs),
-          isOnClusterHost,
           Duration.ofNanos(1000 * commonOffsetUs),
           Objects.requireNonNullElse(faultKinds, FaultKind.listDefaults(isOneAtATime)));
     }
@@ -103,7 +105,8 @@ final class AcceptanceCommand {
               names = "--spread-target-us",
               paramLabel = "N",
               defaultValue = DEFAULT_SPREAD_TARGET_US,
-              description = "The cluster's spread_target (default: ${DEFAULT-VALUE}).")
+              description =
+                  "The cluster's spread_target, without --config (default: ${DEFAULT-VALUE}).")
           long spreadTargetUs,
       @Option(
               names = "--config",
@@ -113,19 +116,27 @@ final class AcceptanceCommand {
           @Nullable Path clusterFile)
       throws IOException, InterruptedException, ExecutionException {
     new Recorder(
-            load.createOptions(spreadTargetUs, false, false), credentialsDirectory, clusterFile)
+            load.createOptions(spreadTargetUs, false),
+            credentialsDirectory,
+            clusterFile == null ? null : ClusterConfig.load(clusterFile),
+            getOutput())
         .recordRun();
     return 0;
   }
 
   @Command(name = "check", description = "Check a record against every promise.")
   int checkRecord(@Parameters(paramLabel = "DIRECTORY", description = "The record.") Path directory)
-      throws IOException {
-    Findings findings = RecordChecker.checkRecord(directory);
-    PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
-    output.print(findings.formatReport());
+      throws IOException, InterruptedException {
+    Manifest manifest = Manifest.readManifest(directory);
+    Report report = manifest.checkRecord(directory);
+    PrintWriter output = getOutput();
+    output.println("Seed         " + manifest.seed());
+    output.println("Faults       " + manifest.faultCounts());
+    output.println(
+        "Checked      the release times of " + report.details().checkedReleaseCount() + " batches");
+    output.print(report.formatSummary());
     output.flush();
-    return findings.getViolationCount() == 0 ? 0 : 1;
+    return report.hasFailed() || report.orders().unresolved() > 0 ? 1 : 0;
   }
 
   @Command(
@@ -168,9 +179,13 @@ final class AcceptanceCommand {
           boolean isRecordOnly)
       throws IOException, InterruptedException, ExecutionException {
     RecordOptions options =
-        load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), true, isOneAtATime);
+        load.createOptions(Long.parseLong(DEFAULT_SPREAD_TARGET_US), isOneAtATime);
     new LocalFaultRun(replicaCount, gatewayCount, participantCount, workerCount, isOneAtATime)
-        .recordRun(options);
+        .recordRun(options, getOutput());
     return isRecordOnly ? 0 : checkRecord(options.outputDirectory());
+  }
+
+  private PrintWriter getOutput() {
+    return Objects.requireNonNull(spec).commandLine().getOut();
   }
 }

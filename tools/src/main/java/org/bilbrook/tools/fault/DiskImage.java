@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.bilbrook.log.storage.LogFiles;
 
 /**
@@ -35,8 +36,11 @@ final class DiskImage {
     this.imageDirectory = imageDirectory;
   }
 
-  /** Takes the image. Segments come last, so that no snapshot refers to records that it lacks. */
+  /**
+   * Replaces the image. Segments come last, so that no snapshot refers to records that it lacks.
+   */
   void captureImage(CommitPositionSource source) throws IOException {
+    IoUtil.delete(imageDirectory.toFile(), false);
     Files.createDirectories(imageDirectory);
     transferFiles(dataDirectory, imageDirectory, name -> LogFiles.parseSegmentNumber(name) < 0);
     if (Files.isDirectory(logDirectory)) {

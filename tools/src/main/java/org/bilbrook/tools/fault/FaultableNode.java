@@ -7,11 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.replica.log.LogOperations;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 
 /** A node process on this machine and the faults that apply to it. Faults may overlap. */
-final class FaultableNode {
+public final class FaultableNode {
   private final LocalNode node;
   private final FaultFile faultFile;
   private final DiskImage diskImage;
@@ -20,7 +21,7 @@ final class FaultableNode {
   private boolean isKilled;
   private boolean isPaused;
 
-  FaultableNode(LocalNode node, Path clusterFile) throws IOException {
+  public FaultableNode(LocalNode node, Path clusterFile) throws IOException {
     this.node = node;
     faultFile = new FaultFile(clusterFile, node.getName());
     faultFile.writeFaults(List.of());
@@ -36,12 +37,12 @@ final class FaultableNode {
     return node.getConfig();
   }
 
-  void captureDiskImage(DiskImage.CommitPositionSource source) throws IOException {
-    diskImage.captureImage(source);
+  public void captureDiskImage(LogOperations log) throws IOException {
+    diskImage.captureImage(() -> log.getStatus(node.getConfig()).commitIndex());
   }
 
   /** A fault starts without waiting for its effect, so that several nodes fail together. */
-  synchronized void setFaultActive(ActiveFault fault, boolean isActive) throws IOException {
+  public synchronized void setFaultActive(ActiveFault fault, boolean isActive) throws IOException {
     if (isActive) {
       activeFaults.add(fault);
     } else {
@@ -51,7 +52,7 @@ final class FaultableNode {
   }
 
   /** Applies the disk part of a fault that has started, once the process has ended. */
-  synchronized void damageDisk(Fault.Kind kind) throws IOException {
+  public synchronized void damageDisk(Fault.Kind kind) throws IOException {
     if (kind != Fault.Kind.WIPE_DISK && kind != Fault.Kind.RESTORE_OLD_DISK) {
       return;
     }

@@ -112,7 +112,7 @@ public final class NodeFaults {
   /** Takes an image of each node of this process that a {@code restore_old_disk} fault can hit. */
   void captureDiskImages(FaultPlan plan) throws IOException {
     for (FaultableNode node : selectNodesToImage(plan)) {
-      node.captureDiskImage(() -> log.getStatus(node.getConfig()).commitIndex());
+      node.captureDiskImage(log);
     }
   }
 

@@ -30,6 +30,9 @@ public record SimulatedHost(
     Map<String, Long> inboundDelaysNs,
     boolean hasDiskFault) {
 
+  /** This machine, without delays. */
+  public static final SimulatedHost UNCHANGED = new SimulatedHost(null, 0, Map.of(), false);
+
   /** Writes the file of {@code nodeName}, for which that node waits when it starts. */
   public static void writeFile(Workload workload, ClusterConfig cluster, String nodeName)
       throws IOException {
@@ -46,8 +49,13 @@ public record SimulatedHost(
             delaysNs,
             scenario.faults().stream()
                 .anyMatch(fault -> fault.kind() == Scenario.Fault.Kind.SLOW_DISK));
+    host.writeFile(cluster, nodeName);
+  }
+
+  /** Writes this host as the file of {@code nodeName}. */
+  public void writeFile(ClusterConfig cluster, String nodeName) throws IOException {
     Path temporaryFile = Files.createTempFile(cluster.getDirectory(), nodeName, ".tmp");
-    AdminJson.MAPPER.writeValue(temporaryFile.toFile(), host);
+    AdminJson.MAPPER.writeValue(temporaryFile.toFile(), this);
     Files.move(temporaryFile, getFile(cluster.getFile(), nodeName), StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -23,6 +23,7 @@ class GatewayApplication implements GatewayListener {
   }
 
   private final int gatewayId;
+  private final int serviceId;
   private final ThreadContext context;
   private final ClientTimeline timeline;
   private final GatewaySchedule schedule;
@@ -35,6 +36,7 @@ class GatewayApplication implements GatewayListener {
   private boolean hasLoggedOn;
   private boolean isAvailable = true;
   private boolean isFlagged;
+  private String lastIngressName = "";
   private long orderIndex;
   private long acknowledgedCount;
   private long refusedCount;
@@ -48,6 +50,7 @@ class GatewayApplication implements GatewayListener {
       SimulatedClock clock,
       UnsafeBuffer payloadBuffer) {
     this.gatewayId = gatewayId;
+    serviceId = context.getWorkload().getServiceId(gatewayId);
     this.context = context;
     this.timeline = timeline;
     this.clock = clock;
@@ -58,7 +61,7 @@ class GatewayApplication implements GatewayListener {
   void startRecording(GatewayRecorder newRecorder) {
     recorder = newRecorder;
     if (isFlagged) {
-      getRecorder().onFlagChanged(gatewayId, true, timeline.getTimeNs());
+      getRecorder().onFlagChanged(serviceId, true, timeline.getTimeNs());
     }
   }
 
@@ -84,10 +87,18 @@ class GatewayApplication implements GatewayListener {
     hasLoggedOn = false;
   }
 
+  /** Records that the client is logged on at {@code name}, if that is a change. */
+  void setIngressName(String name) {
+    if (recorder != null && !name.equals(lastIngressName)) {
+      lastIngressName = name;
+      getRecorder().onIngressChanged(serviceId, name.hashCode(), timeline.getLastTimeNs());
+    }
+  }
+
   void setAvailable(boolean newAvailability) {
     if (isAvailable != newAvailability) {
       isAvailable = newAvailability;
-      getRecorder().onAvailabilityChanged(gatewayId, isAvailable, timeline.getTimeNs());
+      getRecorder().onAvailabilityChanged(serviceId, isAvailable, timeline.getTimeNs());
     }
   }
 
@@ -110,7 +121,7 @@ class GatewayApplication implements GatewayListener {
     if (firstGatewaySequence < 0) {
       firstGatewaySequence = nextGatewaySequence;
     } else {
-      getRecorder().onRestarted(gatewayId, nextGatewaySequence, timeline.getTimeNs());
+      getRecorder().onRestarted(serviceId, nextGatewaySequence, timeline.getTimeNs());
     }
   }
 
@@ -125,7 +136,7 @@ class GatewayApplication implements GatewayListener {
       lastSequence = Math.max(lastSequence, sequence);
       getRecorder()
           .onAcknowledged(
-              gatewayId, gatewaySequence, sequence, declaredBoundNs, timeline.getLastTimeNs());
+              serviceId, gatewaySequence, sequence, declaredBoundNs, timeline.getLastTimeNs());
     }
   }
 
@@ -133,7 +144,7 @@ class GatewayApplication implements GatewayListener {
   public void onRefused(long gatewaySequence, RefusalReason reason) {
     if (gatewaySequence >= firstGatewaySequence) {
       refusedCount++;
-      getRecorder().onRefused(gatewayId, gatewaySequence, reason.name(), timeline.getLastTimeNs());
+      getRecorder().onRefused(serviceId, gatewaySequence, reason.name(), timeline.getLastTimeNs());
     }
   }
 
@@ -141,14 +152,14 @@ class GatewayApplication implements GatewayListener {
   public void onClockStatus(ClockStatus status) {
     isFlagged = status.isFlagged();
     if (recorder != null) {
-      getRecorder().onFlagChanged(gatewayId, isFlagged, timeline.getTimeNs());
+      getRecorder().onFlagChanged(serviceId, isFlagged, timeline.getTimeNs());
     }
   }
 
   @Override
   public void onStateChanged(GatewayState state, String reason) {
     if (state.isFinal()) {
-      context.reportClientError("gateway " + gatewayId + " is " + state + ": " + reason);
+      context.reportClientError("gateway " + serviceId + " is " + state + ": " + reason);
     }
   }
 
@@ -169,14 +180,14 @@ class GatewayApplication implements GatewayListener {
     int raceId = schedule.getRaceId();
     for (int remainingCount = schedule.getOrderCount(); remainingCount > 0; remainingCount--) {
       int length = schedule.drawPayloadLength();
-      OrderPayloads.writePayload(gatewayId, orderIndex, payloadBuffer, length);
+      OrderPayloads.writePayload(serviceId, orderIndex, payloadBuffer, length);
       long gatewaySequence = library.submit(stampNs, payloadBuffer, 0, length);
       if (gatewaySequence < 0) {
-        target.onNotSubmitted(gatewayId, nextArrivalNs);
+        target.onNotSubmitted(serviceId, nextArrivalNs);
         continue;
       }
       target.onSubmitted(
-          gatewayId,
+          serviceId,
           gatewaySequence,
           orderIndex++,
           length,

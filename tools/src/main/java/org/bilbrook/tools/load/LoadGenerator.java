@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
@@ -32,6 +33,7 @@ import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
+import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 
 /** The load threads of one process. Thread-safe once constructed. */
@@ -177,6 +179,21 @@ public final class LoadGenerator implements AutoCloseable {
     if (placement != null) {
       placement.thread().executeTask(() -> placement.client().setFaultActive(fault, isActive));
     }
+  }
+
+  /** Starts a second client of an embedded gateway, while the first keeps submitting. */
+  public void startSecondGatewayClient(int gatewayId) {
+    Placement placement = Objects.requireNonNull(gatewayPlacements.get(gatewayId));
+    placement.thread().executeTask(((SimulatedGateway) placement.client())::startSecondClient);
+  }
+
+  /** Applies {@code decorator} to an embedded participant's network from its next restart on. */
+  public void decorateParticipantNetwork(int index, UnaryOperator<Network> decorator) {
+    Placement placement = Objects.requireNonNull(participantPlacements.get(index));
+    placement
+        .thread()
+        .executeTask(
+            () -> ((SimulatedParticipant) placement.client()).setNetworkDecorator(decorator));
   }
 
   /**

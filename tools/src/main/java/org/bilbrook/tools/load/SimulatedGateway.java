@@ -24,6 +24,12 @@ final class SimulatedGateway extends SimulatedClient {
   private final GatewayApplication.OrderSink orderSink = this::submitOrder;
 
   private @Nullable EmbeddedGatewayClient client;
+  private @Nullable ImpairedNetwork clientNetwork;
+
+  /** The previous client, which keeps submitting until the service fences it. */
+  private @Nullable EmbeddedGatewayClient predecessor;
+
+  private boolean isSessionWithPredecessor;
   private long deferredUntilNs;
   private boolean hasHadFault;
 
@@ -39,14 +45,27 @@ final class SimulatedGateway extends SimulatedClient {
     double groupNs = ORDERS_PER_GROUP * 1e9 / context.getWorkload().getOrdersPerSecond(gatewayId);
     deferralNs = Math.min(MAX_DEFERRAL_NS, (long) groupNs);
     SimulatedClock clock = context.getWorkload().createGatewayClock(gatewayId);
-    application = new GatewayApplication(gatewayId, context, timeline, clock, payloadBuffer);
-    settings =
-        GatewaySettings.create(credentials, gatewayId)
+    application = new Application(gatewayId, clock, payloadBuffer);
+    GatewaySettings traderSettings =
+        GatewaySettings.create(credentials)
             .withClockSource(new SimulatedClockSource(clock, timeline, context));
+    settings =
+        context.getWorkload().isPublisher(gatewayId)
+            ? traderSettings.asPublisher()
+            : traderSettings;
   }
 
   GatewayApplication getApplication() {
     return application;
+  }
+
+  /** Starts a client whose logon must fence the current one, unless a restart is in progress. */
+  void startSecondClient() {
+    if (client != null && predecessor == null && application.hasLoggedOn()) {
+      predecessor = client;
+      isSessionWithPredecessor = true;
+      startLibrary(Objects.requireNonNull(clientNetwork));
+    }
   }
 
   @Override
@@ -65,6 +84,15 @@ final class SimulatedGateway extends SimulatedClient {
     if (latenessNs >= 0 && !hasHadFault) {
       context.recordLateness(nowNs, latenessNs);
     }
+    if (predecessor != null) {
+      predecessor.doWork(monotonicNs);
+      if (!isSessionWithPredecessor && predecessor.getState().isFinal()) {
+        predecessor = null;
+      }
+    }
+    if (client.getState() == GatewayState.LOGGED_ON) {
+      application.setIngressName(client.getIngressName());
+    }
     return client.doWork(monotonicNs);
   }
 
@@ -81,12 +109,13 @@ final class SimulatedGateway extends SimulatedClient {
   ClientStatus getStatus() {
     return application.createStatus(
         client == null ? "" : client.getIngressName(),
-        client != null && client.getState() == GatewayState.LOGGED_ON,
+        client != null && predecessor == null && client.getState() == GatewayState.LOGGED_ON,
         client == null ? 0 : client.getOutstandingCount());
   }
 
   @Override
   void startLibrary(ImpairedNetwork network) {
+    clientNetwork = network;
     // Not seeded: the instance identifier must differ from that of any earlier run.
     client = new EmbeddedGatewayClient(settings, network, application, new SplittableRandom());
     client.setOrderSupplier(this::submitBeforeFrame);
@@ -95,6 +124,8 @@ final class SimulatedGateway extends SimulatedClient {
   @Override
   void dropLibrary() {
     client = null;
+    predecessor = null;
+    isSessionWithPredecessor = false;
     application.onClientDropped();
   }
 
@@ -131,6 +162,32 @@ final class SimulatedGateway extends SimulatedClient {
   }
 
   private long submitOrder(long stampNs, DirectBuffer payload, int offset, int length) {
+    if (predecessor != null && isSessionWithPredecessor) {
+      return predecessor.submit(stampNs, payload, offset, length);
+    } else if (predecessor != null && length > 0) {
+      // This payload is not recorded, so the checker reports it if it is in the feed.
+      predecessor.submit(stampNs, payload, offset + 1, length - 1);
+    }
     return Objects.requireNonNull(client).submit(stampNs, payload, offset, length);
+  }
+
+  /** Listens to both clients while one replaces the other. */
+  private final class Application extends GatewayApplication {
+    Application(int gatewayId, SimulatedClock clock, UnsafeBuffer payloadBuffer) {
+      super(gatewayId, context, timeline, clock, payloadBuffer);
+    }
+
+    @Override
+    public void onLoggedOn(long nextGatewaySequence) {
+      isSessionWithPredecessor = false;
+      super.onLoggedOn(nextGatewaySequence);
+    }
+
+    @Override
+    public void onStateChanged(GatewayState state, String reason) {
+      if (client != null && client.getState() == state) {
+        super.onStateChanged(state, reason);
+      }
+    }
   }
 }

@@ -1,10 +1,12 @@
 package org.bilbrook.tools.load;
 
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.tools.network.ImpairedNetwork;
+import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ final class SimulatedParticipant extends SimulatedClient {
   private final BatchDecryptor decryptor;
   private final ParticipantApplication application;
 
+  private UnaryOperator<Network> networkDecorator = UnaryOperator.identity();
   private @Nullable ParticipantClient client;
 
   SimulatedParticipant(
@@ -32,6 +35,10 @@ final class SimulatedParticipant extends SimulatedClient {
 
   ParticipantApplication getApplication() {
     return application;
+  }
+
+  void setNetworkDecorator(UnaryOperator<Network> decorator) {
+    networkDecorator = decorator;
   }
 
   @Override
@@ -56,7 +63,11 @@ final class SimulatedParticipant extends SimulatedClient {
   void startLibrary(ImpairedNetwork network) {
     client =
         new ParticipantClient(
-            credentials, application.getSettings(), network, decryptor, application);
+            credentials,
+            application.getSettings(),
+            networkDecorator.apply(network),
+            decryptor,
+            application);
   }
 
   @Override

@@ -134,10 +134,11 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
             workload.createGatewayOscillator(gatewayId));
     var clockSource = new FrameClockSource(workload.createGatewayClock(gatewayId), timeline);
     GatewaySettings settings =
-        GatewaySettings.create(credentials, gatewayId)
+        GatewaySettings.create(credentials)
             .withClockSource(clockSource)
             .withLogonTimeout(LocalCluster.START_TIMEOUT);
-    try (var library = GatewayClient.connect(settings, this)) {
+    try (var library =
+        GatewayClient.connect(settings, this, context.createDedicatedNetwork(timeline))) {
       client = library;
       while (!Thread.interrupted()) {
         long nowNs = context.getTrueClock().nanoTime();

@@ -21,12 +21,13 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.tools.fault.NodeControl;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Observes this process's host, nodes and clients during the measurement period. */
 final class HostMonitor {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  private final NodeControl control;
+  private final @Nullable NodeControl control;
   private final Set<Integer> participantsNamedByFault;
   private final CpuMonitor cpuMonitor;
   private final HostUsage.Counters startCounters = HostUsage.Counters.readCounters();
@@ -37,10 +38,11 @@ final class HostMonitor {
   private HostUsage.Counters endCounters = startCounters;
 
   /** Starts the measurement. */
-  HostMonitor(NodeControl control, Set<Integer> participantsNamedByFault) throws IOException {
+  HostMonitor(@Nullable NodeControl control, Set<Integer> participantsNamedByFault)
+      throws IOException {
     this.control = control;
     this.participantsNamedByFault = participantsNamedByFault;
-    cpuMonitor = new CpuMonitor(control.nodes());
+    cpuMonitor = new CpuMonitor(control == null ? List.of() : control.nodes());
     drainStages();
   }
 
@@ -131,6 +133,9 @@ final class HostMonitor {
   /** Returns each node's result, or the text of its error. */
   private Map<String, JsonNode> callNodes(String command, Predicate<NodeConfig> filter)
       throws IOException {
+    if (control == null) {
+      return Map.of();
+    }
     List<NodeConfig> nodes =
         control.nodes().stream().map(LocalNode::getConfig).filter(filter).toList();
     Map<String, JsonNode> results = new LinkedHashMap<>();

@@ -19,6 +19,7 @@ import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.scenario.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** One process's part of a run: logon, load with faults and progress, and the final drain. */
 public final class LoadSession {
@@ -47,26 +48,26 @@ public final class LoadSession {
   private final Workload workload;
   private final TrueClock clock;
   private final LoadGenerator load;
-  private final NodeControl nodeControl;
+  private final @Nullable NodeControl nodeControl;
   private final List<LocalNode> nodes;
   private final PrintWriter output;
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> summaryLines = new ArrayList<>();
   private long measurementStartNs;
 
-  /** {@code output} receives the progress. */
+  /** {@code output} receives the progress. {@code nodeControl} is null without the cluster file. */
   public LoadSession(
       Workload workload,
       TrueClock clock,
       LoadGenerator load,
-      NodeControl nodeControl,
+      @Nullable NodeControl nodeControl,
       PrintWriter output) {
     this.workload = workload;
     this.clock = clock;
     this.load = load;
     this.nodeControl = nodeControl;
     this.output = output;
-    nodes = nodeControl.nodes();
+    nodes = nodeControl == null ? List.of() : nodeControl.nodes();
   }
 
   /** Waits until every gateway is logged on and every participant is live. */
@@ -94,7 +95,7 @@ public final class LoadSession {
       RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();
-    NodeFaults nodeFaults = new NodeFaults(workload, nodeControl);
+    NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
     load.startLoad(measurementStartNs);
     HostMonitor monitor;
     try (var injector =

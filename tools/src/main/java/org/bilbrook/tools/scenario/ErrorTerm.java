@@ -9,6 +9,8 @@ final class ErrorTerm {
   private final ClockEvent[] events;
   private final double[] startValues;
   private final double[] reportedStartValues;
+  private final double[] stepSums;
+  private int eventIndex = -1;
 
   /** {@code events} must be sorted by start time; each cuts off a ramp that is still running. */
   ErrorTerm(double initialValue, List<ClockEvent> events) {
@@ -16,9 +18,13 @@ final class ErrorTerm {
     this.events = events.toArray(new ClockEvent[0]);
     startValues = new double[this.events.length];
     reportedStartValues = new double[this.events.length];
+    stepSums = new double[this.events.length + 1];
     for (int index = 0; index < this.events.length; index++) {
       startValues[index] = evaluateTerm(index - 1, this.events[index].startNs());
       reportedStartValues[index] = evaluateReported(index - 1, this.events[index].startNs());
+      ClockEvent event = this.events[index];
+      stepSums[index + 1] =
+          stepSums[index] + (event.rampNs() == 0 ? event.targetNs() - startValues[index] : 0);
     }
   }
 
@@ -33,19 +39,18 @@ final class ErrorTerm {
 
   /** Returns the sum of the instantaneous changes up to {@code timeNs}. */
   double sumSteps(long timeNs) {
-    double sum = 0;
-    for (int index = findEventIndex(timeNs); index >= 0; index--) {
-      sum += events[index].rampNs() == 0 ? events[index].targetNs() - startValues[index] : 0;
-    }
-    return sum;
+    return stepSums[findEventIndex(timeNs) + 1];
   }
 
+  /** Searches from the previous result, since successive times are close. */
   private int findEventIndex(long timeNs) {
-    int index = events.length - 1;
-    while (index >= 0 && events[index].startNs() > timeNs) {
-      index--;
+    while (eventIndex + 1 < events.length && events[eventIndex + 1].startNs() <= timeNs) {
+      eventIndex++;
     }
-    return index;
+    while (eventIndex >= 0 && events[eventIndex].startNs() > timeNs) {
+      eventIndex--;
+    }
+    return eventIndex;
   }
 
   private double evaluateReported(int index, long timeNs) {

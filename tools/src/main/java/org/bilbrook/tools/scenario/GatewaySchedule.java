@@ -1,5 +1,6 @@
 package org.bilbrook.tools.scenario;
 
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.tools.scenario.Scenario.IntRange;
 import org.bilbrook.tools.scenario.Scenario.Load;
 
@@ -16,6 +17,7 @@ public final class GatewaySchedule {
   public static final int NO_RACE = -1;
 
   private final IntRange payloadBytes;
+  private final double longPayloadShare;
   private final IntRange basketOrders;
   private final RateProfile rateProfile;
   private final RaceEntries raceEntries;
@@ -33,12 +35,14 @@ public final class GatewaySchedule {
 
   GatewaySchedule(
       Load load,
+      double longPayloadShare,
       double ordersPerSecond,
       long startNs,
       RateProfile rateProfile,
       RaceEntries raceEntries,
       SeededRandom random) {
     this.payloadBytes = load.payloadBytes();
+    this.longPayloadShare = longPayloadShare;
     this.basketOrders = load.basketOrders();
     this.rateProfile = rateProfile;
     this.raceEntries = raceEntries;
@@ -67,7 +71,9 @@ public final class GatewaySchedule {
 
   /** Draws the payload length of one order. */
   public int drawPayloadLength() {
-    return payloadBytes.draw(random);
+    return longPayloadShare > 0 && random.nextDouble() < longPayloadShare
+        ? random.drawInt(payloadBytes.low(), Limits.MAX_PAYLOAD_LENGTH)
+        : payloadBytes.draw(random);
   }
 
   /** Moves to the next arrival. */

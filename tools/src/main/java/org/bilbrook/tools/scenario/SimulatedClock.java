@@ -1,5 +1,6 @@
 package org.bilbrook.tools.scenario;
 
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,7 @@ public final class SimulatedClock {
         events.stream()
             .filter(event -> event.kind() == Kind.OFFSET_STEP && event.declared())
             .mapToLong(ClockEvent::startNs)
+            .distinct()
             .toArray();
     offset =
         createTerm(group.offsetNs().draw(random), EnumSet.of(Kind.OFFSET_RAMP, Kind.OFFSET_STEP));
@@ -97,11 +99,7 @@ public final class SimulatedClock {
 
   /** Returns the number of declared steps up to {@code timeNs}. */
   public int getStepCount(long timeNs) {
-    int stepCount = 0;
-    while (stepCount < declaredStepTimesNs.length && declaredStepTimesNs[stepCount] <= timeNs) {
-      stepCount++;
-    }
-    return stepCount;
+    return Math.abs(Arrays.binarySearch(declaredStepTimesNs, timeNs) + 1);
   }
 
   /** Returns |mean error| + 2 standard deviations, or the backdating amount if that is larger. */

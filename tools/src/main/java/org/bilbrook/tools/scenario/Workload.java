@@ -18,14 +18,19 @@ public final class Workload {
   private static final long MAX_NODE_OFFSET_NS = 20_000;
 
   private final Scenario scenario;
+  private final LoadProfile profile;
   private final double[] ordersPerSecond;
   private final List<ClockGroup> gatewayGroups;
   private final List<ClockGroup> participantGroups;
   private final List<List<ClockEvent>> gatewayEvents = new ArrayList<>();
-  private final RateProfile rateProfile;
   private final RaceEntries[] raceEntries;
 
   public Workload(Scenario scenario) {
+    this(scenario, LoadProfile.UNIFORM);
+  }
+
+  public Workload(Scenario scenario, LoadProfile profile) {
+    this.profile = profile;
     this.scenario = scenario;
     int gatewayCount = scenario.load().gatewayCount();
     double[] weights =
@@ -34,10 +39,10 @@ public final class Workload {
             .toArray();
     double scale = scenario.load().ordersPerSecond() / Arrays.stream(weights).sum();
     ordersPerSecond = Arrays.stream(weights).map(weight -> weight * scale).toArray();
+    profile.fixedRates().forEach((rank, rate) -> ordersPerSecond[rank] = rate);
     gatewayGroups = assignGroups(gatewayCount, "gateway groups");
     participantGroups = assignGroups(scenario.participants().count(), "participant groups");
     assignEvents();
-    rateProfile = new RateProfile(scenario.load().surges(), scenario.durationNs());
     raceEntries = RaceEntries.drawAll(scenario);
   }
 
@@ -48,6 +53,15 @@ public final class Workload {
   /** Returns the gateway's mean base-load rate outside surges. */
   public double getOrdersPerSecond(int gatewayId) {
     return ordersPerSecond[gatewayId];
+  }
+
+  /** Returns the identifier that the service and the checker know the gateway by. */
+  public int getServiceId(int rank) {
+    return profile.serviceIds().getOrDefault(rank, rank);
+  }
+
+  public boolean isPublisher(int rank) {
+    return profile.publisherRanks().contains(rank);
   }
 
   public ClockGroup getClockGroup(int gatewayId) {
@@ -62,11 +76,14 @@ public final class Workload {
 
   /** Creates the gateway's arrivals from the start of warm-up to the end of the run. */
   public GatewaySchedule createSchedule(int gatewayId) {
+    List<Scenario.Surge> surges = new ArrayList<>(scenario.load().surges());
+    surges.addAll(profile.surges().getOrDefault(gatewayId, List.of()));
     return new GatewaySchedule(
         scenario.load(),
+        profile.longPayloadShare(),
         ordersPerSecond[gatewayId],
         -scenario.warmupNs(),
-        rateProfile,
+        new RateProfile(surges, scenario.durationNs()),
         raceEntries[gatewayId],
         createRandom("arrivals", gatewayId));
   }

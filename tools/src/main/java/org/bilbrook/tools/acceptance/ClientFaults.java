@@ -1,0 +1,90 @@
+package org.bilbrook.tools.acceptance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.bilbrook.tools.load.LoadGenerator;
+import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.scenario.Scenario.Fault;
+import org.bilbrook.tools.scenario.SeededRandom;
+
+/** Restarts and fences gateways, and pauses, restarts and tampers with participant 0. */
+final class ClientFaults {
+  private final LoadGenerator load;
+  private final Firms firms;
+  private final int embeddedTraderCount;
+
+  ClientFaults(LoadGenerator load, Firms firms, int embeddedTraderCount) {
+    this.load = load;
+    this.firms = firms;
+    this.embeddedTraderCount = embeddedTraderCount;
+  }
+
+  List<Recorder.FaultSource> listSources(RecordingContext context) {
+    List<Recorder.FaultSource> sources = new ArrayList<>();
+    if (context.isSelected(FaultKind.CLIENT)) {
+      sources.add(this::injectGatewayFaults);
+      sources.add(this::injectParticipantFaults);
+    }
+    if (context.isSelected(FaultKind.TAMPERING)) {
+      sources.add(this::injectTampering);
+    }
+    return sources;
+  }
+
+  /** Three faults in ten hit the publisher or a gateway with a rate limit. */
+  private void injectGatewayFaults(RecordingContext context) throws InterruptedException {
+    var random = new SeededRandom(context.getOptions().seed(), "gateway faults", 0);
+    int publisherRank = firms.listGateways().size() - 1;
+    while (context.sleepDuringLoad(random.nextLong(4000))) {
+      int rank =
+          switch (random.nextInt(10)) {
+            case 0, 1 -> publisherRank;
+            case 2 -> random.drawInt(firms.traders().size(), publisherRank);
+            default -> RandomWorkload.drawRankByRate(random, embeddedTraderCount);
+          };
+      String name = (rank == publisherRank ? "publisher" : "gateway") + " at rank " + rank;
+      if (random.nextBoolean()) {
+        context.reportFault("fence_" + name);
+        load.startSecondGatewayClient(rank);
+      } else {
+        context.reportFault("restart_" + name);
+        injectFault(Fault.Target.GATEWAY, rank, Fault.Kind.KILL, 0);
+      }
+    }
+  }
+
+  private void injectParticipantFaults(RecordingContext context) throws InterruptedException {
+    var random = new SeededRandom(context.getOptions().seed(), "participant faults", 0);
+    while (context.sleepDuringLoad(random.nextLong(1000, 6000))) {
+      if (random.nextBoolean()) {
+        long pauseMs = random.nextLong(10, 2000);
+        context.reportFault("pause_participant for " + pauseMs + " ms");
+        injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.PAUSE, pauseMs);
+      } else {
+        context.reportFault("restart_participant");
+        injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.KILL, 0);
+      }
+    }
+  }
+
+  private void injectTampering(RecordingContext context) throws InterruptedException {
+    var keys = new KeyCollector(firms.participants().getFirst());
+    Thread keyThread = Thread.startVirtualThread(keys);
+    try {
+      load.decorateParticipantNetwork(0, network -> new TamperingProxy(context, network, keys));
+      injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.KILL, 0);
+      context.sleepDuringLoad(context.getOptions().duration().multipliedBy(2).toMillis());
+    } finally {
+      keyThread.interrupt();
+    }
+  }
+
+  private void injectFault(Fault.Target target, int index, Fault.Kind kind, long durationMs)
+      throws InterruptedException {
+    var fault = new ActiveFault(kind, 0, Set.of());
+    load.setFaultActive(target, index, fault, true);
+    Thread.sleep(durationMs);
+    load.setFaultActive(target, index, fault, false);
+  }
+}

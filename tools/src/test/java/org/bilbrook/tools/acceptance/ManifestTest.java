@@ -1,0 +1,56 @@
+package org.bilbrook.tools.acceptance;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.checker.ExactChecks;
+import org.bilbrook.checker.RunDescription;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ManifestTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsDescriptionAndFailsRecordWithClientFailure() throws Exception {
+    Manifest manifest = createManifest(Manifest.FORMAT_VERSION);
+    manifest.writeManifest(directory);
+
+    assertEquals(manifest, Manifest.readManifest(directory));
+    assertTrue(manifest.checkRecord(directory).hasFailed());
+  }
+
+  @Test
+  void rejectsOtherFormatVersion() throws IOException {
+    createManifest(2).writeManifest(directory);
+
+    IOException error = assertThrows(IOException.class, () -> Manifest.readManifest(directory));
+
+    assertTrue(error.getMessage().contains("format version 2"), error.getMessage());
+  }
+
+  private static Manifest createManifest(int version) {
+    var run =
+        new RunDescription(
+            "test",
+            0,
+            0,
+            1,
+            List.of(RunDescription.Gateway.UNRECORDED),
+            List.of(new RunDescription.Participant(true, List.of())),
+            List.of(
+                new RunDescription.Fault(
+                    "kill_ingress", 1, 2, 1, RunDescription.Fault.Effect.INGRESS_RESTART)),
+            new RunDescription.Settings(2, 5),
+            RunDescription.UNKNOWN_OFFSET,
+            0,
+            new ExactChecks(true, Map.of(0, new RunDescription.Degradation(3, 4, true)), null));
+    return new Manifest(
+        version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of("gateway 0 failed"));
+  }
+}
