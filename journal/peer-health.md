@@ -1,0 +1,46 @@
+# Detecting a slow node
+
+## Problem
+
+Every failure detector asked whether a node was silent, so a trickle reset it. With one ingress's link at 70% of its need,
+31 to 41% of the other ingress's orders were refused, and nobody moved.
+
+## The rule
+
+`PeerHealth` compares one delay for each node with the median of its peers.
+
+| Part | Why |
+|---|---|
+| Twice the median, plus a tolerance | An absolute limit would fire when all hosts are slow |
+| Lag accumulates, and decays at an eighth of the rate | A node that is slow for 300 ms in every 1.7 s never fills a plain window |
+| Being clearly ahead cancels lag in full | Equally noisy nodes lag in turn, and would otherwise all accumulate |
+| A falling delay restarts the window | After a failover one node is the last to catch up, and is not at fault |
+| A hold-down that doubles | A throttled node looks healthy as soon as its load has left |
+| Survivors must have the capacity | Otherwise overload moves |
+
+These were reasoned from the recorded cases, and each has a test. No other constants were tried.
+
+## The measure for an ingress
+
+| Option | Verdict |
+|---|---|
+| Age of its last closed slot | Rejected. A distant firm lengthens it, and it rests on the market time that the same fault distorts |
+| Backlog that it reports | Rejected. Every ingress's backlog grows while the leader waits for one |
+| **Round trip of a status message, whose reply queues behind the fragments** | Chosen. It covers both directions, a throttled link and a starved thread, on one clock |
+
+Two corrections keep the leader's own overload out of it. Lag counts only since the leader last stopped reading from that
+worker, and only while the leader has idle duty cycles. A load that arrived together with the lag counts against the
+survivors' capacity, so an ingress that is merely flooded keeps its gateways for the first seconds.
+
+The leader cannot rely on reaching the slow ingress. It tells the healthy workers which gateways to invite over their standby
+connections. That also replaced the 50 ms notice of a drain. Gateways that stay for twice `eviction_timeout` are evicted.
+
+## Result
+
+In virtual time, with two ingresses: a delay of 10 ms in either direction, a link at 65% of its need, and a one-way cut each
+moved nobody before. Now every gateway has moved within 1 s, and no order is refused (`SlowIngressTest`).
+
+## What remains
+
+An excluded ingress still accepts a logon on a standby connection, since its peer may just have failed. A modified client
+can use that to keep the market waiting for a slow ingress.
