@@ -61,6 +61,13 @@ class OperationsTest {
       feed.awaitPayloads(ORDER_COUNT);
       assertFalse(sender.hasRefusal(RefusalReason.RATE_LIMITED));
 
+      runSuccessfully("halt", configOption);
+      Polling.waitUntil("orders are refused", () -> sender.hasRefusal(RefusalReason.HALTED));
+      String status = runCommand("status", configOption).output();
+      assertTrue(status.contains("Trading is halted, because an operator"), status);
+      runSuccessfully("resume", configOption);
+      sender.awaitAcknowledgements(ORDER_COUNT);
+
       runSuccessfully("firm", "limit", configOption, "acme", "--rate=10");
       Polling.waitUntil("the limit applies", () -> sender.hasRefusal(RefusalReason.RATE_LIMITED));
 

@@ -22,11 +22,17 @@ import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a replica: its log, its release service and the sequencer's thread. */
 public final class ReplicaService {
 
-  private record Status(boolean leader, long committedSequence, boolean halted, long evictions) {}
+  private record Status(
+      boolean leader,
+      long committedSequence,
+      boolean halted,
+      @Nullable HaltCause haltCause,
+      long evictions) {}
 
   private ReplicaService() {}
 
@@ -118,7 +124,8 @@ public final class ReplicaService {
             new Status(
                 sequencer.isLeader(),
                 counters.committedSequence.get(),
-                counters.haltState.get() != 0,
+                counters.haltCause.get() != null,
+                counters.haltCause.get(),
                 counters.evictionCount.get()));
     context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
     NodeMetrics metrics = context.getMetrics();
@@ -128,8 +135,8 @@ public final class ReplicaService {
         counters.committedSequence::get);
     metrics.addGauge(
         "sequencer_halted",
-        "1 while orders are refused for lack of space",
-        counters.haltState::get);
+        "1 while orders are refused as HALTED",
+        () -> counters.haltCause.get() == null ? 0 : 1);
     metrics.addCounter(
         "sequencer_evictions",
         "Ingress workers evicted by this replica",
