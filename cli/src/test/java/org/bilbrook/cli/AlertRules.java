@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** The names that occur in the shipped Prometheus rules. */
 final class AlertRules {
-  private static final Path FILE = Path.of("../packaging/alerts.yml");
+  static final Path FILE = Path.of("../packaging/alerts.yml");
 
   private AlertRules() {}
 
@@ -16,8 +16,8 @@ final class AlertRules {
     return findNames("- alert: (\\w+)");
   }
 
-  static List<String> readMetricNames() throws IOException {
-    return findNames("\\b(bilbrook_\\w+)");
+  static List<String> readSelectors() throws IOException {
+    return findNames("\\b((?:bilbrook_\\w+|up(?=\\{))(?:\\{[^}]*})?)");
   }
 
   private static List<String> findNames(String pattern) throws IOException {

@@ -9,11 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,20 +85,9 @@ class OperationsTest {
   }
 
   @Test
-  void reportsStatusMetricsAndBusyPort() throws Exception {
+  void reportsStatusAndBusyPort() throws Exception {
     startCluster(1);
     runSuccessfully("status", configOption, "--wait=90s");
-    StringBuilder metrics = new StringBuilder();
-    for (LocalNode node : cluster.getNodes()) {
-      URI uri =
-          URI.create("http://127.0.0.1:" + node.getConfig().ports().getHttpPort() + "/metrics");
-      try (InputStream page = uri.toURL().openStream()) {
-        metrics.append(new String(page.readAllBytes(), StandardCharsets.UTF_8));
-      }
-    }
-    List<String> missingMetrics = new ArrayList<>(AlertRules.readMetricNames());
-    missingMetrics.removeIf(name -> metrics.indexOf("# TYPE " + name + " ") >= 0);
-    assertEquals(List.of(), missingMetrics);
 
     LocalNode oldLeader = cluster.findLeader();
     oldLeader.kill();

@@ -129,6 +129,7 @@ public final class ReplicaService {
                 counters.evictionCount.get()));
     context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
     NodeMetrics metrics = context.getMetrics();
+    counters.stages.addMetrics(metrics);
     metrics.addGauge(
         "sequencer_committed_sequence",
         "Last sequence number that this replica has applied",

@@ -9,6 +9,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
+import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.transport.DurationHistogram;
 
 /** The durations of the leader's stages. The sequencer's thread records, and any thread reads. */
 final class StageTimer {
@@ -29,15 +31,29 @@ final class StageTimer {
   record Summary(String stage, long count, long p50Us, long p99Us, long maxUs) {}
 
   private final Map<Stage, SingleWriterRecorder> recorders = new EnumMap<>(Stage.class);
+  private final Map<Stage, DurationHistogram> histograms = new EnumMap<>(Stage.class);
 
   StageTimer() {
     for (Stage stage : Stage.values()) {
       recorders.put(stage, new SingleWriterRecorder(1000, MAX_DURATION_NS, 2));
+      histograms.put(stage, new DurationHistogram());
     }
   }
 
   void recordDuration(Stage stage, long durationNs) {
     requireNonNull(recorders.get(stage)).recordValue(Math.clamp(durationNs, 0, MAX_DURATION_NS));
+    requireNonNull(histograms.get(stage)).recordDuration(durationNs);
+  }
+
+  void addMetrics(NodeMetrics metrics) {
+    histograms.forEach(
+        (stage, histogram) ->
+            metrics.addHistogram(
+                "sequencer_stage_seconds",
+                "Time that a batch spends in each stage on the leader",
+                histogram,
+                "stage",
+                stage.name().toLowerCase(Locale.ROOT)));
   }
 
   /** Returns the durations since the previous call. */
