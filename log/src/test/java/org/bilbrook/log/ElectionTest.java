@@ -226,6 +226,17 @@ class ElectionTest {
   }
 
   @Test
+  void leaderResignsIfRequestedTransferTimesOut() {
+    second.setDiskHung(true);
+    cluster.awaitCommits(3);
+
+    leader.getLog().requestTransfer(second.getName());
+
+    cluster.runUntil(() -> first.equals(cluster.findLeader()));
+    cluster.awaitCommits(20);
+  }
+
+  @Test
   void resumesAppendsIfTransferTargetFails() {
     leader.getLog().getConsensus().transferLeadership(second.getName());
     second.crash();
