@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
+import org.bilbrook.audit.OrderVerifier;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
@@ -24,17 +26,14 @@ import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every release must start on the logs that earlier releases wrote. A release that changes a stored
- * format adds its own log, and lists it below:
+ * format adds its own backup, and a test below:
  *
  * <pre>
  * mvn -Dquick -pl cli -am package -Dtest='StoredLogTest#writeFixture' -DfixtureVersion=VERSION
@@ -51,8 +50,7 @@ class StoredLogTest {
   private LocalCluster cluster;
   private String configOption;
 
-  @BeforeEach
-  void startCluster() throws IOException {
+  private void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
             directory, LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1));
@@ -61,13 +59,13 @@ class StoredLogTest {
 
   @AfterEach
   void stopCluster() {
-    cluster.close();
+    CloseHelper.close(cluster);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void startsOnLogOfRelease(String version) throws Exception {
-    Path fixture = FIXTURES.resolve(version);
+  @Test
+  void startsOnRestoredBackupOfFirstRelease() throws Exception {
+    startCluster();
+    Path fixture = FIXTURES.resolve("0.1.0");
     runSuccessfully("verify", fixture);
     cluster.getNodes().forEach(LocalNode::kill);
     for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
@@ -76,10 +74,39 @@ class StoredLogTest {
     }
     startNodes();
 
-    assertTrue(runSuccessfully("firm", "list", configOption).contains("acme"));
-    List<String> expected = Files.readAllLines(fixture.resolve(PAYLOADS_NAME));
-    try (var feed = new FeedRecorder(addFirm("reader"))) {
-      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    assertFeedEquals(Files.readAllLines(fixture.resolve(PAYLOADS_NAME)));
+  }
+
+  @Test
+  void tradesOnLogDirectoryOfPreviousReleaseWithoutResume() throws Exception {
+    startCluster();
+    cluster.getNodes().forEach(LocalNode::kill);
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      IoUtil.delete(replica.getDataDirectory().toFile(), false);
+      copyFixture("e8c3041-replica", replica.getConfig().getLogDirectory());
+    }
+    startNodes();
+
+    List<String> expected =
+        new ArrayList<>(Files.readAllLines(FIXTURES.resolve("e8c3041", PAYLOADS_NAME)));
+    Credentials credentials = addFirm("trader");
+    expected.addAll(
+        OrderSender.sendOrders(
+            credentials, credentials.gatewayIds().getFirst(), expected.size() + 1, ORDER_COUNT));
+    assertFeedEquals(expected);
+  }
+
+  @Test
+  void restoresAndExtendsBackupOfPreviousRelease() throws IOException {
+    Path backup = copyFixture("e8c3041", directory.resolve("backup"));
+    long expectedCount = Files.readAllLines(backup.resolve(PAYLOADS_NAME)).size();
+
+    LogDirectory.restoreBackup(backup, directory.resolve("restored"));
+    LogDirectory.createBackup(FIXTURES.resolve("e8c3041-replica"), backup);
+
+    for (Path copy : List.of(backup, directory.resolve("restored"))) {
+      runSuccessfully("verify", copy);
+      assertEquals(expectedCount, OrderVerifier.verifyHistory(copy, 1).orderCount());
     }
   }
 
@@ -87,6 +114,7 @@ class StoredLogTest {
   @Test
   @EnabledIfSystemProperty(named = "fixtureVersion", matches = ".+")
   void writeFixture() throws Exception {
+    startCluster();
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
     Credentials credentials = addFirm("acme");
     List<String> payloads = new ArrayList<>(OrderSender.sendOrders(credentials, 0, 1, ORDER_COUNT));
@@ -108,6 +136,23 @@ class StoredLogTest {
     for (long number : LogFiles.listSegmentNumbers(new FileDisk(fixture), 0, Long.MAX_VALUE)) {
       removeTrailingZeros(fixture.resolve(LogFiles.getSegmentName(number)));
     }
+  }
+
+  private void assertFeedEquals(List<String> expected) throws Exception {
+    assertTrue(runSuccessfully("firm", "list", configOption).contains("acme"));
+    try (var feed = new FeedRecorder(addFirm("reader"))) {
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  private static Path copyFixture(String name, Path targetDirectory) throws IOException {
+    Files.createDirectories(targetDirectory);
+    try (var files = Files.newDirectoryStream(FIXTURES.resolve(name))) {
+      for (Path file : files) {
+        Files.copy(file, targetDirectory.resolve(file.getFileName()));
+      }
+    }
+    return targetDirectory;
   }
 
   private Credentials addFirm(String name) throws IOException {

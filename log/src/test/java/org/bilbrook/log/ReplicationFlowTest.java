@@ -1,11 +1,13 @@
 package org.bilbrook.log;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+
 import java.util.ArrayList;
-import org.bilbrook.transport.Simulation;
+import java.util.List;
 import org.bilbrook.log.consensus.ConsensusLimits;
+import org.bilbrook.transport.Simulation;
+import org.junit.jupiter.api.Test;
+
 /** The peak rate over flows that each carry 42 MB/s, with a round trip of 3 ms, in virtual time. */
 class ReplicationFlowTest {
   private static final List<String> NAMES = List.of("replica-0", "replica-1", "replica-2");
@@ -36,16 +38,23 @@ class ReplicationFlowTest {
     var applications = new ArrayList<TestApplication>();
     ConsensusLimits defaults = ConsensusLimits.DEFAULTS;
     for (String name : NAMES) {
-      var replica = new SimulatedReplica(simulation, name, NAMES, SimulatedLogCluster.SETTINGS, SEGMENT_LENGTH);
-      replica.setLimits(new ConsensusLimits(flowCount, defaults.fragmentLength(), defaults.suspensionTimeoutNs()));
+      var replica =
+          new SimulatedReplica(
+              simulation, name, NAMES, SimulatedLogCluster.SETTINGS, SEGMENT_LENGTH);
+      replica.setLimits(
+          new ConsensusLimits(
+              flowCount, defaults.fragmentLength(), defaults.suspensionTimeoutNs()));
       applications.add(new TestApplication(history, replica.start(), simulation.getRandom()));
     }
     long timeoutNs = SimulatedLogCluster.toNanos(5000);
-    simulation.runUntil(() -> {
-      applications.forEach(TestApplication::poll);
-      return history.getLeadershipCount() > 0;
-    }, timeoutNs);
-    TestApplication leader = applications.stream().filter(TestApplication::isLeader).findFirst().orElseThrow();
+    simulation.runUntil(
+        () -> {
+          applications.forEach(TestApplication::poll);
+          return history.getLeadershipCount() > 0;
+        },
+        timeoutNs);
+    TestApplication leader =
+        applications.stream().filter(TestApplication::isLeader).findFirst().orElseThrow();
     long startNs = simulation.getTimeNs();
     for (int proposedCount = 0; history.getCommitCount() < ENTRY_COUNT; simulation.runStep()) {
       long elapsedNs = simulation.getTimeNs() - startNs;

@@ -1,31 +1,34 @@
 package org.bilbrook.log.storage;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
-import java.nio.file.Path;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.transport.Disk;
-import org.bilbrook.log.LogListener;
 import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.LogListener;
+import org.bilbrook.transport.Disk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
- * Races the real threads of the durability path on real files: the application, the writer, the maintenance
- * thread and a reader. The test's thread acts as consensus: it starts and ends terms, commits, truncates and installs snapshots.
- * {@code -Dlog.stressTermCount=N} runs longer.
+ * Races the real threads of the durability path on real files: the application, the writer, the
+ * maintenance thread and a reader. The test's thread acts as consensus: it starts and ends terms,
+ * commits, truncates and installs snapshots. {@code -Dlog.stressTermCount=N} runs longer.
  */
+@SuppressWarnings("ThreadPriorityCheck") // Yielding lets five busy threads share two cores.
 class DurabilityStressTest {
   private static final int TERM_COUNT = Integer.getInteger("log.stressTermCount", 500);
   private static final int SEGMENT_LENGTH = 16 << 10;
@@ -53,10 +56,11 @@ class DurabilityStressTest {
     delivery.setEpoch(new Epoch(1, 0, true));
     var reader = new SegmentReader(disk, SEGMENT_LENGTH, new TailRange());
     startThread(new LogWriter(disk, tail, Metadata.CREATED, () -> {})::doWork);
-    startThread(() -> {
-      snapshotWriter.doWork();
-      allocator.doWork();
-    });
+    startThread(
+        () -> {
+          snapshotWriter.doWork();
+          allocator.doWork();
+        });
     startThread(new Application()::runDutyCycle);
     startThread(() -> readNextEntry(reader));
   }
@@ -96,7 +100,8 @@ class DurabilityStressTest {
       long durablePosition = tail.getDurablePosition();
       var stored = new LogTail(SEGMENT_LENGTH, () -> 0);
       LogLoader.loadLog(disk, stored);
-      assertTrue(stored.findCommonBoundary(tail.listTermEnds()) >= durablePosition,
+      assertTrue(
+          stored.findCommonBoundary(tail.listTermEnds()) >= durablePosition,
           "durablePosition is " + durablePosition + ", but the disk has " + stored.getVersion());
       if (count > 0) {
         commitPositionByTerm.set(term, durablePosition);
@@ -110,7 +115,14 @@ class DurabilityStressTest {
   private void installSnapshot(int term) {
     long segmentNumber = tail.getEndPosition() / SEGMENT_LENGTH + 2;
     long endPosition = segmentNumber * SEGMENT_LENGTH;
-    var lastRecord = new Snapshot.LastRecord(LOG_ID, term, endPosition - RecordView.HEADER_LENGTH, endPosition, random.nextInt(), Suspensions.NONE);
+    var lastRecord =
+        new Snapshot.LastRecord(
+            LOG_ID,
+            term,
+            endPosition - RecordView.HEADER_LENGTH,
+            endPosition,
+            random.nextInt(),
+            Suspensions.NONE);
     delivery.installSnapshot(new Snapshot(segmentNumber, segmentNumber, lastRecord, new byte[0]));
   }
 
@@ -128,7 +140,9 @@ class DurabilityStressTest {
   }
 
   private void checkEntry(long index, long term, DirectBuffer entry) {
-    assertTrue(index < commitPositionByTerm.get((int) term), "entry " + index + " of term " + term + " is not committed");
+    assertTrue(
+        index < commitPositionByTerm.get((int) term),
+        "entry " + index + " of term " + term + " is not committed");
     for (int offset = 0; offset < entry.capacity(); offset++) {
       assertEquals((byte) term, entry.getByte(offset));
     }
@@ -149,12 +163,16 @@ class DurabilityStressTest {
   }
 
   private void startThread(Runnable dutyCycle) {
-    threads.add(Thread.ofPlatform().uncaughtExceptionHandler((_, error) -> failure = error).start(() -> {
-      while (isRunning) {
-        dutyCycle.run();
-        Thread.yield();
-      }
-    }));
+    threads.add(
+        Thread.ofPlatform()
+            .uncaughtExceptionHandler((_, error) -> failure = error)
+            .start(
+                () -> {
+                  while (isRunning) {
+                    dutyCycle.run();
+                    Thread.yield();
+                  }
+                }));
   }
 
   /** Appends entries that are filled with their term, also just after that term has ended. */
