@@ -2,6 +2,7 @@ package org.bilbrook.tools.distributed;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -200,8 +201,8 @@ public final class Coordinator {
       List<String> lines = new ArrayList<>();
       Map<String, HostReport> hosts = new LinkedHashMap<>();
       for (Upload upload : uploads.stream().sorted(Comparator.comparing(Upload::host)).toList()) {
-        String name =
-            hosts.containsKey(upload.host()) ? upload.host() + "/" + hosts.size() : upload.host();
+        String host = InetAddress.getByName(upload.host()).getHostName();
+        String name = hosts.containsKey(host) ? host + "/" + hosts.size() : host;
         hosts.put(name, upload.summary().host());
         lines.add(
             "%s: %s, true time known to %s"

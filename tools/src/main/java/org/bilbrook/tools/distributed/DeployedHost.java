@@ -54,6 +54,10 @@ public final class DeployedHost implements AutoCloseable {
   /** Runs this host's nodes and clients. */
   public void runLoad(Scenario scenario, PrintWriter output)
       throws IOException, InterruptedException {
+    if (deployment.unusedHosts().contains(host)) {
+      output.println("The deployment does not need " + host);
+      return;
+    }
     new LoadProcess(
             scenario,
             cluster,

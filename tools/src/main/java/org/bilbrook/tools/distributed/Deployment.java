@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
+import org.bilbrook.server.setup.RelayTreePlanner;
 import org.bilbrook.server.setup.RetentionLimits;
 import org.bilbrook.tools.scenario.Scenario;
 
@@ -21,7 +23,11 @@ import org.bilbrook.tools.scenario.Scenario;
  * Each edge relay shares its host with its participants.
  */
 public record Deployment(
-    int version, String coordinatorHost, int coordinatorPort, List<String> gatewayHosts) {
+    int version,
+    String coordinatorHost,
+    int coordinatorPort,
+    List<String> gatewayHosts,
+    List<String> unusedHosts) {
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "deployment.json";
   private static final int MIN_NODE_COUNT = 2;
@@ -67,15 +73,15 @@ public record Deployment(
     nodes.addAll(
         createNodes(
             NodeRole.INGRESS, hosts.subList(firstIngressIndex, firstGatewayIndex), basePort, 2));
-    nodes.addAll(
-        createNodes(NodeRole.RELAY, hosts.subList(firstRelayIndex, hosts.size()), basePort, 1));
+    nodes.addAll(createRelays(scenario, hosts.subList(firstRelayIndex, hosts.size()), basePort));
     ClusterInitializer.initializeCluster(directory, "benchmark", nodes, RETENTION, settings);
     var deployment =
         new Deployment(
             FORMAT_VERSION,
             hosts.getFirst(),
             basePort,
-            List.copyOf(hosts.subList(firstGatewayIndex, firstRelayIndex)));
+            List.copyOf(hosts.subList(firstGatewayIndex, firstRelayIndex)),
+            List.copyOf(hosts.subList(1 + ingressCount + nodes.size(), hosts.size())));
     AdminJson.MAPPER.writeValue(directory.resolve(FILE_NAME).toFile(), deployment);
     return deployment;
   }
@@ -113,23 +119,58 @@ public record Deployment(
     return nodes.stream().filter(node -> node.host().equals(host)).map(NodeConfig::name).toList();
   }
 
+  private static List<NodeConfig> createRelays(
+      Scenario scenario, List<String> hosts, int basePort) {
+    Scenario.Load load = scenario.withPeakLoad().load();
+    var planner =
+        new RelayTreePlanner(
+            Math.max(1, Math.round(load.ordersPerSecond())),
+            (int) Math.ceil(load.payloadBytes().getMean()),
+            scenario.participants().count());
+    return planner.planTree(hosts.size()).stream()
+        .map(
+            relay ->
+                createNode(
+                    relay.name(),
+                    NodeRole.RELAY,
+                    hosts.get(relay.hostIndex()),
+                    basePort,
+                    relay.threadCount(),
+                    relay.parents()))
+        .toList();
+  }
+
   private static List<NodeConfig> createNodes(
       NodeRole role, List<String> hosts, int basePort, int threadCount) {
-    List<NodeConfig> nodes = new ArrayList<>();
-    for (String host : hosts) {
-      String name = role + "-" + (nodes.size() + 1);
-      nodes.add(
-          new NodeConfig(
-              name,
-              role,
-              host,
-              host,
-              new NodePorts(basePort),
-              name,
-              threadCount,
-              List.of(),
-              Path.of("data", name)));
-    }
-    return nodes;
+    return IntStream.range(0, hosts.size())
+        .mapToObj(
+            index ->
+                createNode(
+                    role + "-" + (index + 1),
+                    role,
+                    hosts.get(index),
+                    basePort,
+                    threadCount,
+                    List.of()))
+        .toList();
+  }
+
+  private static NodeConfig createNode(
+      String name,
+      NodeRole role,
+      String host,
+      int basePort,
+      int threadCount,
+      List<String> parents) {
+    return new NodeConfig(
+        name,
+        role,
+        host,
+        host,
+        new NodePorts(basePort),
+        name,
+        threadCount,
+        parents,
+        Path.of("data", name));
   }
 }

@@ -23,7 +23,9 @@ final class ThreadedParticipant extends ParticipantApplication implements AutoCl
       ThreadContext context,
       ClientTimeline timeline) {
     super(index, startSequence, context, timeline);
-    client = ParticipantClient.start(credentials, getSettings(), this);
+    client =
+        ParticipantClient.start(
+            credentials, getSettings(), this, context.createDedicatedNetwork(timeline));
   }
 
   @Override

@@ -117,6 +117,10 @@ public final class ClientTimeline implements NanoClock {
     return isLagging || !path.hasUplinkDelay();
   }
 
+  boolean drawLoss(double lossShare) {
+    return path.drawLoss(lossShare);
+  }
+
   long drawFlowDelayNs() {
     return path.drawFlowDelayNs();
   }

@@ -8,6 +8,7 @@ import org.agrona.MutableDirectBuffer;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.DatagramSender;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * A connection of an {@link ImpairedNetwork}. This class holds inbound events until they are due;
  * {@link OutboundLine} holds outbound ones. Without a delay or an impairment nothing is copied.
  */
-final class ImpairedConnection implements Connection {
+final class ImpairedConnection implements Connection, DatagramSender {
   private static final Logger LOG = LoggerFactory.getLogger(ImpairedConnection.class);
   private static final String DISCONNECT_REASON = "injected disconnect";
   private static final String RESET_REASON = "reset after an injected partition";
@@ -34,6 +35,7 @@ final class ImpairedConnection implements Connection {
   private final long inboundDelayNs;
   private Impairment impairment;
   private @Nullable ConnectionHandler handler;
+  private @Nullable DatagramLine datagrams;
   private @Nullable Acceptor acceptor;
   private @Nullable String closeReason;
   private boolean isConnectPending;
@@ -111,6 +113,16 @@ final class ImpairedConnection implements Connection {
   @Override
   public void commit(int length) {
     outbound.commit(length);
+  }
+
+  @Override
+  public void sendDatagram(DirectBuffer buffer, int length) {
+    if (datagrams == null && outbound.getRealConnection() instanceof DatagramSender sender) {
+      datagrams = new DatagramLine(network, sender);
+    }
+    if (datagrams != null && isConnected()) {
+      datagrams.sendDatagram(buffer, length, impairment);
+    }
   }
 
   @Override

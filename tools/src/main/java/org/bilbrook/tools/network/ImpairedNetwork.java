@@ -10,6 +10,7 @@ import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.DatagramHandler;
 import org.bilbrook.transport.Listener;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -30,6 +31,7 @@ public class ImpairedNetwork implements Network {
   private final SendThrottle sendThrottle;
   private List<ActiveFault> faults = List.of();
   private boolean isIsolated;
+  private double inboundLossShare;
   private Runnable eventListener = () -> {};
 
   /** The clock of {@code realNetwork} must be the true clock of the other two arguments. */
@@ -63,6 +65,7 @@ public class ImpairedNetwork implements Network {
     }
     faults = newFaults;
     isIsolated = getImpairment(Peers.UNKNOWN_NAME).isPartitioned();
+    inboundLossShare = getImpairment(Fault.Target.GATEWAY.name()).getInboundLossShare();
     boolean isReadSlow = false;
     for (ActiveFault fault : faults) {
       isReadSlow |= fault.kind() == Fault.Kind.SLOW_READ;
@@ -83,7 +86,7 @@ public class ImpairedNetwork implements Network {
                 addConnection(accepted.getRemoteAddress(), peers.findConnectorName(accepted))
                     .adoptConnection(accepted, acceptor));
     listeners.add(listener);
-    return listener;
+    return new ImpairedListener(listener);
   }
 
   @Override
@@ -169,5 +172,36 @@ public class ImpairedNetwork implements Network {
         new ImpairedConnection(this, remoteAddress, peerName, peers.getInboundDelayNs(peerName));
     connections.add(connection);
     return connection;
+  }
+
+  /**
+   * Drops the datagrams, which come from gateways, that a fault keeps this process from reading.
+   */
+  private final class ImpairedListener implements Listener {
+    private final Listener realListener;
+
+    ImpairedListener(Listener realListener) {
+      this.realListener = realListener;
+    }
+
+    @Override
+    public InetSocketAddress getLocalAddress() {
+      return realListener.getLocalAddress();
+    }
+
+    @Override
+    public boolean receiveDatagrams(DatagramHandler handler) {
+      return realListener.receiveDatagrams(
+          (buffer, length, receiveTimeNs) -> {
+            if (!timeline.drawLoss(inboundLossShare)) {
+              handler.onDatagram(buffer, length, timeline.toMonotonicNs(receiveTimeNs));
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      realListener.close();
+    }
   }
 }

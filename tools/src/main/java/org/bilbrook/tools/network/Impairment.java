@@ -55,6 +55,13 @@ record Impairment(
     return isReadPaused || isPartitioned;
   }
 
+  double getInboundLossShare() {
+    if (isReadBlocked() || isDisconnected) {
+      return 1;
+    }
+    return isReadSlow ? 1 - 1.0 / ReadThrottle.SLOWDOWN_FACTOR : 0;
+  }
+
   boolean isThrottled() {
     return Double.isFinite(bytesPerSecond);
   }

@@ -18,7 +18,7 @@ final class OutboundLine {
   private static final int QUANTUM_LENGTH = 16 << 10;
 
   /** A socket accepts this many bytes before its sender can tell that the link is slow. */
-  private static final int SOCKET_BUFFER_LENGTH = 128 << 10;
+  static final int SOCKET_BUFFER_LENGTH = 128 << 10;
 
   private final ImpairedNetwork network;
   private final ClientTimeline timeline;

@@ -3,7 +3,7 @@ package org.bilbrook.tools.network;
 /** Measures the inbound byte rate of one network and, on request, limits it to a tenth of that. */
 final class ReadThrottle {
   private static final long WINDOW_NS = 1_000_000_000;
-  private static final int SLOWDOWN_FACTOR = 10;
+  static final int SLOWDOWN_FACTOR = 10;
 
   private long previousWindowStartNs;
   private long previousWindowByteCount;

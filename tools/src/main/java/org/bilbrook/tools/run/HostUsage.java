@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * A whole host's use of its processors and network interfaces, loopback excluded, over a period.
+ * A whole host's use of its processors and of its busiest network interface other than loopback,
+ * over a period.
  *
  * @param stealShare the share of the processors' time that the hypervisor gave to others
  */
@@ -24,8 +27,8 @@ public record HostUsage(
       long totalTicks,
       long busyTicks,
       long stealTicks,
-      long sentBytes,
-      long receivedBytes) {
+      Map<String, Long> sentBytes,
+      Map<String, Long> receivedBytes) {
     /** Reads Linux's counters; they are 0 on other systems. */
     static Counters readCounters() throws IOException {
       return parseCounters(System.nanoTime(), readLines("/proc/stat"), readLines("/proc/net/dev"));
@@ -38,13 +41,14 @@ public record HostUsage(
               ? new long[8]
               : parseNumbers(statLines.getFirst().substring("cpu".length()));
       long totalTicks = Arrays.stream(ticks, 0, 8).sum();
-      long sentBytes = 0;
-      long receivedBytes = 0;
+      Map<String, Long> sentBytes = new HashMap<>();
+      Map<String, Long> receivedBytes = new HashMap<>();
       for (String line : deviceLines) {
         if (line.contains(":") && !line.strip().startsWith("lo:")) {
           long[] fields = parseNumbers(line.substring(line.indexOf(':') + 1));
-          receivedBytes += fields[0];
-          sentBytes += fields[8];
+          String name = line.substring(0, line.indexOf(':'));
+          receivedBytes.put(name, fields[0]);
+          sentBytes.put(name, fields[8]);
         }
       }
       long coreCount = statLines.stream().filter(line -> line.matches("cpu[0-9].*")).count();
@@ -64,8 +68,16 @@ public record HostUsage(
       return new HostUsage(
           coreCount * (busyTicks - start.busyTicks) / elapsedTicks,
           (stealTicks - start.stealTicks) / elapsedTicks,
-          (sentBytes - start.sentBytes) / elapsedUs,
-          (receivedBytes - start.receivedBytes) / elapsedUs);
+          findMaxIncrease(start.sentBytes, sentBytes) / elapsedUs,
+          findMaxIncrease(start.receivedBytes, receivedBytes) / elapsedUs);
+    }
+
+    /** A sum would count twice what passes through a tunnel or a bridge. */
+    private static long findMaxIncrease(Map<String, Long> start, Map<String, Long> end) {
+      return end.entrySet().stream()
+          .mapToLong(entry -> entry.getValue() - start.getOrDefault(entry.getKey(), 0L))
+          .max()
+          .orElse(0);
     }
 
     private static long[] parseNumbers(String text) {

@@ -11,7 +11,7 @@ import org.bilbrook.tools.scenario.Workload;
 /** The clients of a run that are threaded: the last ones that no fault names. */
 public record ThreadedSelection(List<Integer> gatewayIds, List<Integer> participantIndexes) {
   private static final int GATEWAY_COUNT = 4;
-  private static final int PARTICIPANT_COUNT = 0;
+  private static final int PARTICIPANT_COUNT = 2;
 
   public static ThreadedSelection selectClients(Workload workload) {
     FaultPlan plan = FaultPlan.drawPlan(workload, List.of(), List.of());

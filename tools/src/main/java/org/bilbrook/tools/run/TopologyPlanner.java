@@ -8,10 +8,7 @@ import org.bilbrook.tools.scenario.Scenario;
 /** Divides a layout's workers among nodes, and chooses retention, as an operator would. */
 final class TopologyPlanner {
   private static final int MIN_NODE_COUNT = 2;
-  private static final int MAX_INGRESS_WORKERS_PER_NODE = 4;
-
-  /** A relay's default heap and its one replay thread serve a few hundred participants. */
-  private static final int MAX_RELAY_WORKERS_PER_NODE = 2;
+  private static final int MAX_WORKERS_PER_NODE = 4;
 
   private static final long MAX_RETENTION_BYTES = 6L << 30;
   private static final long MIN_RETENTION_BYTES = 1L << 30;
@@ -28,8 +25,8 @@ final class TopologyPlanner {
 
   TopologyPlanner(Scenario scenario, ThreadLayout layout, long freeDiskBytes) {
     this.scenario = scenario;
-    ingresses = divideWorkers(layout.ingressWorkerCount(), MAX_INGRESS_WORKERS_PER_NODE);
-    relays = divideWorkers(layout.relayWorkerCount(), MAX_RELAY_WORKERS_PER_NODE);
+    ingresses = divideWorkers(layout.ingressWorkerCount());
+    relays = divideWorkers(layout.relayWorkerCount());
     long limitBytes =
         Math.clamp(
             (long) (freeDiskBytes * MAX_DISK_SHARE / scenario.service().replicaCount()),
@@ -65,8 +62,8 @@ final class TopologyPlanner {
   }
 
   /** Uses the fewest equal nodes that give exactly {@code workerCount} workers. */
-  private static Tier divideWorkers(int workerCount, int maxWorkersPerNode) {
-    int nodeCount = Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, maxWorkersPerNode));
+  private static Tier divideWorkers(int workerCount) {
+    int nodeCount = Math.max(MIN_NODE_COUNT, Math.ceilDiv(workerCount, MAX_WORKERS_PER_NODE));
     while (nodeCount < workerCount && workerCount % nodeCount != 0) {
       nodeCount++;
     }

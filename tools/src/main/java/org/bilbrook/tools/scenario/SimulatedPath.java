@@ -61,6 +61,11 @@ public final class SimulatedPath {
     return flowDelayNs.high() == 0 ? 0 : Math.round(flowDelayNs.draw(random));
   }
 
+  /** Returns true with the probability {@code lossShare}. */
+  public boolean drawLoss(double lossShare) {
+    return lossShare > 0 && random.nextDouble() < lossShare;
+  }
+
   public boolean hasUplinkDelay() {
     return uplinkDelayNs > 0 || meanExtraDelayNs > 0;
   }

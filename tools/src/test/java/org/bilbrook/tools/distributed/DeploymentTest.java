@@ -35,7 +35,11 @@ class DeploymentTest {
     ClusterConfig cluster = ClusterConfig.load(directory.resolve("cluster.toml"));
 
     List<LoadProcess.Assignment> assignments =
-        hosts.stream().skip(1).map(host -> deployment.createAssignment(cluster, host, 8)).toList();
+        hosts.stream()
+            .skip(1)
+            .filter(host -> !deployment.unusedHosts().contains(host))
+            .map(host -> deployment.createAssignment(cluster, host, 8))
+            .toList();
 
     assertEquals("host-0", deployment.coordinatorHost());
     assertEquals(

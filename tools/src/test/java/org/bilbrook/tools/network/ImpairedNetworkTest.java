@@ -18,6 +18,7 @@ import org.bilbrook.tools.scenario.SeededRandom;
 import org.bilbrook.tools.scenario.SimulatedPath;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.DatagramSender;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.Simulation;
@@ -38,6 +39,7 @@ class ImpairedNetworkTest {
   private final Network realNetwork = simulation.createNetwork("client");
   private final Peer server = new Peer();
   private final Peer client = new Peer();
+  private final List<Long> datagramDelaysNs = new ArrayList<>();
   private ClientTimeline timeline;
   private ImpairedNetwork network;
 
@@ -92,6 +94,33 @@ class ImpairedNetworkTest {
     assertEquals(List.of(), client.values);
     assertEquals(List.of("connected", "closed"), server.events);
     assertEquals(List.of("connected", "closed"), client.events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysDatagramsAndDropsTheirShare(boolean isLagging) {
+    connectClient(isLagging, 0);
+    var line =
+        new DatagramLine(
+            network,
+            (buffer, _) -> datagramDelaysNs.add(simulation.getTimeNs() - buffer.getLong(0)));
+    DatagramSender sender =
+        (buffer, length) ->
+            line.sendDatagram(buffer, length, network.getImpairment(Peers.UNKNOWN_NAME));
+    var datagram = new UnsafeBuffer(new byte[Long.BYTES]);
+    startFault(Kind.PACKET_LOSS, 0.25);
+    for (int index = 0; index < 1_000; index++) {
+      datagram.putLong(0, timeline.getTimeNs());
+      sender.sendDatagram(datagram, Long.BYTES);
+      runFor(10 * STEP_NS);
+    }
+    startFault(Kind.PARTITION, 0);
+    datagram.putLong(0, 0);
+    sender.sendDatagram(datagram, Long.BYTES);
+    runFor(MILLISECOND_NS);
+
+    assertEquals(750, datagramDelaysNs.size(), 50);
+    datagramDelaysNs.forEach(delayNs -> assertEquals(UPLINK_NS, (double) delayNs, 5_000));
   }
 
   @Test
