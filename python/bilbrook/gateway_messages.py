@@ -29,6 +29,7 @@ class RefusalReason(IntEnum):
     RATE_LIMITED = 3
     OVERLOADED = 4
     HALTED = 5
+    SUSPENDED = 6
 
 
 _MAX_REFUSAL_REASON = max(RefusalReason)

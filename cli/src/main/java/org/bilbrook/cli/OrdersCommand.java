@@ -94,6 +94,7 @@ final class OrdersCommand implements Callable<Integer> {
           "It reached the ingress after the window for its corrected time had closed.";
       case CLOCK_OUT_OF_RANGE ->
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
+      case SUSPENDED -> "an operator had suspended the firm";
       case RATE_LIMITED ->
           firm == null || firm.limits().maxOrdersPerSecond() == 0
               ? "The firm exceeded its rate limit."

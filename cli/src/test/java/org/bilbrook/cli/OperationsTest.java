@@ -65,6 +65,13 @@ class OperationsTest {
       runSuccessfully("resume", configOption);
       sender.awaitAcknowledgements(ORDER_COUNT);
 
+      runSuccessfully("firm", "suspend", configOption, "acme");
+      Polling.waitUntil("the suspension applies", () -> sender.hasRefusal(RefusalReason.SUSPENDED));
+      runSuccessfully("firm", "reinstate", configOption, "acme");
+      runFirmCommand("rotate", "acme", "--overlap=1h");
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      feed.awaitPayloads(2 * ORDER_COUNT);
+
       runSuccessfully("firm", "limit", configOption, "acme", "--rate=10");
       Polling.waitUntil("the limit applies", () -> sender.hasRefusal(RefusalReason.RATE_LIMITED));
 

@@ -11,7 +11,9 @@ public enum RefusalReason {
   /** The service's queues are full. */
   OVERLOADED(4),
   /** Trading is halted: by an operator, after a restore, or for lack of disk space. */
-  HALTED(5);
+  HALTED(5),
+  /** An operator has suspended the firm. */
+  SUSPENDED(6);
 
   private static final RefusalReason[] VALUES = values();
 

@@ -67,6 +67,10 @@ final class OrderAdmission {
       return;
     }
     flushDeferredRefusals(session, receiveTimeNs);
+    if (session.firm.isSuspended()) {
+      refuseOrders(session, frame.orderCount, RefusalReason.SUSPENDED);
+      return;
+    }
     if (session.estimator.getStatus().isBeyondWindow()) {
       refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;

@@ -78,7 +78,7 @@ public final class FirmManager {
 
   /** Refuses the firm's orders. It keeps its token and its feed. */
   public void suspendFirm(String name) throws IOException {
-    updateFirm(name, firm -> firm.withSuspended(true));
+    updateFirm(name, RegistryEditor::suspendFirm);
   }
 
   /** Undoes {@link #suspendFirm}. */

@@ -85,6 +85,15 @@ final class RegistryEditor {
     return access.withOverlappingToken(tokenHash, unixTimeMs + rotation.overlap().toMillis());
   }
 
+  /** Results are never refused, so the suspension of a publisher would have no effect. */
+  static Firm suspendFirm(Firm firm) {
+    if (!firm.hasRole(FirmRole.GATEWAY)) {
+      throw new IllegalArgumentException(
+          firm.name() + " has no gateway role, so it has no orders to refuse; see 'firm revoke'");
+    }
+    return firm.withSuspended(true);
+  }
+
   /** Ends a suspension. The token of a revoked firm may be compromised, so it stays invalid. */
   static Firm reinstateFirm(Firm firm) {
     if (firm.isRevoked()) {
