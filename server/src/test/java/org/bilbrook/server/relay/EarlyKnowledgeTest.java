@@ -65,6 +65,7 @@ class EarlyKnowledgeTest {
     tree.runBatches(1);
     Link data = raw.openFeed(relayPorts.getFirmPort(0)).getLast();
 
+    data.bytes.reset();
     tree.payloadLength = SendCost.MAX_INLINE_LENGTH;
     byte[] batch = tree.proposeBatch();
     tree.simulation.runFor(5 * MILLISECOND_NS);
