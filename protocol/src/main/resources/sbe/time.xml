@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.time" id="5" version="1" byteOrder="littleEndian"
+    package="org.bilbrook.protocol.sbe.time" id="5" version="2" byteOrder="littleEndian"
     description="Market time between service nodes, over mutual TLS">
   <xi:include href="common-types.xml"/>
 
@@ -22,5 +22,9 @@
     <field name="hasEcho" id="15" type="uint8"/>
     <field name="isSynchronized" id="16" type="uint8"/>
     <field name="isDoubtful" id="17" type="uint8"/>
+    <field name="isSlow" id="18" type="uint8" description="The sender is a replica that finds itself too slow to lead"/>
+    <group name="healthReport" id="19" description="A replica's health measures, in a fixed order">
+      <field name="delayNs" id="20" type="int64"/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -120,7 +120,7 @@ final class SimulatedConnection extends FramedConnection {
     if (length > 0 && target.connectTimeNs >= 0) {
       simulation.getReplyMutator().accept(bytes.byteArray(), target.getRemoteAddress().getPort());
     }
-    long delayNs = simulation.drawDelayNs(network.getHost(), target.network.getHost());
+    long delayNs = simulation.drawDelayNs(network.getHost(), target.network.getHost(), length);
     target.segments.add(new Segment(simulation.getTimeNs() + delayNs, bytes));
     target.unreadBytes += length;
   }
@@ -137,8 +137,8 @@ final class SimulatedConnection extends FramedConnection {
     if (connectTimeNs < 0) {
       connectTimeNs =
           startTimeNs
-              + simulation.drawDelayNs(host, peerHost)
-              + simulation.drawDelayNs(peerHost, host);
+              + simulation.drawDelayNs(host, peerHost, 0)
+              + simulation.drawDelayNs(peerHost, host, 0);
       return 0;
     }
     if (simulation.isBlocked(host, peerHost) || simulation.isBlocked(peerHost, host)) {

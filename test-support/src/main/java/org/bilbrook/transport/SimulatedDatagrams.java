@@ -47,8 +47,9 @@ public final class SimulatedDatagrams {
       return;
     }
     for (byte[] bytes : filter.apply(sourceHost, sentBytes)) {
-      if (queue.size() < MAX_QUEUED_COUNT) {
-        long arrivalTimeNs = simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host);
+      if (queue.size() < MAX_QUEUED_COUNT && !simulation.drawDatagramLoss(sourceHost)) {
+        long arrivalTimeNs =
+            simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host, bytes.length);
         queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
       }
     }

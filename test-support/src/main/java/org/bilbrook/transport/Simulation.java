@@ -24,10 +24,30 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long START_TIME_NS = 1_000_000_000;
   private static final int BUSY_TICKS_PER_TICK = 5;
+  private static final long CPU_PERIOD_NS = 100_000_000;
+  private static final long CPU_PHASE_STEP_NS = 37_000_000;
+  private static final int FIRST_EPHEMERAL_PORT = 40_000;
+  private static final int EPHEMERAL_PORT_COUNT = 25_000;
 
   private record Route(String sourceHost, String targetHost) {}
 
   private record Delay(long fixedNs, long jitterNs) {}
+
+  /** A queue through which one host sends to {@code targetHosts}. */
+  private static final class Bottleneck {
+    final String sourceHost;
+    final List<String> targetHosts;
+    final long delayNs;
+    final long bytesPerSecond;
+    long emptyTimeNs;
+
+    Bottleneck(String sourceHost, List<String> targetHosts, long delayNs, long bytesPerSecond) {
+      this.sourceHost = sourceHost;
+      this.targetHosts = targetHosts;
+      this.delayNs = delayNs;
+      this.bytesPerSecond = bytesPerSecond;
+    }
+  }
 
   private final long seed;
   private final Random random;
@@ -35,11 +55,14 @@ public final class Simulation {
   private final List<SimulatedNetwork> networks = new ArrayList<>();
   private final List<Route> blockedRoutes = new ArrayList<>();
   private final Map<Route, Delay> delayByRoute = new HashMap<>();
+  private final List<Bottleneck> bottlenecks = new ArrayList<>();
+  private final Map<String, Double> cpuShareByHost = new HashMap<>();
+  private final Map<String, Double> lossShareByHost = new HashMap<>();
   private final List<Throwable> handlerErrors = new ArrayList<>();
   private Delay defaultDelay = new Delay(50_000, 20_000);
   private long tickNs = 50_000;
   private int socketBufferLength = 256 * 1024;
-  private int nextEphemeralPort = 40_000;
+  private int allocatedPortCount;
   private ObjIntConsumer<byte[]> replyMutator = (bytes, port) -> {};
   private long timeNs = START_TIME_NS;
 
@@ -109,6 +132,44 @@ public final class Simulation {
     delayByRoute.put(new Route(sourceHost, targetHost), new Delay(fixedNs, jitterNs));
   }
 
+  /** Delays what {@code sourceHost} sends to {@code targetHosts}, and limits its total rate. */
+  public void impairLinks(
+      String sourceHost, List<String> targetHosts, long delayNs, long bytesPerSecond) {
+    bottlenecks.add(new Bottleneck(sourceHost, targetHosts, delayNs, bytesPerSecond));
+  }
+
+  /** Lets the threads of {@code host} run for only {@code share} of every 100 ms. */
+  public void setCpuShare(String host, double share) {
+    cpuShareByHost.put(host, share);
+  }
+
+  /** Drops {@code share} of the datagrams that {@code host} sends. */
+  public void setDatagramLossShare(String host, double share) {
+    lossShareByHost.put(host, share);
+  }
+
+  /**
+   * Ends link impairments, CPU limits and datagram loss. A throttled link loses its connections.
+   */
+  public void endImpairments() {
+    for (Bottleneck bottleneck : bottlenecks) {
+      if (bottleneck.emptyTimeNs > timeNs) {
+        bottleneck.targetHosts.forEach(host -> resetConnections(host, bottleneck.sourceHost));
+      }
+    }
+    bottlenecks.clear();
+    cpuShareByHost.clear();
+    lossShareByHost.clear();
+  }
+
+  /** Resets the connections that a partition blocks, so that the data in it never arrives. */
+  public void resetBlockedConnections() {
+    for (Route route : blockedRoutes) {
+      resetConnections(route.sourceHost, route.targetHost);
+      resetConnections(route.targetHost, route.sourceHost);
+    }
+  }
+
   /** Blocks both directions between two hosts until {@link #healPartitions()}. */
   public void partitionHosts(String firstHost, String secondHost) {
     partitionOneWay(firstHost, secondHost);
@@ -160,7 +221,7 @@ public final class Simulation {
     int workCount = 0;
     for (int i = 0; i < networks.size(); i++) {
       try {
-        workCount += networks.get(i).runDutyCycle();
+        workCount += hasCpu(networks.get(i).getHost()) ? networks.get(i).runDutyCycle() : 0;
       } catch (Exception | AssertionError e) {
         throw new AssertionError(networks.get(i).getHost() + " failed " + describeState(), e);
       }
@@ -198,12 +259,26 @@ public final class Simulation {
   }
 
   int allocatePort() {
-    return nextEphemeralPort++;
+    return FIRST_EPHEMERAL_PORT + allocatedPortCount++ % EPHEMERAL_PORT_COUNT;
   }
 
-  long drawDelayNs(String sourceHost, String targetHost) {
+  /** Returns the time after which {@code length} bytes that are sent now arrive. */
+  long drawDelayNs(String sourceHost, String targetHost, int length) {
     Delay delay = delayByRoute.getOrDefault(new Route(sourceHost, targetHost), defaultDelay);
-    return delay.fixedNs + random.nextLong(delay.jitterNs + 1);
+    long delayNs = delay.fixedNs + random.nextLong(delay.jitterNs + 1);
+    for (Bottleneck queue : bottlenecks) {
+      if (queue.sourceHost.equals(sourceHost) && queue.targetHosts.contains(targetHost)) {
+        queue.emptyTimeNs =
+            Math.max(queue.emptyTimeNs, timeNs) + length * 1_000_000_000L / queue.bytesPerSecond;
+        delayNs += queue.emptyTimeNs - timeNs + queue.delayNs;
+      }
+    }
+    return delayNs;
+  }
+
+  boolean drawDatagramLoss(String sourceHost) {
+    Double share = lossShareByHost.get(sourceHost);
+    return share != null && random.nextDouble() < share;
   }
 
   boolean isBlocked(String sourceHost, String targetHost) {
@@ -229,6 +304,12 @@ public final class Simulation {
 
   static boolean matchesHost(String pattern, String host) {
     return pattern.equals("*") || pattern.equals(host);
+  }
+
+  private boolean hasCpu(String host) {
+    return cpuShareByHost.isEmpty()
+        || Math.floorMod(timeNs + host.hashCode() * CPU_PHASE_STEP_NS, CPU_PERIOD_NS)
+            < cpuShareByHost.getOrDefault(host, 1.0) * CPU_PERIOD_NS;
   }
 
   private String describeState() {

@@ -162,6 +162,14 @@ public final class Consensus implements Agent {
   }
 
   /**
+   * Lets this follower stand and grant pre-votes although it hears the leader of {@code term}; 0
+   * for none. Thread-safe.
+   */
+  public void setSuspectedTerm(long term) {
+    election.setSuspectedTerm(term);
+  }
+
+  /**
    * Lets this replica vote for the best reachable log, although a better one may have been lost.
    *
    * @param epochId identifies the new epoch; random, not 0, and the same for every replica

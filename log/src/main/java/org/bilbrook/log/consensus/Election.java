@@ -29,6 +29,7 @@ final class Election {
   private long nextAttemptNs;
   private long nextYieldNs;
   private long electionCount;
+  private volatile long suspectedTerm;
 
   /** Has this replica's vote, which is sent once the term is durable. */
   private @Nullable Peer pendingGrantee;
@@ -47,6 +48,11 @@ final class Election {
 
   long getElectionCount() {
     return electionCount;
+  }
+
+  /** Thread-safe. */
+  void setSuspectedTerm(long term) {
+    suspectedTerm = term;
   }
 
   /** Abandons the votes of the previous term, and leaves time for the new term's leader. */
@@ -184,7 +190,8 @@ final class Election {
   }
 
   private boolean hasLiveLeader() {
-    return leader.isActive() || follower.getLiveLeader() != null;
+    return leader.isActive()
+        || (follower.getLiveLeader() != null && state.getTerm() != suspectedTerm);
   }
 
   private boolean isMajority(int peerSet) {

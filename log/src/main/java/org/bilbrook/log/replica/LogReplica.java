@@ -133,6 +133,11 @@ public final class LogReplica implements ReplicatedLog {
     return historyAgent;
   }
 
+  /** See {@link Consensus#setSuspectedTerm}. */
+  public void setSuspectedTerm(long term) {
+    consensus.setSuspectedTerm(term);
+  }
+
   /** See {@link Consensus#requestTransfer}. */
   public void requestTransfer(String targetName) {
     consensus.requestTransfer(targetName);

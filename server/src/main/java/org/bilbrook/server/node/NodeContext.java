@@ -13,6 +13,7 @@ import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -75,6 +76,12 @@ public interface NodeContext {
 
   /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */
   void addPollingLoop(EventLoop loop);
+
+  /** Returns a live view of the event loops on the path of an order. */
+  List<? extends Executor> getPollingLoops();
+
+  /** Returns the delays and reports of the other nodes, which the time service maintains. */
+  PeerTable getPeerTable();
 
   /** Lets every thread of this node use every CPU while {@code condition} holds. */
   void suspendPinningWhile(BooleanSupplier condition);

@@ -37,6 +37,7 @@ import org.bilbrook.server.node.config.ClusterClaims;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -62,6 +63,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final BiConsumer<String, Throwable> failureHandler;
   private final TlsMaterial tlsMaterial;
   private final RegistryHolder registry = new RegistryHolder();
+  private final PeerTable peerTable = new PeerTable();
   private final NodeMetrics metrics = new NodeMetrics();
   private final CommandDispatcher dispatcher;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
@@ -183,6 +185,16 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   public void addPollingLoop(EventLoop loop) {
     eventLoops.add(loop);
     pollingLoops.add(loop);
+  }
+
+  @Override
+  public List<EventLoop> getPollingLoops() {
+    return pollingLoops;
+  }
+
+  @Override
+  public PeerTable getPeerTable() {
+    return peerTable;
   }
 
   @Override

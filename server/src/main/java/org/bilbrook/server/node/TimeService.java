@@ -81,7 +81,9 @@ public final class TimeService {
             .toList();
     NodeConfig node = context.getNode();
     int replicaCount = context.getCluster().getNodes(NodeRole.REPLICA).size();
-    var mesh = new TimeMesh(network, host, members, replicaCount, nodes.indexOf(node));
+    var mesh =
+        new TimeMesh(
+            network, host, context.getPeerTable(), members, replicaCount, nodes.indexOf(node));
     network.listen(
         node.getBindAddress(node.ports().getTimePort(node.role())),
         Security.forMutualServer(context.getTlsMaterial()),

@@ -38,7 +38,9 @@ final class FaultInjector {
     POWER_LOSS,
     POWER_LOSS_ON_ALL_REPLICAS,
     RESTART_ALL_NODES,
-    DRAIN_INGRESS
+    DRAIN_INGRESS,
+    LOSE_DATAGRAMS,
+    GREY_FAULT
   }
 
   private static final List<Fault> FAULTS = List.of(Fault.values());
@@ -81,6 +83,10 @@ final class FaultInjector {
   }
 
   void injectFault() {
+    if (cluster.limits.hasSurges() && random.nextInt(3) == 0) {
+      addTrace("surge");
+      cluster.gateways.getFirst().requestSurge();
+    }
     Fault fault = selectRandom(enabledFaults);
     SimulatedHost target =
         switch (fault) {
@@ -130,7 +136,25 @@ final class FaultInjector {
       case POWER_LOSS -> schedulePowerLoss((ReplicaHost) target);
       case POWER_LOSS_ON_ALL_REPLICAS -> cluster.replicas.forEach(this::schedulePowerLoss);
       case DRAIN_INGRESS -> drainIngress((ServiceHost) target);
+      case LOSE_DATAGRAMS -> simulation.setDatagramLossShare(target.name, random.nextDouble());
+      case GREY_FAULT -> injectGreyFault(selectService());
       case RESTART_ALL_NODES -> cluster.services.forEach(this::restartHost);
+    }
+  }
+
+  /** Makes one node faulty in a way that the others must work around. */
+  void injectLastingFault() {
+    ServiceHost host = selectService();
+    int kindCount = host.config.role() == NodeRole.INGRESS ? 3 : 10;
+    switch (random.nextInt(host instanceof ReplicaHost ? 12 : kindCount)) {
+      case 0 -> injectNamedFault("crash " + host, host::crash);
+      case 1 -> injectNamedFault("pause " + host, () -> host.setPaused(true));
+      case 2 -> injectNamedFault("isolate " + host, () -> simulation.isolateHost(host.name));
+      case 10 -> injectNamedFault("fill disk of " + host, ((ReplicaHost) host)::fillDisk);
+      case 11 ->
+          injectNamedFault(
+              "hang disk of " + host, () -> ((ReplicaHost) host).log.setDiskHung(true));
+      default -> injectGreyFault(host);
     }
   }
 
@@ -142,10 +166,30 @@ final class FaultInjector {
 
   void repairAll() {
     addTrace("repair all");
+    if (random.nextBoolean()) {
+      simulation.resetBlockedConnections();
+    }
+    simulation.endImpairments();
+    cluster.replicas.forEach(replica -> replica.log.setWriteLatencyNs(0));
     simulation.healPartitions();
     routeRepairs.forEach(Runnable::run);
     routeRepairs.clear();
     cluster.hosts.forEach(SimulatedHost::repair);
+  }
+
+  private void injectGreyFault(ServiceHost host) {
+    GreyFault fault = selectRandom(List.of(GreyFault.values()));
+    NodeRole role = selectRandom(List.of(NodeRole.values()));
+    injectNamedFault(fault + " " + host + " toward " + role, () -> fault.injectFault(host, role));
+  }
+
+  private void injectNamedFault(String description, Runnable fault) {
+    addTrace(description);
+    fault.run();
+  }
+
+  private ServiceHost selectService() {
+    return random.nextInt(3) == 0 ? selectReplica() : selectRandom(cluster.services);
   }
 
   private void restartHost(SimulatedHost host) {

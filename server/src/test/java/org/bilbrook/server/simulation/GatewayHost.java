@@ -15,6 +15,7 @@ import org.bilbrook.client.gateway.EmbeddedGatewayClient;
 import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.SimulatedNetwork;
 
@@ -26,6 +27,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private static final int MAX_OUTSTANDING_COUNT = 80;
 
   private static final int MAX_BURST_COUNT = 8;
+  private static final int SURGE_ORDER_COUNT = 1000;
   private static final int MIN_PAYLOAD_LENGTH = 6;
   private static final int MAX_PAYLOAD_LENGTH = 27;
   private static final long[] BOUNDS_NS = {20_000, 100_000, 500_000};
@@ -46,6 +48,8 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private long nextOrderIndex;
   private RefusalReason lastRefusalReason;
   private boolean isSubmitting = true;
+  private boolean isBoundReported = true;
+  private boolean isSurgeDue;
   private long lastAcknowledgedTrueTimeNs;
 
   GatewayHost(SimulatedCluster cluster, int gatewayId, boolean isPublisher) {
@@ -92,6 +96,15 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     hasMisreported = true;
   }
 
+  void stopReportingBound() {
+    isBoundReported = false;
+  }
+
+  /** Submits a megabyte of orders at once, when the gateway next submits. */
+  void requestSurge() {
+    isSurgeDue = true;
+  }
+
   void stopSubmitting() {
     isSubmitting = false;
   }
@@ -129,7 +142,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   @Override
   public long getBoundNs() {
-    return boundNs;
+    return isBoundReported ? boundNs : NO_BOUND;
   }
 
   private void describeGateway(long misreportStartNs) {
@@ -162,8 +175,12 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
           && client.getOutstandingCount() < MAX_OUTSTANDING_COUNT) {
         nextOrderTimeNs = nowNs + (long) (random.nextExponential() * meanOrderIntervalNs);
         for (int count = random.nextInt(20) == 0 ? MAX_BURST_COUNT : 1; count > 0; count--) {
-          submitOrder(nowNs);
+          submitOrder(nowNs, random.nextInt(MIN_PAYLOAD_LENGTH, MAX_PAYLOAD_LENGTH + 1));
         }
+        for (int count = isSurgeDue ? SURGE_ORDER_COUNT : 0; count > 0; count--) {
+          submitOrder(nowNs, Limits.MAX_PAYLOAD_LENGTH);
+        }
+        isSurgeDue = false;
       }
       return client.doWork();
     }
@@ -208,10 +225,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       }
     }
 
-    private void submitOrder(long nowNs) {
+    private void submitOrder(long nowNs, int length) {
       long orderIndex = nextOrderIndex++;
-      int length = random.nextInt(MIN_PAYLOAD_LENGTH, MAX_PAYLOAD_LENGTH + 1);
-      var payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH + Long.BYTES]);
+      var payload = new UnsafeBuffer(new byte[length + Long.BYTES]);
       OrderPayloads.writePayload(gatewayId, orderIndex, payload, length);
       long gatewaySequence = client.getNextGatewaySequence();
       assertEquals(gatewaySequence, client.submit(payload, 0, length));

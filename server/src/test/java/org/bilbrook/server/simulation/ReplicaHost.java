@@ -12,14 +12,13 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.ReplicaService;
 import org.bilbrook.server.replica.Sequencer;
+import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /** A replica: the real log, sequencer, release thread and replay server. */
 final class ReplicaHost extends ServiceHost {
-  /** Small, so that a run takes several snapshots. It limits an entry to a quarter of this. */
-  private static final int SEGMENT_LENGTH = 128 * 1024;
 
   private static final long RESERVED_SPACE_BYTES = 1L << 28;
   private static final long DISK_CAPACITY_BYTES = 1L << 30;
@@ -35,7 +34,8 @@ final class ReplicaHost extends ServiceHost {
     super(cluster, config, maxClockErrorNs);
     List<String> names =
         cluster.config.getNodes(NodeRole.REPLICA).stream().map(NodeConfig::name).toList();
-    log = new SimulatedReplica(simulation, name, names, LOG_SETTINGS, SEGMENT_LENGTH);
+    log =
+        new SimulatedReplica(simulation, name, names, LOG_SETTINGS, cluster.limits.segmentLength());
     log.setMonotonicClock(monotonicClock);
     saveDiskCopy();
   }
@@ -57,6 +57,8 @@ final class ReplicaHost extends ServiceHost {
             EarlyDistributor.plantBug(distributor, cluster.bug),
             Runnable::run,
             Runnable::run);
+    LeaderMonitor.start(getContext(), replica);
+    createNetwork().addAgent(new LogTailer(this, replica.openReader()));
   }
 
   @Override

@@ -35,6 +35,7 @@ final class SimulatedCluster {
   final Simulation simulation;
   final ClusterTemplate template;
   final ClusterConfig config;
+  final RunLimits limits;
   final PlantedBug bug;
   final IngressSettings ingressSettings;
   final SequencerSettings sequencerSettings;
@@ -48,7 +49,9 @@ final class SimulatedCluster {
   final List<ParticipantHost> participants = new ArrayList<>();
   private long marketOffsetNs;
 
-  SimulatedCluster(Simulation simulation, ClusterTemplate template, PlantedBug bug) {
+  SimulatedCluster(
+      Simulation simulation, ClusterTemplate template, RunLimits limits, PlantedBug bug) {
+    this.limits = limits;
     this.simulation = simulation;
     this.template = template;
     this.bug = bug;
@@ -90,6 +93,14 @@ final class SimulatedCluster {
     participant.start();
   }
 
+  /** Returns whether each running gateway has traded, and each participant had a punctual batch. */
+  boolean hasTradedSince(long timeNs) {
+    return gateways.stream()
+            .filter(GatewayHost::isRunning)
+            .allMatch(it -> it.getLastAcknowledgedTrueTimeNs() > timeNs)
+        && participants.stream().allMatch(it -> it.getLastPunctualTrueTimeNs() > timeNs);
+  }
+
   Credentials createCredentials(int firmId) {
     return new Credentials(
         "firm-" + firmId,
@@ -106,12 +117,12 @@ final class SimulatedCluster {
     for (ServiceHost service : services) {
       MarketClock clock = service.getMarketClock();
       lines.add(
-          "%s: synchronized %b, market time error %d ns, bound %d ns"
+          "%s: market time error %d ns, unmet conditions %s, status %s"
               .formatted(
                   service,
-                  clock.isSynchronized(),
                   clock.getTimeNs() - getTrueEpochTimeNs(),
-                  clock.getBoundNs()));
+                  service.getContext().findUnmetConditions(),
+                  service.getContext().collectStatus()));
     }
     replicas.forEach(
         it -> lines.add(it + ": " + (it.isRunning() ? it.log.getLog().getStatus() : "stopped")));

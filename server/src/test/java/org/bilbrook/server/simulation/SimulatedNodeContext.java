@@ -1,9 +1,12 @@
 package org.bilbrook.server.simulation;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,6 +22,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -32,6 +36,8 @@ final class SimulatedNodeContext implements NodeContext {
   private final Map<String, SimulatedNetwork> networkByThreadName = new HashMap<>();
   private final Map<String, BooleanSupplier> readinessChecks = new LinkedHashMap<>();
   private final Map<String, Supplier<?>> statusSections = new LinkedHashMap<>();
+  private final List<Executor> pollingLoops = new ArrayList<>();
+  private final PeerTable peerTable = new PeerTable();
   private final MarketClock marketClock;
   private Runnable drainStart = () -> {};
 
@@ -73,11 +79,12 @@ final class SimulatedNodeContext implements NodeContext {
   @Override
   @SuppressWarnings("unchecked") // The classes are equal.
   public <T extends Record> T getSettings(T defaults) {
-    return Stream.of(host.cluster.ingressSettings, host.cluster.sequencerSettings)
-        .filter(settings -> settings.getClass().equals(defaults.getClass()))
-        .map(settings -> (T) settings)
-        .findFirst()
-        .orElseGet(() -> getCluster().getSettings(defaults));
+    return host.cluster.limits.applySettings(
+        Stream.of(host.cluster.ingressSettings, host.cluster.sequencerSettings)
+            .filter(settings -> settings.getClass().equals(defaults.getClass()))
+            .map(settings -> (T) settings)
+            .findFirst()
+            .orElseGet(() -> getCluster().getSettings(defaults)));
   }
 
   @Override
@@ -116,7 +123,22 @@ final class SimulatedNodeContext implements NodeContext {
     var simulatedNetwork = (SimulatedNetwork) network;
     networkByThreadName.put(name, simulatedNetwork);
     agents.forEach(simulatedNetwork::addAgent);
-    return Runnable::run;
+    var tasks = new TaskQueue();
+    simulatedNetwork.addAgent(tasks);
+    if (idlePolicy == IdlePolicy.LOW_LATENCY) {
+      pollingLoops.add(tasks);
+    }
+    return tasks;
+  }
+
+  @Override
+  public List<? extends Executor> getPollingLoops() {
+    return pollingLoops;
+  }
+
+  @Override
+  public PeerTable getPeerTable() {
+    return peerTable;
   }
 
   @Override
@@ -156,4 +178,27 @@ final class SimulatedNodeContext implements NodeContext {
 
   @Override
   public void addAdminCommand(String name, AdminCommand command) {}
+
+  private static final class TaskQueue implements Executor, Agent {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public int doWork() {
+      int taskCount = tasks.size();
+      for (int index = 0; index < taskCount; index++) {
+        tasks.remove().run();
+      }
+      return taskCount;
+    }
+
+    @Override
+    public String roleName() {
+      return "tasks";
+    }
+  }
 }

@@ -9,7 +9,8 @@ import java.util.function.BooleanSupplier;
 import org.bilbrook.transport.Simulation;
 
 /**
- * One seeded run: trading under random faults, then repair, after which everything must resolve.
+ * One seeded run: trading under random faults, then with one node left faulty. After each repair
+ * everything must resolve.
  */
 final class SystemRun {
   /**
@@ -42,7 +43,7 @@ final class SystemRun {
     stepNs = STEPS_NS[random.nextInt(STEPS_NS.length)];
     simulation.setSocketBufferLength(
         SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)]);
-    cluster = new SimulatedCluster(simulation, template, bug);
+    cluster = new SimulatedCluster(simulation, template, RunLimits.drawLimits(random), bug);
     checker = cluster.checker;
     faults = new FaultInjector(cluster, this::runFor);
   }
@@ -86,6 +87,9 @@ final class SystemRun {
       runForRandomDuration();
     }
     awaitTrading();
+    if (random.nextBoolean()) {
+      tradeWithFaultyNode();
+    }
     long tradingStartNs = simulation.getTimeNs();
     waitUntil(
         "there is a period without a refusal or a late delivery",
@@ -98,14 +102,22 @@ final class SystemRun {
     waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
   }
 
+  private void tradeWithFaultyNode() {
+    waitUntil(
+        "every replica is restored",
+        () -> cluster.replicas.stream().allMatch(it -> it.log.getLog().getStatus().restored()));
+    faults.injectLastingFault();
+    runFor(random.nextLong(1000 * MILLISECOND_NS));
+    awaitTrading();
+    faults.repairAll();
+    awaitTrading();
+  }
+
   private void awaitTrading() {
     long startNs = simulation.getTimeNs();
     waitUntil(
         "every gateway has a new order acknowledged and every participant a punctual batch",
-        () ->
-            cluster.gateways.stream().allMatch(it -> it.getLastAcknowledgedTrueTimeNs() > startNs)
-                && cluster.participants.stream()
-                    .allMatch(it -> it.getLastPunctualTrueTimeNs() > startNs));
+        () -> cluster.hasTradedSince(startNs));
   }
 
   private boolean isDrained() {

@@ -2,6 +2,8 @@ package org.bilbrook.server.node.time;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.FormatException;
@@ -10,6 +12,7 @@ import org.bilbrook.protocol.sbe.time.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.time.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.time.TimeProbeDecoder;
 import org.bilbrook.protocol.sbe.time.TimeProbeEncoder;
+import org.bilbrook.protocol.sbe.time.TimeProbeEncoder.HealthReportEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,8 @@ final class PeerLink implements ConnectionHandler {
   static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
   static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
-  private static final int PROBE_LENGTH =
-      MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH;
+  private static final int MIN_PROBE_LENGTH =
+      MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH + HealthReportEncoder.HEADER_SIZE;
   private static final int MAX_MESSAGE_LENGTH = 256;
   private static final int MAX_QUEUED_BYTES = 16 * 1024;
   private static final ReferenceEstimate NO_REFERENCE = new ReferenceEstimate(0, 0, -1);
@@ -30,7 +33,9 @@ final class PeerLink implements ConnectionHandler {
   private final TimeProbeEncoder encoder = new TimeProbeEncoder();
   private final TimeProbeDecoder decoder = new TimeProbeDecoder();
   private final int peerIndex;
+  private final String peerName;
   private final HostClock host;
+  private final PeerTable peerTable;
 
   private @Nullable Connection connection;
   private long sendTimeNs;
@@ -48,7 +53,9 @@ final class PeerLink implements ConnectionHandler {
   private boolean isKernelShared;
   private boolean hasClockJumped;
 
-  PeerLink(int peerIndex, HostClock host) {
+  PeerLink(int peerIndex, String peerName, HostClock host, PeerTable peerTable) {
+    this.peerName = peerName;
+    this.peerTable = peerTable;
     this.peerIndex = peerIndex;
     this.host = host;
   }
@@ -59,10 +66,10 @@ final class PeerLink implements ConnectionHandler {
       return 0;
     }
     sendTimeNs = nowNs;
-    MutableDirectBuffer buffer = connection.claim(PROBE_LENGTH);
+    MutableDirectBuffer buffer = connection.claim(MAX_MESSAGE_LENGTH);
     if (buffer != null) {
       encodeProbe(buffer, ownTime);
-      connection.commit(PROBE_LENGTH);
+      connection.commit(encoder.limit());
       connection.flush();
     }
     return 1;
@@ -128,10 +135,10 @@ final class PeerLink implements ConnectionHandler {
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long newReceiveTimeNs) {
     int templateId = MessageSchema.TIME.readTemplateId(buffer, offset, length);
-    if (templateId != TimeProbeDecoder.TEMPLATE_ID || length != PROBE_LENGTH) {
+    if (templateId != TimeProbeDecoder.TEMPLATE_ID || length < MIN_PROBE_LENGTH) {
       throw new FormatException(
-          "time message has templateId %d and length %d, expected %d and %d"
-              .formatted(templateId, length, TimeProbeDecoder.TEMPLATE_ID, PROBE_LENGTH));
+          "time message has templateId %d and length %d, expected %d and at least %d"
+              .formatted(templateId, length, TimeProbeDecoder.TEMPLATE_ID, MIN_PROBE_LENGTH));
     }
     TimeProbeDecoder probe = decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
     peerTime = decodeNodeTime(probe);
@@ -142,6 +149,14 @@ final class PeerLink implements ConnectionHandler {
       echoSendTimeNs = probe.echoSendTimeNs();
       addExchange(probe.echoReceiveTimeNs());
       hasEcho = true;
+      long heldNs = remoteSendTimeNs - probe.echoReceiveTimeNs();
+      List<Long> delaysNs = new ArrayList<>();
+      probe.healthReport().forEach(entry -> delaysNs.add(entry.delayNs()));
+      var report = new PeerTable.Report(delaysNs, probe.isSlow() != 0);
+      // The peer holds an echo for up to one interval, and sends the next one interval later.
+      long dueTimeNs = echoSendTimeNs + 3 * getProbeIntervalNs();
+      peerTable.recordExchange(
+          peerName, receiveTimeNs - echoSendTimeNs - heldNs, dueTimeNs, report);
     }
   }
 
@@ -179,8 +194,12 @@ final class PeerLink implements ConnectionHandler {
         .referenceBoundNs(reference.boundNs())
         .hasEcho((short) (peerTime != null ? 1 : 0))
         .isSynchronized((short) (time.isSynchronized() ? 1 : 0))
-        .isDoubtful((short) (time.isDoubtful() ? 1 : 0))
-        .sendTimeNs(host.monotonicClock().nanoTime());
+        .isDoubtful((short) (time.isDoubtful() ? 1 : 0));
+    PeerTable.Report report = peerTable.getOwnReport();
+    encoder.isSlow((short) (report.isSlow() ? 1 : 0));
+    HealthReportEncoder reportEncoder = encoder.healthReportCount(report.delaysNs().size());
+    report.delaysNs().forEach(delayNs -> reportEncoder.next().delayNs(delayNs));
+    encoder.sendTimeNs(host.monotonicClock().nanoTime());
   }
 
   private static NodeTime decodeNodeTime(TimeProbeDecoder probe) {

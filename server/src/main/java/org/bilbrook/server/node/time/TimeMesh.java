@@ -35,7 +35,12 @@ public final class TimeMesh {
    * @param members all nodes, in the same order on every node, starting with the replicas
    */
   public TimeMesh(
-      Network network, HostClock host, List<Member> members, int replicaCount, int ownIndex) {
+      Network network,
+      HostClock host,
+      PeerTable peerTable,
+      List<Member> members,
+      int replicaCount,
+      int ownIndex) {
     this.ownIndex = ownIndex;
     this.replicaCount = replicaCount;
     for (int index = 0; index < members.size(); index++) {
@@ -47,7 +52,7 @@ public final class TimeMesh {
         continue;
       }
       Member peer = members.get(index);
-      var link = new PeerLink(index, host);
+      var link = new PeerLink(index, peer.name(), host, peerTable);
       links.add(link);
       if (index < ownIndex) {
         connectors.add(new ReconnectingLink(network, peer.address(), peer.security(), link));

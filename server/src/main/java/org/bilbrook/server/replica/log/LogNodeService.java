@@ -20,6 +20,7 @@ import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 import org.slf4j.Logger;
@@ -92,6 +93,7 @@ public final class LogNodeService {
           service.startScrub();
           return true;
         });
+    LeaderMonitor.start(context, log);
     return log;
   }
 

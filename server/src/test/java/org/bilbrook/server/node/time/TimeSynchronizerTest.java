@@ -61,7 +61,7 @@ class TimeSynchronizerTest {
       HostClock host =
           new HostClock(
               monotonicClock, () -> EPOCH_NS + simulation.getTimeNs() + hostErrorNs, kernelId);
-      var mesh = new TimeMesh(network, host, MEMBERS, REPLICA_COUNT, index);
+      var mesh = new TimeMesh(network, host, new PeerTable(), MEMBERS, REPLICA_COUNT, index);
       var synchronizer = new TimeSynchronizer(host, mesh);
       network.listen(MEMBERS.get(index).address(), Security.PLAIN, mesh::acceptPeer);
       network.addAgent(synchronizer);

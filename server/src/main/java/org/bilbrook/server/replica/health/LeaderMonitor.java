@@ -1,0 +1,212 @@
+package org.bilbrook.server.replica.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.core.health.PeerHealth;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ScheduledAgent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers the leadership when this replica leads and is much slower than a follower, and lets it
+ * stand against a slow leader that has not done so. Every replica compares all of them all the
+ * time, so a new leader knows which ones to avoid. See journal/leader-health.md.
+ */
+public final class LeaderMonitor implements ScheduledAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
+  private static final long LAG_WINDOW_NS = MILLISECONDS.toNanos(500);
+  private static final long HOLD_DOWN_NS = SECONDS.toNanos(5);
+  private static final List<HealthMeasure> MEASURES = List.of(HealthMeasure.values());
+
+  /** How long the followers leave a slow leader to hand over, before they elect another. */
+  private static final long TRANSFER_TIMEOUT_NS = LAG_WINDOW_NS / 2;
+
+  /** A round trip can meet a stall at each end, and a stall is several times the mean wait. */
+  private static final int NOISE_PER_PROCESSOR_WAIT = 8;
+
+  private final NanoClock clock;
+  private final LogReplica log;
+  private final PeerTable peers;
+  private final HealthSampler sampler;
+  private final Map<HealthMeasure, PeerHealth> comparisons = new EnumMap<>(HealthMeasure.class);
+  private final ReplicaHealth ownHealth;
+  private final Map<String, ReplicaHealth> healthByPeerName = new HashMap<>();
+  private long sampleTimeNs;
+  private long leaderToleratedTimeNs;
+  private long transferTerm;
+  private volatile String slowMeasures = "";
+
+  private LeaderMonitor(NodeContext context, LogReplica log, NanoClock clock) {
+    this.clock = clock;
+    this.log = log;
+    peers = context.getPeerTable();
+    sampleTimeNs = clock.nanoTime();
+    sampler = new HealthSampler(context, sampleTimeNs);
+    for (HealthMeasure measure : HealthMeasure.values()) {
+      comparisons.put(
+          measure, new PeerHealth(measure.getToleranceNs(), LAG_WINDOW_NS, HOLD_DOWN_NS));
+    }
+    ownHealth = new ReplicaHealth();
+    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
+      if (!replica.equals(context.getNode())) {
+        healthByPeerName.put(replica.name(), new ReplicaHealth());
+      }
+    }
+  }
+
+  /** Starts the monitor on a thread of its own, which no load on the replica can delay. */
+  public static void start(NodeContext context, LogReplica log) {
+    Network network = context.createNetwork();
+    var monitor = new LeaderMonitor(context, log, network.getClock());
+    context.startEventLoop(monitor.roleName(), network, IdlePolicy.BLOCKING, List.of(monitor));
+    context.addStatus("slow_measures", () -> monitor.slowMeasures);
+    context
+        .getMetrics()
+        .addGauge(
+            "replica_slow",
+            "1 while this replica is too slow to lead, compared with the others",
+            () -> monitor.slowMeasures.isEmpty() ? 0 : 1);
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = clock.nanoTime();
+    long elapsedNs = nowNs - sampleTimeNs;
+    if (elapsedNs < HealthSampler.SAMPLE_INTERVAL_NS) {
+      return 0;
+    }
+    sampleTimeNs = nowNs;
+    LogStatus status = log.getStatus();
+    // Pauses of this thread are what PROCESSOR measures, so they count, but one does not suffice.
+    comparisons.values().forEach(it -> it.updateNodes(Math.min(elapsedNs, LAG_WINDOW_NS / 4)));
+    slowMeasures = ownHealth.describeExclusions();
+    exchangeReports(sampler.sampleDelaysNs(status, nowNs, elapsedNs), status, nowNs);
+
+    ReplicaHealth leaderHealth = healthByPeerName.get(status.leaderName());
+    if (leaderHealth == null || leaderHealth.isFit() || !ownHealth.isFit()) {
+      leaderToleratedTimeNs = nowNs;
+    }
+    log.setSuspectedTerm(nowNs - leaderToleratedTimeNs > TRANSFER_TIMEOUT_NS ? status.term() : 0);
+    if (status.role() == LogStatus.Role.LEADER && !ownHealth.isFit()) {
+      status.followers().stream()
+          .filter(this::isFitToLead)
+          .max(Comparator.comparingLong(LogStatus.Follower::matchIndex))
+          .ifPresent(follower -> transferLeadership(follower.name(), status.term()));
+    }
+    return 0;
+  }
+
+  @Override
+  public long getIdleTimeoutNs() {
+    return Math.max(0, sampleTimeNs + HealthSampler.SAMPLE_INTERVAL_NS - clock.nanoTime());
+  }
+
+  @Override
+  public String roleName() {
+    return "leader-monitor";
+  }
+
+  private void exchangeReports(List<Long> delaysNs, LogStatus status, long nowNs) {
+    ownHealth.report = new PeerTable.Report(delaysNs, !slowMeasures.isEmpty());
+    peers.publishReport(ownHealth.report);
+    long commonWaitNs = ownHealth.getReportedDelayNs(HealthMeasure.PROCESSOR);
+    for (Map.Entry<String, ReplicaHealth> entry : healthByPeerName.entrySet()) {
+      ReplicaHealth health = entry.getValue();
+      long linkDelayNs = peers.getDelayNs(entry.getKey(), nowNs);
+      boolean isLeader = entry.getKey().equals(status.leaderName());
+      // The report of a leader whose links are congested arrives too late to say so.
+      health.observedDelayNs = isLeader ? linkDelayNs : 0;
+      health.report =
+          isLeader || linkDelayNs < PeerTable.MAX_DELAY_NS
+              ? peers.getReport(entry.getKey())
+              : PeerTable.Report.NONE;
+      if (health.hasReport()) {
+        commonWaitNs = Math.min(commonWaitNs, health.getReportedDelayNs(HealthMeasure.PROCESSOR));
+      }
+    }
+    long noiseNs = NOISE_PER_PROCESSOR_WAIT * commonWaitNs;
+    ownHealth.updateDelays(noiseNs);
+    healthByPeerName.values().forEach(health -> health.updateDelays(noiseNs));
+  }
+
+  private boolean isFitToLead(LogStatus.Follower follower) {
+    ReplicaHealth health = healthByPeerName.get(follower.name());
+    return follower.connected() && follower.restored() && health != null && health.isFit();
+  }
+
+  private void transferLeadership(String targetName, long term) {
+    if (term != transferTerm) {
+      transferTerm = term;
+      LOG.warn(
+          "Handing the leadership to {}; much longer here than on the other replicas: {}",
+          targetName,
+          slowMeasures);
+    }
+    log.requestTransfer(targetName);
+  }
+
+  /** One replica's entries in all comparisons. */
+  private final class ReplicaHealth {
+    private final Map<HealthMeasure, PeerHealth.Node> nodes = new EnumMap<>(HealthMeasure.class);
+    PeerTable.Report report = PeerTable.Report.NONE;
+    long observedDelayNs;
+
+    ReplicaHealth() {
+      comparisons.forEach((measure, comparison) -> nodes.put(measure, comparison.addNode()));
+    }
+
+    boolean hasReport() {
+      return report.delaysNs().size() == nodes.size();
+    }
+
+    long getReportedDelayNs(HealthMeasure measure) {
+      return report.delaysNs().get(MEASURES.indexOf(measure));
+    }
+
+    /** Passes the report to the comparisons, in which delays below {@code noiseNs} are equal. */
+    void updateDelays(long noiseNs) {
+      if (!hasReport()) {
+        nodes.values().forEach(PeerHealth.Node::clearDelay);
+        return;
+      }
+      nodes.forEach(
+          (measure, node) -> {
+            long minDelayNs =
+                switch (measure) {
+                  case PROCESSOR -> 0;
+                  case REPLICAS -> Math.max(noiseNs, observedDelayNs);
+                  default -> noiseNs;
+                };
+            node.setDelayNs(Math.max(minDelayNs, getReportedDelayNs(measure)));
+          });
+    }
+
+    /** A replica that finds itself slow would hand the leadership on at once. */
+    boolean isFit() {
+      return !report.isSlow() && nodes.values().stream().noneMatch(PeerHealth.Node::isExcluded);
+    }
+
+    String describeExclusions() {
+      return nodes.entrySet().stream()
+          .filter(entry -> entry.getValue().isExcluded())
+          .map(entry -> entry.getKey().getDescription())
+          .collect(Collectors.joining(", "));
+    }
+  }
+}
