@@ -27,30 +27,40 @@ public final class BatchEncryptor {
   private final byte[] key = new byte[BatchCipher.KEY_LENGTH];
   private final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
 
+  private int fullLength;
+  private int resultsLength;
+
   public BatchEncryptor(RandomGenerator random) {
     this.random = random;
   }
 
   /**
    * Encrypts the batch at the start of {@code plaintext}, and sets the fields of {@code treeKey}
-   * that describe it.
+   * that describe it, except for the digests.
    *
    * @return the length of both ciphertexts in {@link #getCiphertexts}
    */
   public int encryptBatch(ExpandableArrayBuffer plaintext, int length, TreeKeyEncoder treeKey) {
     batch.wrap(plaintext, 0, length);
-    int fullLength = encryptPart(plaintext, length, ciphertexts);
+    fullLength = encryptPart(plaintext, length, ciphertexts);
     treeKey
         .batchNumber(batch.getBatchNumber())
         .modelVersion(batch.getModelVersion())
         .hash(batch.computeHash())
         .fullLength(fullLength)
-        .putKey(key, 0, key.length)
-        .putDigest(digest, 0, digest.length);
-    int resultsLength = encryptPart(results, extractResults(), resultsCiphertext);
-    treeKey.putResultsKey(key, 0, key.length).putResultsDigest(digest, 0, digest.length);
+        .putKey(key, 0, key.length);
+    resultsLength = encryptPart(results, extractResults(), resultsCiphertext);
+    treeKey.putResultsKey(key, 0, key.length);
     ciphertexts.putBytes(fullLength, resultsCiphertext, 0, resultsLength);
     return fullLength + resultsLength;
+  }
+
+  /** Sets the digests of the last batch. They take ten times as long as its encryption. */
+  public void writeDigests(TreeKeyEncoder treeKey) {
+    cipher.computeDigest(ciphertexts.byteArray(), fullLength, digest);
+    treeKey.putDigest(digest, 0, digest.length);
+    cipher.computeDigest(resultsCiphertext.byteArray(), resultsLength, digest);
+    treeKey.putResultsDigest(digest, 0, digest.length);
   }
 
   /** Returns the output of the last {@link #encryptBatch}. */
@@ -63,7 +73,7 @@ public final class BatchEncryptor {
     output.checkLimit(outputLength);
     random.nextBytes(key);
     cipher.encryptBatch(key, input.byteArray(), length, output.byteArray(), 0);
-    cipher.computeDigest(output.byteArray(), outputLength, digest);
+
     return outputLength;
   }
 

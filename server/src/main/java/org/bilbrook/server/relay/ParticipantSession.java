@@ -10,6 +10,7 @@ import org.bilbrook.protocol.sbe.feed.LocateDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -19,6 +20,8 @@ import org.bilbrook.transport.ConnectionHandler;
 
 /** The control connection of one participant: its requests, its reports and their timeouts. */
 final class ParticipantSession implements ConnectionHandler {
+  static final long UNKNOWN_BACKLOG = -1;
+
   private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SILENCE_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long IDLE_TIMEOUT_S = 5;
@@ -41,6 +44,7 @@ final class ParticipantSession implements ConnectionHandler {
   private long ratePeriodStartNs;
   private int periodMessageCount;
   private long reportedLagNs;
+  private long backlogNs = UNKNOWN_BACKLOG;
   private long nextHeartbeatTimeNs;
 
   ParticipantSession(
@@ -97,6 +101,7 @@ final class ParticipantSession implements ConnectionHandler {
         firm.zone(),
         path.getMeasuredDelayNs(),
         path.getCompensationNs(),
+        backlogNs,
         path.isOutlier(),
         isLate);
   }
@@ -146,6 +151,7 @@ final class ParticipantSession implements ConnectionHandler {
       Probe probe =
           context.probe.decode(
               progress.buffer(), progress.offset() + ProgressDecoder.probeEncodingOffset());
+      backlogNs = measureBacklogNs(progress.nextBatchNumber(), marketTimeNs);
       writer.setProbe(probe.getMonotonicNs(), marketTimeNs);
       // The round trips of a lagging reader measure its queue, not its path.
       if (!stream.hasBacklog(spool.getReleasedBatchNumber())
@@ -155,6 +161,16 @@ final class ParticipantSession implements ConnectionHandler {
       context.recorder.recordProgress(
           firm.id(), progress.nextBatchNumber(), reportedLagNs, marketTimeNs);
     }
+  }
+
+  private long measureBacklogNs(long nextBatchNumber, long marketTimeNs) {
+    if (nextBatchNumber > spool.getReleasedBatchNumber()) {
+      return 0;
+    }
+    TreeKeyDecoder key = spool.getKey(nextBatchNumber);
+    return key == null || key.releaseTimeNs() == 0
+        ? UNKNOWN_BACKLOG
+        : Math.max(0, marketTimeNs - ArrivalMeasurements.getDueTimeNs(key) - key.sendWindowNs());
   }
 
   private void limitMessageRate(long nowNs) {

@@ -5,6 +5,8 @@ package org.bilbrook.server.relay;
  *
  * @param pathDelayNs the measured one-way delay, or -1 until it is known
  * @param compensationNs how much earlier than the release time its keys are sent
+ * @param backlogNs age of the oldest released batch that it lacked at its last report, or -1 if
+ *     that is not in the spool
  * @param isPathOutlier whether its delay is not pinned, and far above the median of its zone
  * @param isLate whether it is catching up, silent or beyond the spread target
  */
@@ -14,5 +16,6 @@ public record ParticipantStatus(
     String zone,
     int pathDelayNs,
     int compensationNs,
+    long backlogNs,
     boolean isPathOutlier,
     boolean isLate) {}

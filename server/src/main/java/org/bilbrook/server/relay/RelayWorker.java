@@ -67,7 +67,7 @@ public final class RelayWorker implements Agent {
     nextTimerTimeNs = node.getMonotonicTimeNs();
     nextStatusTimeNs = nextTimerTimeNs;
     nextLossLogTimeNs = nextTimerTimeNs;
-    capacity = new SendCapacity(node.settings(), nextTimerTimeNs);
+    capacity = new SendCapacity(nextTimerTimeNs);
   }
 
   /** Returns a recent status. Thread-safe. */

@@ -33,7 +33,7 @@ final class ReportWriter {
             .epoch(epoch)
             .observedCommitIndex(observedCommitIndex)
             .arrivalLagNs(arrivalLagNs)
-            .sendLagNs(statuses.stream().mapToLong(WorkerStatus::sendLagNs).max().orElse(0))
+            .sendLagNs(computeSendLagNs(statuses))
             .participantCount(statuses.stream().mapToInt(WorkerStatus::participantCount).sum())
             .participantCapacity(
                 statuses.stream().mapToInt(WorkerStatus::participantCapacity).sum());
@@ -48,6 +48,23 @@ final class ReportWriter {
         .dataDelayNs(arrivals.computeDataDelayNs());
     writeFirms(report, statuses);
     return report.relay(node.config().name()).slowParent(slowParent);
+  }
+
+  /** A backlog that all of several firms have is due to this relay's link, and not to them. */
+  private static long computeSendLagNs(List<WorkerStatus> statuses) {
+    List<ParticipantStatus> readers =
+        statuses.stream()
+            .flatMap(status -> status.participants().stream())
+            .filter(participant -> participant.backlogNs() != ParticipantSession.UNKNOWN_BACKLOG)
+            .toList();
+    boolean hasSeveralFirms =
+        readers.stream().anyMatch(reader -> reader.firmId() != readers.getFirst().firmId());
+    long backlogNs =
+        hasSeveralFirms
+            ? readers.stream().mapToLong(ParticipantStatus::backlogNs).min().orElse(0)
+            : 0;
+    return Math.max(
+        backlogNs, statuses.stream().mapToLong(WorkerStatus::sendLagNs).max().orElse(0));
   }
 
   private void writeFirms(RelayReportEncoder report, List<WorkerStatus> statuses) {

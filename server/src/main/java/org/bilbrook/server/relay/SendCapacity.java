@@ -1,13 +1,12 @@
 package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
-import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.SendCost;
 
 /** Measures what a worker's writes cost, and so how many participants it can keep live. */
 final class SendCapacity {
   /** Bounds a worker's descriptors and session state at any rate. */
-  static final int MAX_PARTICIPANT_COUNT = 4096;
+  private static final int MAX_PARTICIPANT_COUNT = 4096;
 
   /** The rest of the worker's time is left for catching up. */
   private static final double MAX_UTILIZATION = 0.9;
@@ -16,13 +15,12 @@ final class SendCapacity {
 
   private final SendCost keyCost = new SendCost();
   private final SendCost writeCost = new SendCost();
-  private final long maxBatchIntervalNs;
+
   private long periodStartNs;
   private long periodBytes;
   private double feedBytesPerNs;
 
-  SendCapacity(ReleaseSettings settings, long nowNs) {
-    maxBatchIntervalNs = Math.max(settings.maxBatchIntervalNs(), settings.spreadTargetNs());
+  SendCapacity(long nowNs) {
     periodStartNs = nowNs;
   }
 
@@ -46,15 +44,18 @@ final class SendCapacity {
     return (long) (writeCost.getMeanNs() * SendCost.getLengthFactor(length));
   }
 
-  /** Returns how many participants fit at the recent feed rate and the longest batch interval. */
+  /**
+   * Returns how many participants fit at the recent feed rate. Only the cost per byte counts,
+   * because longer batches absorb the cost per write.
+   */
   int computeParticipantCapacity(long nowNs) {
     if (nowNs - periodStartNs >= RATE_PERIOD_NS) {
       feedBytesPerNs = (double) periodBytes / (nowNs - periodStartNs);
       periodStartNs = nowNs;
       periodBytes = 0;
     }
-    long costNs = getKeyCostNs() + getWriteCostNs(feedBytesPerNs * maxBatchIntervalNs);
+    double costNsPerByte = writeCost.getMeanNs() * (SendCost.getLengthFactor(1) - 1);
     return Math.clamp(
-        (long) (MAX_UTILIZATION * maxBatchIntervalNs / costNs), 1, MAX_PARTICIPANT_COUNT);
+        (long) (MAX_UTILIZATION / (feedBytesPerNs * costNsPerByte)), 1, MAX_PARTICIPANT_COUNT);
   }
 }

@@ -134,6 +134,7 @@ final class Spool {
     isDiscarded = true;
     chunks.forEach(chunk -> successor.spareBuffers.add(chunk.buffer));
     chunks.clear();
+    successor.spareBuffers.addAll(spareBuffers);
   }
 
   /** Returns the last batch that any firm may have, or {@link FeedCodec#UNKNOWN_BATCH_NUMBER}. */

@@ -246,6 +246,39 @@ class FeedFaultTest {
   }
 
   @Test
+  void movesParticipantsOfRelayWhoseDownlinkIsTooSlow() throws IOException {
+    startDefaultTree();
+    // With 256 KiB in flight, each connection carries a third of the feed.
+    tree.payloadLength = 2000;
+    tree.simulation.setDelay("relay-1", "participant-0", 100 * MILLISECOND_NS, 0);
+    tree.simulation.setDelay("relay-1", "participant-2", 100 * MILLISECOND_NS, 0);
+
+    tree.runBatches(2200);
+
+    tree.participants.forEach(it -> assertEquals("relay-2", it.client.getRelayName()));
+    tree.assertPromisesHold();
+    tree.participants.forEach(it -> assertEquals(0, it.countLateAfter(2200)));
+    assertEquals(0, tree.participants.get(1).countLateAfter(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesIntermittentRelayUnlessAllAreAlike(boolean areAllSlow) throws IOException {
+    startDefaultTree();
+
+    for (int period = 0; period < 70; period++) {
+      tree.setPaused("relay-1", period % 2 == 0);
+      tree.setPaused("relay-2", period % 2 == 0 && areAllSlow);
+      tree.runBatches(20);
+    }
+
+    assertEquals(
+        areAllSlow ? "relay-1" : "relay-2", tree.participants.get(0).client.getRelayName());
+    assertEquals("relay-2", tree.participants.get(1).client.getRelayName());
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void adaptsReleaseTimeToModeratelyDistantRelay() throws IOException {
     startDefaultTree();
 

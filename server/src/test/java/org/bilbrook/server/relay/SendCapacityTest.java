@@ -4,13 +4,12 @@ import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.bilbrook.server.node.release.ReleaseSettings;
 import org.junit.jupiter.api.Test;
 
 class SendCapacityTest {
   @Test
   void admitsWhatTheMeasuredSendRateCarries() {
-    var capacity = new SendCapacity(ReleaseSettings.DEFAULTS, 0);
+    var capacity = new SendCapacity(0);
     assertTrue(capacity.computeParticipantCapacity(0) > 1000);
 
     // A feed of 100 MB/s, and writes at 2 GB/s.
@@ -19,6 +18,6 @@ class SendCapacityTest {
       capacity.recordWrite(1_000_000, 500_000);
     }
 
-    assertEquals(18, capacity.computeParticipantCapacity(20 * SECOND_NS));
+    assertEquals(19, capacity.computeParticipantCapacity(20 * SECOND_NS));
   }
 }

@@ -59,6 +59,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     BatchView batch = entry.getBatch();
     plaintext.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
     int length = encryptor.encryptBatch(plaintext, batch.getLength(), key.epoch(getEpoch()));
+    encryptor.writeDigests(key);
     connection.send(key.buffer(), 0, key.limit(), encryptor.getCiphertexts(), 0, length);
     return length;
   }

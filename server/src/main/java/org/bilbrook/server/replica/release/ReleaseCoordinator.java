@@ -117,6 +117,7 @@ final class ReleaseCoordinator {
         .shuffleSeed(node.random().nextLong());
     int totalLength = encryptor.encryptBatch(batch, length, proposal.encoder);
     stripes.sendStripes(proposal.decoder, encryptor.getCiphertexts(), totalLength);
+    encryptor.writeDigests(proposal.encoder);
   }
 
   void onCommitted(long batchNumber, long logIndex) {
