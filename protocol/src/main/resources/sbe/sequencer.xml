@@ -110,7 +110,7 @@
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
     <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
   </sbe:message>
-  <sbe:message name="AsymmetryPriorUpdate" id="25">
-    <data name="prior" id="1" type="bytes"/>
+  <sbe:message name="MarketFitUpdate" id="25">
+    <data name="fit" id="1" type="bytes"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -13,6 +13,8 @@ public record ClockSettings(
     long maxClockDeviationNs, long maxWindowNs, boolean strictReportedBounds) {
   public static final ClockSettings DEFAULTS = new ClockSettings(60_000, 5_000_000, false);
 
+  private static final long MAX_BRACKET_NS = 100_000_000;
+
   public ClockSettings {
     if (maxClockDeviationNs <= 0) {
       throw new IllegalArgumentException(
@@ -22,5 +24,10 @@ public record ClockSettings(
       throw new IllegalArgumentException(
           "max_window must be positive and at most 1 s: " + maxWindowNs + " ns");
     }
+  }
+
+  /** Returns the widest causal bracket that can confirm the market offset. It enters bounds. */
+  long getMaxBracketNs() {
+    return Math.min(maxWindowNs, MAX_BRACKET_NS);
   }
 }

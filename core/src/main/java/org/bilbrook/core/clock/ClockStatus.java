@@ -4,7 +4,7 @@ package org.bilbrook.core.clock;
 public enum ClockStatus {
   COLD(0, "too few probes to model the clock"),
   HEALTHY(1, "the clock is healthy"),
-  BOUND_REFUTED(2, "the measured clock error exceeds the reported bound"),
+  BOUND_REFUTED(2, "the measured clock error exceeds the reported bound, or has grown without one"),
   HIGH_DEVIATION(3, "the clock's standard deviation exceeds max_clock_deviation"),
   BACKDATING(4, "orders are older at sending than the probes explain"),
   OFFSET_BEYOND_WINDOW(5, "the clock's error exceeds max_window"),

@@ -18,7 +18,7 @@ import org.agrona.DirectBuffer;
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
  *     it
- * @param path the evidence about the path's asymmetry
+ * @param path the evidence for the leader's {@link MarketFit}
  */
 @SuppressWarnings("ArrayRecordComponent") // Read in numeric loops; summaries are never compared.
 public record ClockSummary(
@@ -33,7 +33,7 @@ public record ClockSummary(
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
       23 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -75,7 +75,7 @@ public record ClockSummary(
     return output.array();
   }
 
-  /** Decodes the result of {@link #encode()}; throws IllegalArgumentException for other input. */
+  /** Decodes the result of {@link #encode()}; throws FormatException for other input. */
   public static ClockSummary decode(DirectBuffer buffer, int offset, int length) {
     ByteBuffer input =
         Encodings.readVersioned("clock summary", buffer, offset, length, ENCODED_LENGTH, VERSION);

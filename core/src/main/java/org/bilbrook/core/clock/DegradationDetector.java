@@ -99,13 +99,23 @@ final class DegradationDetector {
         && estimator.jitter.getRecentDeviationNs() > Math.max(boundNs, maxDeviationNs / 2)) {
       return true;
     }
-    // The followed error is an inference. It is corrected for whether or not it is flagged, so an
+    // The estimated error is an inference. It is corrected for whether or not it is flagged, so an
     // error that is harmless by the market's standard is not worth the risk of a false flag.
-    double slackNs = MIN_SLACK_NS + 2 * estimator.asymmetry.getDeviationNs();
-    double thresholdNs =
-        Math.max(boundNs + slackNs + estimator.getPathChangeNs(), 1.5 * maxDeviationNs);
-    return estimator.asymmetry.isSettled()
-        && Math.abs(estimator.getFollowedErrorNs() + jitterNs) > thresholdNs;
+    double harmlessNs = 1.5 * maxDeviationNs;
+    double errorNs = estimator.getErrorNs();
+    boolean isShifted = estimator.shift.isShiftConfirmed();
+    if (Double.isInfinite(boundNs)) {
+      // A clock that reports no bound is held to its own baseline.
+      isShifted &= Math.abs(estimator.shift.getClockShiftNs()) > harmlessNs;
+      return (isRefuted || isShifted) && Math.abs(errorNs) > harmlessNs;
+    }
+    if (isRefuted || isShifted) {
+      return Math.abs(errorNs + jitterNs) > Math.max(boundNs + MIN_SLACK_NS, harmlessNs);
+    }
+    double readingErrorNs = Math.abs(Numbers.clampMagnitude(errorNs, boundNs / 2) + jitterNs);
+    return estimator.shift.isSettled()
+        && readingErrorNs > harmlessNs
+        && readingErrorNs > boundNs + MIN_SLACK_NS + 2 * estimator.getDeviationNs();
   }
 
   private void testDeviation(OffsetEstimator estimator, long nowNs) {

@@ -3,6 +3,7 @@ package org.bilbrook.core.clock;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
 
 /** Validation shared by this package's fixed-length, little-endian formats. */
 final class Encodings {
@@ -17,11 +18,11 @@ final class Encodings {
       int expectedLength,
       byte expectedVersion) {
     if (length > 0 && buffer.getByte(offset) != expectedVersion) {
-      throw new IllegalArgumentException(
+      throw new FormatException(
           formatName + " has version " + buffer.getByte(offset) + ", expected " + expectedVersion);
     }
     if (length != expectedLength) {
-      throw new IllegalArgumentException(
+      throw new FormatException(
           formatName + " has length " + length + ", expected " + expectedLength);
     }
     byte[] bytes = new byte[length - 1];

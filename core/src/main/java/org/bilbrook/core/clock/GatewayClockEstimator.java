@@ -1,9 +1,9 @@
 package org.bilbrook.core.clock;
 
 /**
- * Learns one gateway's clock. For each frame call {@link #addProbe}, then {@link #observeOrders} if
- * it has new orders; the getters then apply to that frame. Only {@link #createSummary()} allocates.
- * Not thread-safe.
+ * Learns a gateway's clock in one session. For each frame call {@link #addProbe}, then {@link
+ * #observeOrders} if it has new orders; the getters then apply to that frame. Only {@link
+ * #createSummary()} allocates. Not thread-safe.
  *
  * <p>The bound is at least the reported bound plus the size of the correction. With a true report
  * it therefore holds whatever the network does and whatever was learned. Without a report, or with
@@ -13,8 +13,8 @@ public final class GatewayClockEstimator {
   /** Bounds saturate here, far above the largest bound with which an order is accepted. */
   private static final long MAX_BOUND_NS = 2_000_000_000;
 
-  /** Limits {@link #maxTrustedBracketNs}, which enters bounds, under a large max_window. */
-  private static final long MAX_TRUSTED_BRACKET_NS = 100_000_000;
+  /** Until the market offset is known, clocks within this of market time can trade. */
+  private static final long MAX_UNFITTED_OFFSET_NS = 1_000_000_000;
 
   private static final int WARM_PROBE_COUNT = 16;
 
@@ -23,14 +23,18 @@ public final class GatewayClockEstimator {
 
   private static final double ORDER_RATE_HORIZON_NS = 500e6;
 
+  /** The one-way delay is the least of the last one to two of these periods. */
+  private static final long DELAY_PERIOD_NS = 1_000_000_000;
+
+  final int firmId;
+
+  /** The worker's block in which the latest probe arrived. */
+  long blockNumber = -1;
+
   private final int gatewayId;
+  private final WorkerClocks worker;
   private final ClockSettings settings;
-
-  /** A report is used alone only while the causal bracket's radius is at most this. */
-  private final long maxTrustedBracketNs;
-
-  private final OffsetEstimator estimator = new OffsetEstimator();
-  private final MarketOffsetTransition transition = new MarketOffsetTransition();
+  private final OffsetEstimator estimator;
   private final DegradationDetector degradation;
   private final BackdatingDetector backdating;
 
@@ -48,25 +52,28 @@ public final class GatewayClockEstimator {
   private long boundNs;
   private double errorNs;
   private double decayedOrderCount;
+  private long marketOffsetNs;
 
-  public GatewayClockEstimator(int gatewayId, ClockSettings settings) {
+  /** Whether a narrow causal bracket has agreed with {@link #marketOffsetNs}. */
+  private boolean isMarketOffsetConfirmed;
+
+  private long maxUplinkDelayNs = -1;
+  private long excessDelayNs;
+  private long delayPeriodEndNs;
+  private long delayNs = Long.MAX_VALUE;
+  private long previousDelayNs = Long.MAX_VALUE;
+
+  GatewayClockEstimator(int gatewayId, int firmId, WorkerClocks worker) {
     this.gatewayId = gatewayId;
-    this.settings = settings;
-    maxTrustedBracketNs = Math.min(settings.maxWindowNs(), MAX_TRUSTED_BRACKET_NS);
+    this.firmId = firmId;
+    this.worker = worker;
+    settings = worker.settings;
+    estimator = new OffsetEstimator(gatewayId, worker);
     degradation = new DegradationDetector((double) settings.maxClockDeviationNs());
     backdating = new BackdatingDetector((double) settings.maxWindowNs());
   }
 
-  /** Call at each logon: the path and the gateway's monotonic clock may have changed. */
-  public void startSession() {
-    PathEvidence path = estimator.createEvidence();
-    estimator.reset();
-    inheritPath(path);
-    transition.startSession();
-    hasProbe = false;
-  }
-
-  /** Resumes from a summary that any ingress created. Call it after {@link #startSession()}. */
+  /** Resumes from a summary that any ingress created. Call it before the first probe. */
   public void restoreState(ClockSummary summary) {
     if (summary.status() == ClockStatus.COLD) {
       return;
@@ -74,14 +81,21 @@ public final class GatewayClockEstimator {
     estimator.jitter.restoreState(summary.jitterKnotsNs());
     degradation.restoreState(summary.underlyingStatus());
     backdating.restoreState(summary.backdatingExcessNs());
-    inheritPath(summary.path());
+    double previousErrorNs = summary.path().errorNs();
+    if (Math.abs(previousErrorNs) > (double) settings.maxClockDeviationNs()
+        && Math.abs(previousErrorNs) < (double) settings.maxWindowNs()) {
+      estimator.inheritError(previousErrorNs);
+    }
     decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_HORIZON_NS / 1e9;
     status = summary.status();
   }
 
-  /** Sets the prior. Cheap enough to call for each frame. */
-  public void setAsymmetryPrior(AsymmetryPrior prior) {
-    estimator.setPrior(prior);
+  /**
+   * Sets the operator's limit on the uplink delay, or a negative value for none. A gateway that
+   * appears to be further away has its times moved later by the excess.
+   */
+  public void setMaxUplinkDelay(long limitNs) {
+    maxUplinkDelayNs = limitNs;
   }
 
   /**
@@ -96,23 +110,35 @@ public final class GatewayClockEstimator {
       applyProbeWithoutEcho(probe);
       return;
     }
+    worker.recordProbe(this);
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
-    boolean isMarketOffsetKnown = transition.isOffsetKnown();
-    degradation.addProbe(estimator, nowNs, isMarketOffsetKnown);
-    estimator.setRefuted(degradation.isRefuted());
-    status = classifyClock(probe, isMarketOffsetKnown);
+    degradation.addProbe(estimator, nowNs, worker.getFit().isFitted());
+    status = classifyClock(probe, marketBoundNs);
 
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     double previousErrorNs = errorNs;
     // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
     errorNs = estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
-    correctionNs = estimator.getPrior().getMarketOffsetNs() + Math.round(errorNs);
+    long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
+    updateDelay(nowNs - (readingNs - marketOffsetNs - Math.round(errorNs)));
+    excessDelayNs = computeExcessDelayNs(marketBoundNs);
+    errorNs -= (double) excessDelayNs;
+    correctionNs = marketOffsetNs + Math.round(errorNs);
     boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
 
-    long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
     wasCaughtUp = !isFirstProbe && !isBacklogged;
     previousMeanReadingNs = meanReadingNs;
     meanReadingNs = readingNs;
+  }
+
+  /**
+   * Adds a timestamp from the gateway's standby connection. Any values are safe.
+   *
+   * @param sendTimeNs the market time at which the other ingress sent it
+   * @param receiveMonotonicNs the gateway's monotonic time at its receipt
+   */
+  public void addStandbyEcho(long sendTimeNs, long receiveMonotonicNs) {
+    estimator.addStandbyEcho(sendTimeNs, receiveMonotonicNs);
   }
 
   /** Records the raw stamps of the frame's orders, for the order rate and backdating detection. */
@@ -176,11 +202,7 @@ public final class GatewayClockEstimator {
    * Returns the uplink delay without queueing: the least that an arrival follows an order's time.
    */
   public long getOneWayDelayNs() {
-    if (estimator.getProbeCount() == 0) {
-      return 0;
-    }
-    double asymmetryNs = estimator.getApparentOffsetNs() - correctionNs;
-    return Math.max(0, Math.round(estimator.link.getHalfRoundTripNs() - asymmetryNs));
+    return estimator.getProbeCount() == 0 ? 0 : Math.min(delayNs, previousDelayNs) - excessDelayNs;
   }
 
   public ClockStatus getStatus() {
@@ -202,7 +224,11 @@ public final class GatewayClockEstimator {
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_HORIZON_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
-        estimator.createEvidence());
+        estimator.createEvidence(firmId));
+  }
+
+  ShiftTracker getShiftTracker() {
+    return estimator.shift;
   }
 
   /** A skewed shape makes the leader move times, which strict mode must not allow. */
@@ -217,11 +243,20 @@ public final class GatewayClockEstimator {
     return knotsNs;
   }
 
-  private void inheritPath(PathEvidence path) {
-    estimator.setRefuted(degradation.isRefuted());
-    if (degradation.isRefuted() && path.halfRoundTripNs() > 0) {
-      estimator.asymmetry.inheritPath(path);
+  private void updateDelay(long sampleNs) {
+    if (nowNs >= delayPeriodEndNs) {
+      delayPeriodEndNs = nowNs + DELAY_PERIOD_NS;
+      previousDelayNs = delayNs;
+      delayNs = Long.MAX_VALUE;
     }
+    delayNs = Math.min(delayNs, Math.max(0, sampleNs));
+  }
+
+  private long computeExcessDelayNs(long marketBoundNs) {
+    long apparentDelayNs = Math.min(Math.min(delayNs, previousDelayNs), MAX_BOUND_NS);
+    return maxUplinkDelayNs < 0
+        ? 0
+        : Math.max(0, apparentDelayNs - marketBoundNs - maxUplinkDelayNs);
   }
 
   private void advanceTime(long receiveTimeNs) {
@@ -230,31 +265,31 @@ public final class GatewayClockEstimator {
     }
     hasProbe = true;
     nowNs = receiveTimeNs;
-    transition.addProbe(estimator.getPrior(), receiveTimeNs);
+    isMarketOffsetConfirmed &= marketOffsetNs == worker.getFit().getMarketOffsetNs();
+    marketOffsetNs = worker.getFit().getMarketOffsetNs();
   }
 
   /** Without an echo nothing limits how early the clock is, so the frame's orders are refused. */
   private void applyProbeWithoutEcho(Probe probe) {
     status = ClockStatus.BOUND_BEYOND_WINDOW;
-    correctionNs = estimator.getPrior().getMarketOffsetNs();
+    correctionNs = marketOffsetNs;
     boundNs = MAX_BOUND_NS;
     meanReadingNs = probe.getReadingNs();
   }
 
-  private ClockStatus classifyClock(Probe probe, boolean isMarketOffsetKnown) {
+  private ClockStatus classifyClock(Probe probe, long marketBoundNs) {
     if (probe.getReportedBoundNs() > settings.maxWindowNs()) {
       return ClockStatus.BOUND_BEYOND_WINDOW;
     }
     // This probe's own bracket, so that the first frame after a large step is already refused.
-    double readingNs =
-        (double) (probe.getReadingNs() - nowNs) - estimator.getPrior().getMarketOffsetNs();
+    double readingNs = (double) (probe.getReadingNs() - nowNs) - marketOffsetNs;
     double heldNs = Math.max(0, probe.getHeldNs()) * (1 - CausalBracket.MAX_RATE_ERROR);
     double roundTripNs = Math.max(0, (double) (nowNs - probe.getEchoNs()) - heldNs);
-    double maxErrorNs =
-        (double)
-            (isMarketOffsetKnown ? settings.maxWindowNs() : AsymmetryPrior.MAX_MARKET_OFFSET_NS);
-    if (Math.max(readingNs, estimator.getMinErrorNs()) > maxErrorNs
-        || Math.min(readingNs + roundTripNs, estimator.getMaxErrorNs()) < -maxErrorNs) {
+    long limitNs = worker.getFit().isFitted() ? settings.maxWindowNs() : MAX_UNFITTED_OFFSET_NS;
+    double maxErrorNs = (double) limitNs;
+    if (Math.max(readingNs - marketBoundNs, estimator.getMinErrorNs()) > maxErrorNs
+        || Math.min(readingNs + roundTripNs + marketBoundNs, estimator.getMaxErrorNs())
+            < -maxErrorNs) {
       return ClockStatus.OFFSET_BEYOND_WINDOW;
     }
     return classifyDegradation();
@@ -276,14 +311,11 @@ public final class GatewayClockEstimator {
   }
 
   private double selectErrorNs() {
-    if (degradation.isRefuted()) {
-      return estimator.getRefutedErrorNs();
-    }
     double reportedNs = estimator.getReportedBoundNs();
-    if (Double.isInfinite(reportedNs)) {
-      return estimator.getUnreportedErrorNs();
-    }
     double estimateNs = estimator.getErrorNs();
+    if (degradation.isRefuted() || Double.isInfinite(reportedNs)) {
+      return estimateNs;
+    }
     if (!settings.strictReportedBounds()) {
       return keepTailsWithinReport(estimateNs, reportedNs);
     }
@@ -324,11 +356,11 @@ public final class GatewayClockEstimator {
     // A report is relative to the gateways' time and a bracket to market time. Until the offset
     // between those is known, only a bound that covers both is comparable with every other.
     // A first fit from stalled frames can be far off, which only a narrow bracket would show.
-    // Earlier probes keep that bracket narrow through seconds of queueing.
     double bracketNs =
         Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
-    boolean isReportComparable =
-        hasReport && transition.isPriorEverywhere() && bracketNs <= (double) maxTrustedBracketNs;
+    isMarketOffsetConfirmed |=
+        worker.getFit().isFitted() && bracketNs <= (double) settings.getMaxBracketNs();
+    boolean isReportComparable = hasReport && isMarketOffsetConfirmed;
     if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
       double jitterNs =
           1.5 * getExtentNs()
@@ -342,13 +374,7 @@ public final class GatewayClockEstimator {
                   + errorChangeNs
                   + backdating.getExcessNs());
     }
-    // Another worker may already trust reports, whose time is then within its bracket of this
-    // one's.
-    double transitionNs =
-        (double)
-            (transition.getOffsetChangeNs()
-                + (transition.isOffsetKnown() ? 0 : maxTrustedBracketNs));
-    double totalNs = Math.ceil(radiusNs + transitionNs) + 1;
+    double totalNs = Math.ceil(radiusNs + worker.getDisagreementNs()) + 1;
     return totalNs < MAX_BOUND_NS ? (long) totalNs : MAX_BOUND_NS;
   }
 

@@ -1,129 +1,103 @@
 package org.bilbrook.core.clock;
 
 /**
- * Estimates a remote stamping clock's offset from market time: its offset from its own monotonic
- * clock ({@link ReadingTracker}), plus that clock's apparent offset ({@link LinkTracker}), less the
- * path's asymmetry ({@link AsymmetryEstimator}). Gateways and participants share it.
+ * Estimates a stamping clock's error: the leader's estimate at the baseline ({@link MarketFit}),
+ * plus the shift since then ({@link ShiftTracker}), within what causality allows.
  *
- * <p>An <i>error</i> here is net of the market-wide offset, and so comparable to a reported bound.
+ * <p>An <i>offset</i> is from market time. An <i>error</i> is net of the market offset, and so
+ * comparable to a reported bound.
  */
 final class OffsetEstimator {
-  private static final int POSTERIOR_INTERVAL_BLOCK_COUNT = 4;
+  /** A monotonic clock that contradicts causality by more than this has jumped. */
+  private static final double MIN_JUMP_NS = 1e6;
 
-  /** A larger move of the prior's centre invalidates a baseline that is net of the old centre. */
-  private static final long MAX_CENTRE_SHIFT_NS = 15_000;
+  /** A larger rate between a host's two clocks is the stamping clock's, not the oscillator's. */
+  private static final double MAX_OSCILLATOR_RATE = 100e-6;
 
-  /** A report that tightens by more than this could contradict the split in force. */
-  private static final double MAX_BOUND_DECREASE_NS = 5_000;
-
-  /** Typical movement of a healthy clock around its baseline. */
-  private static final double WANDER_DEVIATION_NS = 5_000;
-
-  /** The link's deviation errs on the high side, for safety. Published probabilities must not. */
-  private static final double TYPICAL_NOISE_SHARE = 0.45;
-
-  /** A node whose market time has at most this bound tracks it too well to move any gateway. */
-  private static final double STEADY_MARKET_BOUND_NS = 100_000;
-
-  /** The share of a wider bound by which the node's market time can move within seconds. */
-  private static final double MARKET_WANDER_SHARE = 0.5;
-
-  /** Typical error of a synchronized clock, for one without a usable report. */
-  private static final double UNREPORTED_DEVIATION_NS = 30_000;
-
-  private static final double WARM_SAMPLE_COUNT = 32;
-
-  private static final double MIN_EVEN_PATH_SHARE = 0.8;
+  /** An extent, in deviations, that jitter of any usual shape reaches and a true bound includes. */
+  private static final double CERTAIN_EXTENT = 1.7;
 
   final JitterModel jitter = new JitterModel();
-  final LinkTracker link = new LinkTracker();
   final ReadingTracker readings = new ReadingTracker(jitter);
-  final AsymmetryEstimator asymmetry = new AsymmetryEstimator();
+  final ShiftTracker shift = new ShiftTracker();
 
-  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
-  private boolean isRefuted;
-  private long originNs;
-  private int stepCount;
+  private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
+  private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
+  private final int gatewayId;
+  private final WorkerClocks worker;
+
+  private MarketFit fit = MarketFit.NONE;
   private long probeCount;
-  private long blockCount;
-  private double boundNs = Double.POSITIVE_INFINITY;
-  private double posteriorBoundNs;
-  private double marketBoundNs;
+  private long nowNs;
+
+  /** The first reading minus its monotonic time. Transits use the monotonic clock plus this. */
+  private long originOffsetNs;
+
+  private long originMonotonicNs;
+  private long echoNs;
+  private int stepCount;
+
+  /** How far the stamping clock has moved from the monotonic one through the latter's rate. */
+  private double oscillatorErrorNs;
+
   private double differenceNs;
+  private double boundNs = Double.POSITIVE_INFINITY;
+  private double baselineBoundNs = Double.POSITIVE_INFINITY;
+  private double marketBoundNs;
+  private double inheritedErrorNs;
+  private double baselineErrorNs;
+  private double baselineDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
 
-  /** Forgets the path and the monotonic clock, and keeps the jitter model. */
-  void reset() {
-    link.reset();
-    asymmetry.reset();
-    probeCount = 0;
+  OffsetEstimator(int gatewayId, WorkerClocks worker) {
+    this.gatewayId = gatewayId;
+    this.worker = worker;
   }
 
-  /** Records that the clock has left its reported bound, or has recovered. */
-  void setRefuted(boolean newIsRefuted) {
-    isRefuted = newIsRefuted;
-  }
-
-  /** Sets the prior. A refuted clock keeps its baseline, which would otherwise absorb the error. */
-  void setPrior(AsymmetryPrior newPrior) {
-    boolean keepsBaseline = isRefuted && newPrior.getMarketOffsetNs() == prior.getMarketOffsetNs();
-    if (!keepsBaseline
-        && Math.abs(newPrior.getCentreNs() - prior.getCentreNs()) > MAX_CENTRE_SHIFT_NS) {
-      asymmetry.reset();
-      blockCount = -1;
-    }
-    prior = newPrior;
-  }
-
-  AsymmetryPrior getPrior() {
-    return prior;
+  /** Starts from an earlier session's error, so that reconnecting does not make it asymmetry. */
+  void inheritError(double errorNs) {
+    inheritedErrorNs = errorNs;
+    baselineErrorNs = errorNs;
   }
 
   /** Adds a probe that has an echo. */
   void addProbe(Probe probe, long receiveTimeNs, long nodeBoundNs) {
-    boolean isNewOrigin =
-        link.addExchange(
-            probe.getEchoNs(), probe.getMonotonicNs(), probe.getHeldNs(), receiveTimeNs);
-    if (isNewOrigin) {
-      originNs = probe.getMonotonicNs();
+    double elapsedNs = Numbers.clamp((double) (receiveTimeNs - nowNs), 0, 10e9);
+    nowNs = receiveTimeNs;
+    marketBoundNs = (double) nodeBoundNs;
+    if (probeCount++ == 0) {
+      shift.reset(nowNs);
+      setOrigin(probe);
     }
-    if (isNewOrigin || probe.getStepCount() != stepCount) {
+    applyFit();
+    oscillatorErrorNs +=
+        Numbers.clampMagnitude(readings.getRate(), MAX_OSCILLATOR_RATE) * elapsedNs;
+    if (addTransits(probe) > MIN_JUMP_NS) {
+      setOrigin(probe);
+      addTransits(probe);
+    }
+    if (probe.getStepCount() != stepCount) {
+      stepCount = probe.getStepCount();
       readings.reset();
     }
-    stepCount = probe.getStepCount();
-    probeCount++;
-    marketBoundNs = (double) nodeBoundNs;
-    differenceNs = (double) (probe.getReadingNs() - link.toLocalOriginNs(probe.getMonotonicNs()));
-    readings.addReading((double) (probe.getMonotonicNs() - originNs), differenceNs);
+    differenceNs = (double) (probe.getReadingNs() - probe.getMonotonicNs() - originOffsetNs);
+    readings.addReading((double) (probe.getMonotonicNs() - originMonotonicNs), differenceNs);
+    shift.setLocalOffset(nowNs, readings.getOffsetNs() - oscillatorErrorNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
-    boundNs =
-        probe.getReportedBoundNs() > 0
-            ? (double) probe.getReportedBoundNs()
-            : Double.POSITIVE_INFINITY;
-    boolean isBoundTighter = boundNs < posteriorBoundNs - MAX_BOUND_DECREASE_NS;
-    if (link.getBlockCount() != blockCount || Long.bitCount(probeCount) == 1 || isBoundTighter) {
-      blockCount = link.getBlockCount();
-      if (isBaselineDiscredited()) {
-        asymmetry.reset();
-      }
-      boolean isNewBaseline =
-          asymmetry.addBlock(
-              getApparentOffsetNs() - prior.getCentreNs(),
-              link.getHalfRoundTripNs(),
-              getNoiseNs(),
-              boundNs,
-              getCertainExtentNs());
-      if (blockCount % POSTERIOR_INTERVAL_BLOCK_COUNT == 0 || isNewBaseline || isBoundTighter) {
-        posteriorBoundNs = boundNs;
-        asymmetry.updatePosterior(
-            prior,
-            marketBoundNs + Math.abs(prior.getCentreNs() - prior.getMarketOffsetNs()),
-            isRefuted);
-      }
+    long reportedNs = probe.getReportedBoundNs();
+    boundNs = reportedNs > 0 ? (double) reportedNs : Double.POSITIVE_INFINITY;
+    if (!shift.isSettled() || (boundNs < baselineBoundNs && !shift.isShifted())) {
+      baselineBoundNs = boundNs;
     }
   }
 
-  /** Returns the number of probes with an echo since the last reset. */
+  /** Adds a timestamp of another ingress, and the monotonic time at which the gateway got it. */
+  void addStandbyEcho(long sendTimeNs, long receiveMonotonicNs) {
+    double transitNs = (double) (receiveMonotonicNs + originOffsetNs - sendTimeNs);
+    shift.addStandbyTransit(transitNs + oscillatorErrorNs - worker.common.getSteadyOffsetNs());
+  }
+
+  /** Returns the number of probes with an echo. */
   long getProbeCount() {
     return probeCount;
   }
@@ -133,68 +107,26 @@ final class OffsetEstimator {
     return boundNs;
   }
 
-  /** Returns the clock's offset from market time if both directions were equally fast. */
-  double getApparentOffsetNs() {
-    return readings.getOffsetNs() + link.getOffsetNs();
-  }
-
-  /** Returns the clock's error without jitter, including any shift since the baseline. */
-  double getFollowedErrorNs() {
-    return getApparentOffsetNs() - prior.getCentreNs() - asymmetry.getAsymmetryNs();
-  }
-
-  /**
-   * Returns the best estimate of the clock's error without jitter. A shift from the baseline counts
-   * to the extent that it stands out from noise and from a change of the path.
-   */
+  /** Returns the best estimate of the clock's error without jitter. */
   double getErrorNs() {
-    double shiftNs = getApparentOffsetNs() - prior.getCentreNs() - asymmetry.getBaselineNs();
-    double noiseNs = link.getDeviationNs();
-    double doubtNs =
-        Math.max(0, asymmetry.getPathChangeNs(link.getHalfRoundTripNs()) - WANDER_DEVIATION_NS)
-            + link.getContradictionNs();
-    double unexplainedNs = Math.max(0, Math.abs(shiftNs) - getPathChangeNs());
-    double clockVariance = Numbers.square(WANDER_DEVIATION_NS) + Numbers.square(unexplainedNs);
-    double clockShare = clockVariance / (clockVariance + noiseNs * noiseNs + doubtNs * doubtNs);
-    double errorNs = getFollowedErrorNs() - (1 - clockShare) * shiftNs;
-    // The first few readings can understate the jitter, and with it the noise, by any factor.
-    double coldShare =
-        Double.isInfinite(boundNs)
-            ? 0
-            : Math.max(0, 1 - jitter.getSampleCount() / WARM_SAMPLE_COUNT);
-    return errorNs - coldShare * Numbers.clampMagnitude(errorNs, boundNs);
+    return baselineErrorNs + shift.getClockShiftNs();
   }
 
-  /** Returns {@link #getErrorNs()} for a clock that reports no bound. */
-  double getUnreportedErrorNs() {
-    return discountNoise(
-        getErrorNs(), Math.max(link.getDeviationNs(), asymmetry.getBaselineNoiseNs()));
-  }
-
-  /** Returns {@link #getFollowedErrorNs()} for a clock whose report is refuted. */
-  double getRefutedErrorNs() {
-    // Until it settles, the split can rest on probes that were far slower than the latest.
-    double splitNoiseNs = asymmetry.isSettled() ? 0 : asymmetry.getBaselineNoiseNs();
-    return discountNoise(getFollowedErrorNs(), Math.max(link.getDeviationNs(), splitNoiseNs));
+  /** Returns the standard deviation of the estimated error's own error. */
+  double getDeviationNs() {
+    double baselineNs =
+        Math.min(baselineDeviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
+    return Math.sqrt(
+        readings.getOffsetVariance() + shift.getClockShiftVariance() + baselineNs * baselineNs);
   }
 
   /**
    * Returns the nearest error that causality allows, with at most {@code maxUncertaintyNs} of the
-   * market-wide offset's uncertainty.
+   * market offset's uncertainty.
    */
   double clampToBracket(double errorNs, double maxUncertaintyNs) {
-    double excessNs = Math.max(0, prior.getMarketUncertaintyNs() - maxUncertaintyNs);
+    double excessNs = Math.max(0, fit.getMarketUncertaintyNs() - maxUncertaintyNs);
     return Numbers.clamp(errorNs, getMinErrorNs() + excessNs, getMaxErrorNs() - excessNs);
-  }
-
-  /**
-   * Returns how much of a shift in the followed error may be due to the path, noise or this node.
-   */
-  double getPathChangeNs() {
-    return asymmetry.getPathChangeNs(link.getHalfRoundTripNs())
-        + link.getUnsettledNs()
-        + MARKET_WANDER_SHARE * Math.max(0, marketBoundNs - STEADY_MARKET_BOUND_NS)
-        + 3 * (link.getDeviationNs() + asymmetry.getBaselineNoiseNs());
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
@@ -204,88 +136,96 @@ final class OffsetEstimator {
 
   /** Returns the lowest error without jitter that causality allows. */
   double getMinErrorNs() {
-    return readings.getOffsetNs()
-        + link.getMinOffsetNs()
-        - prior.getMarketOffsetNs()
-        - getToleranceNs();
+    return getMinOffsetNs() - fit.getMarketOffsetNs() - fit.getMarketUncertaintyNs();
   }
 
   /** Returns the highest error without jitter that causality allows. */
   double getMaxErrorNs() {
-    return readings.getOffsetNs()
-        + link.getMaxOffsetNs()
-        - prior.getMarketOffsetNs()
-        + getToleranceNs();
+    return getMaxOffsetNs() - fit.getMarketOffsetNs() + fit.getMarketUncertaintyNs();
   }
 
-  /** Returns how far from {@code errorNs} causality allows the error without jitter to be. */
+  /** Returns how far from {@code errorNs} the error can be, even during the fastest slew. */
   double getCausalRadiusNs(double errorNs) {
-    return link.getSlewProofRadiusNs(errorNs + prior.getMarketOffsetNs() - readings.getOffsetNs())
-        + getToleranceNs();
+    return slewProofBracket.getRadiusNs(errorNs + fit.getMarketOffsetNs() - readings.getOffsetNs())
+        + marketBoundNs
+        + fit.getMarketUncertaintyNs();
   }
 
-  /** Returns the standard deviation of the estimated error's own error. */
-  double getDeviationNs() {
-    double deviationNs =
-        Math.sqrt(
-            readings.getOffsetVariance()
-                + Numbers.square(
-                    Math.min(TYPICAL_NOISE_SHARE * link.getDeviationNs(), WANDER_DEVIATION_NS))
-                + Math.max(
-                    0,
-                    Numbers.square(asymmetry.getDeviationNs())
-                        - Numbers.square(
-                            Math.min(asymmetry.getBaselineNoiseNs(), WANDER_DEVIATION_NS))));
-    return Math.min(deviationNs, Math.max(boundNs, Math.abs(getErrorNs())) / 2);
-  }
-
-  PathEvidence createEvidence() {
-    if (link.getBlockCount() < 2 || probeCount == 0) {
+  PathEvidence createEvidence(int firmId) {
+    if (probeCount == 0) {
       return PathEvidence.NONE;
     }
-    double limitNs = AsymmetryEstimator.getOffsetLimitNs(boundNs, getCertainExtentNs());
+    boolean isSettled = shift.isSettled();
+    double limitNs =
+        Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs());
     return new PathEvidence(
-        Math.round(getApparentOffsetNs()) - prior.getNodeShiftNs(),
-        Math.round(getNoiseNs()),
-        Math.round(link.getHalfRoundTripNs()),
-        Double.isInfinite(boundNs) ? Probe.NO_BOUND : Math.round(limitNs),
-        Math.round(asymmetry.getAsymmetryNs()));
+        worker.workerId,
+        firmId,
+        isSettled ? shift.getStartTimeNs() : PathEvidence.NO_BASELINE,
+        fit.getMarketOffsetNs(),
+        worker.settings.maxWindowNs(),
+        getMinOffsetNs(),
+        getMaxOffsetNs(),
+        boundNs,
+        isSettled ? shift.baseline.getOffsetNs() : 0,
+        isSettled ? shift.getBaselineNoiseNs() : 0,
+        isSettled ? Math.max(0, shift.baseline.getWholeDelayNs()) : 0,
+        limitNs,
+        worker.common.getSteadyOffsetNs(),
+        marketBoundNs,
+        shift.isShifted() ? shift.getClockShiftNs() : 0,
+        inheritedErrorNs,
+        getErrorNs());
   }
 
-  /** Returns the standard deviation of the apparent offset's error. */
-  private double getNoiseNs() {
-    return Math.sqrt(Numbers.square(link.getDeviationNs()) + readings.getOffsetVariance());
+  private double getMinOffsetNs() {
+    return readings.getOffsetNs() + bracket.getMinNs() - marketBoundNs;
   }
 
-  /**
-   * Returns whether only the baseline refutes a report that the probes themselves agree with. Where
-   * nearly all paths are even, a wrong baseline is likelier than a clock error that cancels an
-   * asymmetry.
-   */
-  private boolean isBaselineDiscredited() {
-    return isRefuted
-        && prior.getWeight(0) > MIN_EVEN_PATH_SHARE
-        && Math.abs(asymmetry.getAsymmetryNs()) > boundNs
-        && Math.abs(getApparentOffsetNs() - prior.getCentreNs()) < boundNs;
+  private double getMaxOffsetNs() {
+    return readings.getOffsetNs() + bracket.getMaxNs() + marketBoundNs;
   }
 
-  /** Returns an extent that jitter of any usual shape reaches, and so a true bound includes. */
-  private double getCertainExtentNs() {
-    return 1.7 * jitter.getDeviationNs();
+  private void applyFit() {
+    MarketFit newFit = worker.getFit();
+    if (newFit.equals(fit)) {
+      return;
+    }
+    // Without peers, the move of the whole market has been taken for this clock's shift.
+    if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs() && !worker.common.hasPeers()) {
+      shift.reset(nowNs);
+    }
+    fit = newFit;
+    MarketFit.Estimate estimate = fit.findEstimate(gatewayId);
+    if (estimate != null && estimate.baselineId() == shift.getStartTimeNs()) {
+      baselineErrorNs = (double) estimate.errorNs();
+      baselineDeviationNs = estimate.deviationNs();
+    }
   }
 
-  private double getToleranceNs() {
-    return marketBoundNs + prior.getMarketUncertaintyNs();
+  private void setOrigin(Probe probe) {
+    originOffsetNs = probe.getReadingNs() - probe.getMonotonicNs();
+    originMonotonicNs = probe.getMonotonicNs();
+    oscillatorErrorNs = 0;
+    bracket.clear();
+    slewProofBracket.clear();
+    readings.reset();
+    shift.moveOrigin();
   }
 
-  /**
-   * Returns the part of {@code errorNs} that stands out from queueing. Without a usable report,
-   * nothing else keeps half of a stalled probe's delay out of the correction.
-   */
-  private static double discountNoise(double errorNs, double noiseNs) {
-    double clockVariance =
-        Numbers.square(UNREPORTED_DEVIATION_NS)
-            + Numbers.square(Math.max(0, Math.abs(errorNs) - 3 * noiseNs));
-    return errorNs * clockVariance / (clockVariance + noiseNs * noiseNs);
+  /** Returns by how much the probe contradicts the causal bracket. */
+  private double addTransits(Probe probe) {
+    long remoteNs = probe.getMonotonicNs() + originOffsetNs;
+    double heldNs = (double) Math.max(0, probe.getHeldNs());
+    double uplinkNs = (double) (nowNs - remoteNs);
+    double downlinkNs = (double) (remoteNs - probe.getEchoNs()) - heldNs;
+    shift.block.addUplink(uplinkNs - oscillatorErrorNs);
+    if (probe.getEchoNs() != echoNs) {
+      echoNs = probe.getEchoNs();
+      shift.block.addDownlink(downlinkNs + oscillatorErrorNs);
+    }
+    double monotonicNs = (double) (probe.getMonotonicNs() - originMonotonicNs);
+    slewProofBracket.addProbe(monotonicNs, uplinkNs, downlinkNs, heldNs);
+    return bracket.addProbe(monotonicNs, uplinkNs, downlinkNs, heldNs);
   }
 }

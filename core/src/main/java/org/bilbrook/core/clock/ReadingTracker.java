@@ -92,6 +92,11 @@ final class ReadingTracker {
     return offsetNs;
   }
 
+  /** Returns how fast the offset grows, in nanoseconds per nanosecond. */
+  double getRate() {
+    return rate;
+  }
+
   /** Returns the variance of the offset's error. */
   double getOffsetVariance() {
     return offsetVariance;

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -233,11 +232,7 @@ class ClockDegradationTest {
     gateway.uplinkUs = timeS -> 245;
     gateway.downlinkUs = timeS -> 245;
     gateway.runUntil(12);
-    ClockSummary summary = gateway.estimator.createSummary();
-    gateway.estimator = new GatewayClockEstimator(2, ClockSettings.DEFAULTS);
-    gateway.estimator.startSession();
-    gateway.estimator.restoreState(summary);
-    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.reconnect();
     gateway.clearStatistics();
     gateway.runUntil(20);
 
@@ -386,7 +381,7 @@ class ClockDegradationTest {
       gateway.stallUntil(6.01 + stallIndex * 0.004);
     }
     gateway.stallUntil(13);
-    gateway.estimator.startSession();
+    gateway.reconnect();
     gateway.backdatingUs = createRamp(-2e6, 0, 13, 0.5);
     gateway.runUntil(15);
 
@@ -394,11 +389,7 @@ class ClockDegradationTest {
   }
 
   private static void resumeFromEncodedSummary(SimulatedGateway gateway) {
-    byte[] bytes = gateway.estimator.createSummary().encode();
-    gateway.estimator = new GatewayClockEstimator(2, ClockSettings.DEFAULTS);
-    gateway.estimator.startSession();
-    gateway.estimator.restoreState(ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length));
-    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.reconnect();
     gateway.clearStatistics();
   }
 

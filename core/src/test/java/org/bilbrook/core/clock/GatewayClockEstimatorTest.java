@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Estimation and declared bounds for clocks that report truthfully. */
 class GatewayClockEstimatorTest {
   @ParameterizedTest
-  @CsvSource({"false, 1000, 1.0", "true, 1000, 2.0", "false, 20000, 2.0", "true, 20000, 4.0"})
+  @CsvSource({"false, 1000, 1.0", "true, 1000, 1.0", "false, 20000, 2.5", "true, 20000, 2.5"})
   void tracksWanderingOffset(
       boolean isMonotonicDisciplined, double frameIntervalUs, double maxErrorUs) {
     SimulatedGateway gateway = createGateway(1);
@@ -152,7 +152,7 @@ class GatewayClockEstimatorTest {
     for (int index = 0; index < 2; index++) {
       SimulatedGateway gateway =
           new SimulatedGateway(7, new ClockSettings(60_000, 5_000_000, index == 1));
-      gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+      gateway.isFitted = true;
       gateway.offsetUs = timeS -> 30;
       gateway.uplinkUs = timeS -> 180;
       gateway.runUntil(10);
@@ -180,7 +180,8 @@ class GatewayClockEstimatorTest {
   @Property(tries = 200, seed = "2")
   void arbitraryProbesYieldUsableResults(@ForAll long seed) {
     Random random = new Random(seed);
-    GatewayClockEstimator estimator = new GatewayClockEstimator(1, ClockSettings.DEFAULTS);
+    var worker = new WorkerClocks(0, ClockSettings.DEFAULTS);
+    GatewayClockEstimator estimator = worker.createEstimator(1, 1);
     int shift = random.nextInt(64);
     for (long nowNs = SimulatedGateway.EPOCH_NS, count = 0;
         count < 500;
@@ -194,7 +195,9 @@ class GatewayClockEstimatorTest {
                   random.nextLong() >> shift,
                   random.nextLong() >> random.nextInt(64),
                   random.nextInt(20) / 19);
+      worker.advanceTo(nowNs, 0);
       estimator.addProbe(probe, nowNs, 0);
+      estimator.addStandbyEcho(probe.getEchoNs(), probe.getMonotonicNs());
       estimator.observeOrders(1, probe.getReadingNs(), probe.getReadingNs());
 
       assertTrue(
@@ -220,8 +223,7 @@ class GatewayClockEstimatorTest {
     ClockSummary decoded = ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length);
     assertArrayEquals(bytes, decoded.encode());
 
-    GatewayClockEstimator successor = new GatewayClockEstimator(9, ClockSettings.DEFAULTS);
-    successor.startSession();
+    GatewayClockEstimator successor = gateway.worker.createEstimator(9, 9);
     successor.restoreState(decoded);
 
     assertEquals(ClockStatus.HEALTHY, successor.getStatus());
@@ -261,7 +263,7 @@ class GatewayClockEstimatorTest {
 
   static SimulatedGateway createGateway(long seed) {
     SimulatedGateway gateway = new SimulatedGateway(seed);
-    gateway.estimator.setAsymmetryPrior(SimulatedGateway.createSymmetricPrior());
+    gateway.isFitted = true;
     return gateway;
   }
 

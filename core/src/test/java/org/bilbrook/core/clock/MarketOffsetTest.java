@@ -45,12 +45,17 @@ class MarketOffsetTest {
   /** One ingress worker and its gateways, of which the first reports no bound. */
   private static final class Ingress {
     final List<SimulatedGateway> gateways = new ArrayList<>();
-    NodeErrorEstimator nodeError = new NodeErrorEstimator();
-    double priorDueS = Double.POSITIVE_INFINITY;
+    WorkerClocks worker;
+    double fitDueS = Double.POSITIVE_INFINITY;
 
-    Ingress(Random random, double offsetUs) {
+    Ingress(int workerId, Random random, double offsetUs) {
+      worker = new WorkerClocks(workerId, ClockSettings.DEFAULTS);
       for (int index = 0; index < GATEWAYS_PER_INGRESS; index++) {
-        SimulatedGateway gateway = new SimulatedGateway(random.nextLong());
+        SimulatedGateway gateway =
+            new SimulatedGateway(
+                (random.nextLong() << 11) + (long) workerId * GATEWAYS_PER_INGRESS + index);
+        gateway.isAlone = false;
+        gateway.logOn(worker, gateway.gatewayId);
         double ownOffsetUs = offsetUs + random.nextDouble(-30, 30);
         double boundUs = index == 0 ? -1 : 45;
         gateway.offsetUs = unused -> ownOffsetUs;
@@ -71,34 +76,29 @@ class MarketOffsetTest {
     }
 
     void restartNode() {
-      nodeError = new NodeErrorEstimator();
+      worker = new WorkerClocks(worker.workerId, ClockSettings.DEFAULTS);
       for (SimulatedGateway gateway : gateways) {
-        ClockSummary summary = gateway.estimator.createSummary();
-        gateway.estimator = new GatewayClockEstimator(summary.gatewayId(), ClockSettings.DEFAULTS);
-        gateway.estimator.startSession();
-        gateway.estimator.restoreState(summary);
+        gateway.worker = worker;
+        gateway.reconnect();
       }
-    }
-
-    void setPrior(AsymmetryPrior marketPrior) {
-      AsymmetryPrior prior = nodeError.adaptPrior(marketPrior, 0);
-      gateways.forEach(gateway -> gateway.estimator.setAsymmetryPrior(prior));
     }
   }
 
   private static final class Market {
     final Random random;
+    final long utcOffsetNs;
     final List<Ingress> ingresses;
     final List<SimulatedGateway> gateways;
-    AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+    MarketFit fit = MarketFit.NONE;
     double fitDueS = 0.6;
     double timeS;
 
     Market(Random random, double offsetUs) {
       this.random = random;
+      utcOffsetNs = Math.round(offsetUs * 1e3);
       ingresses =
           IntStream.range(0, INGRESS_COUNT)
-              .mapToObj(unused -> new Ingress(random, offsetUs))
+              .mapToObj(index -> new Ingress(index, random, offsetUs))
               .toList();
       gateways = ingresses.stream().flatMap(ingress -> ingress.gateways.stream()).toList();
       stallIngresses();
@@ -109,7 +109,8 @@ class MarketOffsetTest {
       if (timeS < FAULT_END_S && random.nextInt(20) == 0) {
         injectFault();
       }
-      distributePrior();
+      distributeFit();
+      ingresses.forEach(each -> each.worker.startBlock(SimulatedGateway.toNs(timeS), 0));
       timeS += STEP_S;
       long maxStartNs = Long.MIN_VALUE / 2;
       long minEndNs = Long.MAX_VALUE / 2;
@@ -148,25 +149,26 @@ class MarketOffsetTest {
       }
     }
 
-    /** A new leader has no prior, and sends none until its first fit. */
+    /** A new leader has no fit, and sends none until its first fit. */
     private void changeLeader() {
-      prior = AsymmetryPrior.INITIAL;
+      fit = MarketFit.NONE;
       fitDueS = timeS + 0.6;
-      ingresses.forEach(ingress -> ingress.priorDueS = Double.POSITIVE_INFINITY);
+      ingresses.forEach(ingress -> ingress.fitDueS = Double.POSITIVE_INFINITY);
     }
 
-    private void distributePrior() {
+    private void distributeFit() {
       if (timeS >= fitDueS) {
         fitDueS = timeS + 0.5;
-        prior =
-            AsymmetryPrior.fitPrior(
-                prior, gateways.stream().map(each -> each.estimator.createSummary()).toList());
-        ingresses.forEach(ingress -> ingress.priorDueS = timeS + random.nextDouble(-0.1, 0.4));
+        fit =
+            MarketFit.fitMarket(
+                gateways.stream().map(each -> each.estimator.createSummary()).toList(),
+                utcOffsetNs);
+        ingresses.forEach(ingress -> ingress.fitDueS = timeS + random.nextDouble(-0.1, 0.4));
       }
       for (Ingress ingress : ingresses) {
-        if (timeS >= ingress.priorDueS) {
-          ingress.priorDueS = Double.POSITIVE_INFINITY;
-          ingress.setPrior(prior);
+        if (timeS >= ingress.fitDueS) {
+          ingress.fitDueS = Double.POSITIVE_INFINITY;
+          ingress.worker.setFit(fit, SimulatedGateway.toNs(timeS));
         }
       }
     }

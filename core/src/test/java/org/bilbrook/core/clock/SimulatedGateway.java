@@ -1,10 +1,13 @@
 package org.bilbrook.core.clock;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A gateway, its path and its estimator in virtual time. Each frame carries one order. Parameters
@@ -14,7 +17,17 @@ final class SimulatedGateway {
   static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
   final Random random;
+  final int gatewayId;
+  WorkerClocks worker;
   GatewayClockEstimator estimator;
+
+  /** Whether the gateway ends its worker's blocks itself, as the only one there. */
+  boolean isAlone = true;
+
+  /** Whether it is fitted twice a second, among the baselines of good clocks on its first path. */
+  boolean isFitted;
+
+  private double fitDueS;
 
   DoubleUnaryOperator offsetUs = timeS -> 20;
   DoubleUnaryOperator jitterUs = timeS -> 3;
@@ -75,8 +88,20 @@ final class SimulatedGateway {
 
   SimulatedGateway(long seed, ClockSettings settings) {
     random = new Random(seed);
-    estimator = new GatewayClockEstimator((int) (seed & 0xfff), settings);
-    estimator.startSession();
+    gatewayId = (int) (seed & 0x7ff);
+    logOn(new WorkerClocks(0, settings), gatewayId);
+  }
+
+  void logOn(WorkerClocks newWorker, int firmId) {
+    worker = newWorker;
+    estimator = worker.createEstimator(gatewayId, firmId);
+  }
+
+  /** Starts a new session from the encoded summary of the current one. */
+  void reconnect() {
+    byte[] bytes = estimator.createSummary().encode();
+    logOn(worker, estimator.firmId);
+    estimator.restoreState(ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length));
   }
 
   /** Returns a function that moves linearly from {@code from} to {@code to}. */
@@ -84,13 +109,12 @@ final class SimulatedGateway {
     return timeS -> from + (to - from) * Numbers.clamp((timeS - startS) / durationS, 0, 1);
   }
 
-  /** Returns a prior as fitted to a large market with symmetric paths. */
-  static AsymmetryPrior createSymmetricPrior() {
-    return new AsymmetryPrior(true, 0, 50_000, 0, 0, 0.3, new double[] {0.99, 0.007, 0.002, 0.001});
-  }
-
   void runUntil(double endS) {
     while (timeS < endS) {
+      if (isFitted && timeS >= fitDueS) {
+        fitDueS = timeS + 0.5;
+        fitAmongGoodClocks();
+      }
       sendFrame();
     }
   }
@@ -126,6 +150,39 @@ final class SimulatedGateway {
     return boundSumUs / orderCount;
   }
 
+  private void fitAmongGoodClocks() {
+    ClockSummary own = estimator.createSummary();
+    double peerDelayNs = own.path().halfRoundTripNs();
+    List<ClockSummary> summaries = new ArrayList<>(List.of(own));
+    for (int index = 0; index <= 40; index++) {
+      int id = 0x800 + index;
+      double errorNs = index % 2 == 0 ? 1_500 * (index - 20) : 0;
+      double boundNs = Math.abs(errorNs) + 15_000;
+      var path =
+          new PathEvidence(
+              0,
+              id,
+              1,
+              0,
+              5_000_000,
+              errorNs - 60_000,
+              errorNs + 60_000,
+              boundNs,
+              errorNs,
+              100,
+              peerDelayNs,
+              boundNs,
+              0,
+              0,
+              0,
+              0,
+              0);
+      summaries.add(new ClockSummary(id, ClockStatus.HEALTHY, own.jitterKnotsNs(), 0, 0, 0, path));
+    }
+    // The worker has had its first fit well before the gateway logs on.
+    worker.setFit(MarketFit.fitMarket(summaries, 0), toNs(timeS == 0 ? -5 : timeS));
+  }
+
   private void sendFrame() {
     double orderTimeS = timeS + maxOrderPhase * random.nextDouble() * frameIntervalUs / 1e6;
     timeS += frameIntervalUs / 1e6;
@@ -149,6 +206,9 @@ final class SimulatedGateway {
     }
     long stampNs =
         readClockNs(orderTimeS) + Math.round(backdatingUs.applyAsDouble(orderTimeS) * 1e3);
+    if (isAlone) {
+      worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
+    }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     estimator.observeOrders(1, stampNs, stampNs);
     recordOrder(orderTimeS, stampNs - estimator.getCorrectionNs());
@@ -203,7 +263,7 @@ final class SimulatedGateway {
     return monotonicOriginNs + Math.round(atS * 1e9 + errorNs);
   }
 
-  private static long toNs(double atS) {
+  static long toNs(double atS) {
     return EPOCH_NS + Math.round(atS * 1e9);
   }
 }

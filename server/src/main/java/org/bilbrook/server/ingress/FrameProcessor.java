@@ -3,12 +3,10 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockStatus;
-import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.GatewayClockEstimator;
-import org.bilbrook.core.clock.NodeErrorEstimator;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.time.MarketClock;
 
@@ -34,11 +32,11 @@ final class FrameProcessor {
   private final ReplyWriter replies;
   private final FragmentQueue fragments;
   private final IngressMonitor monitor;
-  private final NodeErrorEstimator nodeError = new NodeErrorEstimator();
-  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private final WorkerClocks clocks;
 
   FrameProcessor(
       IngressConfig config,
+      WorkerClocks clocks,
       OrderAdmission admission,
       FrameBudget budget,
       FramePacer pacer,
@@ -48,16 +46,13 @@ final class FrameProcessor {
     this.settings = config.settings();
     this.maxWindowNs = config.clockSettings().maxWindowNs();
     this.marketClock = config.marketClock();
+    this.clocks = clocks;
     this.admission = admission;
     this.budget = budget;
     this.pacer = pacer;
     this.replies = replies;
     this.fragments = fragments;
     this.monitor = monitor;
-  }
-
-  void setAsymmetryPrior(AsymmetryPrior prior) {
-    this.prior = nodeError.adaptPrior(prior, marketClock.getBoundNs());
   }
 
   /** Throws {@link FormatException}, before any effect, if the frame is out of sequence. */
@@ -113,8 +108,10 @@ final class FrameProcessor {
         || probe.getReadingNs() != session.lastProbeReadingNs) {
       session.lastProbeMonotonicNs = probe.getMonotonicNs();
       session.lastProbeReadingNs = probe.getReadingNs();
-      session.estimator.setAsymmetryPrior(prior);
-      session.estimator.addProbe(probe, marketTimeNs, marketClock.getBoundNs());
+      long marketBoundNs = marketClock.getBoundNs();
+      clocks.advanceTo(marketTimeNs, marketBoundNs);
+      session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
+      session.estimator.addProbe(probe, marketTimeNs, marketBoundNs);
     }
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
@@ -160,9 +157,7 @@ final class FrameProcessor {
     if (nowNs - session.summaryDueTimeNs >= 0
         || (hasChanged && session.limits.statusReports.tryTakeToken(nowNs))) {
       session.summaryDueTimeNs = nowNs + SUMMARY_INTERVAL_NS;
-      ClockSummary summary = session.estimator.createSummary();
-      nodeError.addSummary(summary);
-      fragments.addClockSummary(summary);
+      fragments.addClockSummary(session.estimator.createSummary());
     }
     return hasChanged;
   }

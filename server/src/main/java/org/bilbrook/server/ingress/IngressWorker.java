@@ -10,7 +10,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -60,6 +61,7 @@ public final class IngressWorker implements Agent {
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final OrderAdmission admission;
+  private final WorkerClocks clocks;
   private final FrameProcessor processor;
   private final SessionTable sessions;
   private final StandbyTable standbys;
@@ -98,8 +100,11 @@ public final class IngressWorker implements Agent {
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
-    processor = new FrameProcessor(config, admission, budget, pacer, replies, fragments, monitor);
-    sessions = new SessionTable(config, closer, admission, catchUp, replies, leader, monitor);
+    clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
+    processor =
+        new FrameProcessor(config, clocks, admission, budget, pacer, replies, fragments, monitor);
+    sessions =
+        new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
     acceptor =
         new GatewayAcceptor(
@@ -330,8 +335,8 @@ public final class IngressWorker implements Agent {
     }
 
     @Override
-    public void onAsymmetryPrior(AsymmetryPrior prior) {
-      processor.setAsymmetryPrior(prior);
+    public void onMarketFit(MarketFit fit) {
+      clocks.setFit(fit, marketClock.getTimeNs());
     }
 
     private void forwardBlock(GatewaySession session, DirectBuffer buffer, int offset, long nowNs) {

@@ -11,16 +11,16 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.core.clock.AsymmetryPrior;
+import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
-import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
@@ -65,7 +65,7 @@ final class LeaderLink {
     void onOutcomes(
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
 
-    void onAsymmetryPrior(AsymmetryPrior prior);
+    void onMarketFit(MarketFit fit);
   }
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -276,12 +276,10 @@ final class LeaderLink {
         var message = new SessionClosedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
         listener.onSessionClosed(message.sessionId(), message.reason(), nowNs);
       }
-      case AsymmetryPriorUpdateDecoder.TEMPLATE_ID -> {
-        var prior = new UnsafeBuffer();
-        new AsymmetryPriorUpdateDecoder()
-            .wrapAndApplyHeader(buffer, offset, headerDecoder)
-            .wrapPrior(prior);
-        listener.onAsymmetryPrior(AsymmetryPrior.decode(prior, 0, prior.capacity()));
+      case MarketFitUpdateDecoder.TEMPLATE_ID -> {
+        var fit = new UnsafeBuffer();
+        new MarketFitUpdateDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder).wrapFit(fit);
+        listener.onMarketFit(MarketFit.decode(fit, 0, fit.capacity()));
       }
       default -> throw new FormatException("unknown templateId " + headerDecoder.templateId());
     }

@@ -13,7 +13,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
-import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -48,6 +48,7 @@ final class SessionTable {
   private static final long MAX_QUEUED_BYTES = 96 << 20;
 
   private final IngressConfig config;
+  private final WorkerClocks clocks;
   private final SlotCloser closer;
   private final OrderAdmission admission;
   private final CatchUpTracker catchUp;
@@ -61,6 +62,7 @@ final class SessionTable {
 
   SessionTable(
       IngressConfig config,
+      WorkerClocks clocks,
       SlotCloser closer,
       OrderAdmission admission,
       CatchUpTracker catchUp,
@@ -68,6 +70,7 @@ final class SessionTable {
       LeaderLink leader,
       IngressMonitor monitor) {
     this.config = config;
+    this.clocks = clocks;
     this.closer = closer;
     this.admission = admission;
     this.catchUp = catchUp;
@@ -100,7 +103,7 @@ final class SessionTable {
             firm,
             config.random().nextLong(1, Long.MAX_VALUE),
             limits,
-            new GatewayClockEstimator(logon.gatewayId(), config.clockSettings()),
+            clocks.createEstimator(logon.gatewayId(), firm.id()),
             closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
@@ -198,7 +201,6 @@ final class SessionTable {
     session.confirmationDueTimeNs = nowNs;
     session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
     session.summaryDueTimeNs = nowNs + config.random().nextLong(FrameProcessor.SUMMARY_INTERVAL_NS);
-    session.estimator.startSession();
     var summary = new UnsafeBuffer();
     message.wrapSummary(summary);
     if (summary.capacity() > 0) {

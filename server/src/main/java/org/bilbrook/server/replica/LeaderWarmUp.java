@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSettings;
-import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
@@ -102,7 +102,10 @@ final class LeaderWarmUp {
 
   private void sendClockSummary(int gatewayId) {
     byte[] summary =
-        new GatewayClockEstimator(gatewayId, ClockSettings.DEFAULTS).createSummary().encode();
+        new WorkerClocks(0, ClockSettings.DEFAULTS)
+            .createEstimator(gatewayId, 0)
+            .createSummary()
+            .encode();
     sendMessage(
         new ClockSummaryReportEncoder()
             .wrapAndApplyHeader(message, 0, header)

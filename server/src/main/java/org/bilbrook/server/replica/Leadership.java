@@ -35,6 +35,7 @@ final class Leadership {
   private final ReplicatedLog log;
   private final BatchDistributor distributor;
   private final ModelUpdater models;
+  private final MarketFitUpdater fits;
   private final MutableDirectBuffer entry;
   private final EntryWriter writer;
   private final LeaderSessions sessions;
@@ -65,6 +66,7 @@ final class Leadership {
     this.term = term;
     this.services = services;
     this.models = models;
+    fits = new MarketFitUpdater(services);
     log = services.log();
     proposals =
         new ProposalTracker(
@@ -115,6 +117,7 @@ final class Leadership {
     // A source resends summaries with its fragments, also after the gateway has left it.
     if (sessionSource == null || sessionSource.equals(source)) {
       long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
+      fits.addSummary(summary);
       models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);
     }
   }
@@ -186,8 +189,9 @@ final class Leadership {
       sources.evictStalledSources(
           Math.min(elapsedNs, MAX_TICK_DURATION_NS), timeoutNs, hasConnected);
     }
-    if (models.pollPrior()) {
-      sendPrior();
+    byte[] fit = fits.pollFit(nowNs);
+    if (fit != null) {
+      sendFit(fit);
     }
     dispatcher.dispatchOutcomes(dispatchedBatchNumber);
   }
@@ -219,12 +223,11 @@ final class Leadership {
     }
   }
 
-  private void sendPrior() {
-    byte[] prior = models.getEncodedPrior();
+  private void sendFit(byte[] fit) {
     for (Source source : sessions.getSources()) {
       SourceLink link = source.getOpenLink();
-      if (link != null && prior != null) {
-        link.sendPrior(prior);
+      if (link != null) {
+        link.sendFit(fit);
       }
     }
   }

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
@@ -22,18 +21,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a model ready for the sequencer's thread, computing one at a time on an executor. A leader
- * builds models and the asymmetry prior from clock summaries. A follower prepares the logged model,
- * so that little or no computation remains when it takes over.
+ * builds models from clock summaries. A follower prepares the logged model, so that little or no
+ * computation remains when it takes over.
  */
 final class ModelUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(ModelUpdater.class);
   private static final long URGENT_INTERVAL_NS = 20_000_000;
   private static final long FOLLOWER_INTERVAL_NS = 1_000_000_000;
-
-  /** Lets every ingress report to a new leader, so that the prior is fitted to the whole market. */
-  private static final long FIRST_FIT_DELAY_NS = 600_000_000;
-
-  private record Result(PublishableModel model, @Nullable AsymmetryPrior prior) {}
 
   private final Executor executor;
   private final long intervalNs;
@@ -49,24 +43,18 @@ final class ModelUpdater {
 
   private SummarySchedule schedule = new SummarySchedule();
   private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
-  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
-  private byte @Nullable [] encodedPrior;
   private byte[] followedModel = new byte[0];
-  private @Nullable CompletableFuture<Result> computation;
+  private @Nullable CompletableFuture<PublishableModel> computation;
   private long lastResultNs = Long.MIN_VALUE / 2;
-  private long leadershipStartNs;
   private boolean hasNewSummary;
   private boolean hasStatusChange;
-  private boolean hasNewPrior;
 
   ModelUpdater(Executor executor, long intervalNs) {
     this.executor = executor;
     this.intervalNs = intervalNs;
   }
 
-  void onLeadershipGained(long nowNs) {
-    leadershipStartNs = nowNs;
-    encodedPrior = null;
+  void onLeadershipGained() {
     Arrays.fill(summaries, null);
     Arrays.fill(latestSummaries, null);
     revisionsByGateway.clear();
@@ -140,18 +128,6 @@ final class ModelUpdater {
         .orElse(new byte[0]);
   }
 
-  /** Returns the prior, or null until this leadership has fitted one. */
-  byte @Nullable [] getEncodedPrior() {
-    return encodedPrior;
-  }
-
-  /** Returns whether the prior has changed since the last call. */
-  boolean pollPrior() {
-    boolean wasNew = hasNewPrior;
-    hasNewPrior = false;
-    return wasNew;
-  }
-
   /**
    * Collects a finished computation and starts the next one that is due.
    *
@@ -166,7 +142,7 @@ final class ModelUpdater {
       }
     } else if (hasNewSummary
         && nowNs - lastResultNs >= (hasStatusChange ? URGENT_INTERVAL_NS : intervalNs)) {
-      buildModel(nowNs - leadershipStartNs >= FIRST_FIT_DELAY_NS);
+      buildModel();
     }
   }
 
@@ -191,9 +167,7 @@ final class ModelUpdater {
     }
     followedModel = loggedModel;
     PreparedModel previous = model.prepared();
-    computation =
-        CompletableFuture.supplyAsync(
-            () -> new Result(decodeModel(loggedModel, previous), null), executor);
+    computation = CompletableFuture.supplyAsync(() -> decodeModel(loggedModel, previous), executor);
   }
 
   private static PublishableModel decodeModel(byte[] encoded, PreparedModel previous) {
@@ -201,28 +175,25 @@ final class ModelUpdater {
     return new PublishableModel(previous.prepareNext(decoded), encoded);
   }
 
-  private void buildModel(boolean shouldFitPrior) {
+  private void buildModel() {
     hasNewSummary = false;
     hasStatusChange = false;
     revisionsByGateway.clear();
     @Nullable ClockSummary[] copy = summaries.clone();
     PublishableModel current = model;
-    AsymmetryPrior currentPrior = prior;
     computation =
         CompletableFuture.supplyAsync(
             () -> {
               List<ClockSummary> latest = Arrays.stream(copy).filter(Objects::nonNull).toList();
-              return new Result(
-                  builder
-                      .buildModel(current.prepared(), latest)
-                      .map(PublishableModel::new)
-                      .orElse(current),
-                  shouldFitPrior ? AsymmetryPrior.fitPrior(currentPrior, latest) : null);
+              return builder
+                  .buildModel(current.prepared(), latest)
+                  .map(PublishableModel::new)
+                  .orElse(current);
             },
             executor);
   }
 
-  private void collectResult(CompletableFuture<Result> future, long nowNs) {
+  private void collectResult(CompletableFuture<PublishableModel> future, long nowNs) {
     if (!future.isDone()) {
       return;
     }
@@ -233,13 +204,7 @@ final class ModelUpdater {
       LOG.error("Keeping the current clock model: its successor failed", future.exceptionNow());
       return;
     }
-    model = future.resultNow().model();
+    model = future.resultNow();
     revisePenalties(revisionsByGateway.values());
-    AsymmetryPrior fittedPrior = future.resultNow().prior();
-    if (fittedPrior != null) {
-      prior = fittedPrior;
-      encodedPrior = fittedPrior.encode();
-      hasNewPrior = true;
-    }
   }
 }

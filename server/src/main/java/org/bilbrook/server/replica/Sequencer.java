@@ -147,7 +147,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
-    models.onLeadershipGained(nowNs);
+    models.onLeadershipGained();
     leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
     publishState();
     isLeader = true;

@@ -4,10 +4,10 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.OutcomeBlock;
-import org.bilbrook.protocol.sbe.sequencer.AsymmetryPriorUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatEncoder;
@@ -104,9 +104,9 @@ final class SourceLink {
     sendMessage(message, encoder.gatewayId(gatewayId).sessionId(sessionId).reason(reason).limit());
   }
 
-  void sendPrior(byte[] prior) {
-    var encoder = new AsymmetryPriorUpdateEncoder().wrapAndApplyHeader(message, 0, header);
-    sendMessage(message, encoder.putPrior(prior, 0, prior.length).limit());
+  void sendFit(byte[] fit) {
+    var encoder = new MarketFitUpdateEncoder().wrapAndApplyHeader(message, 0, header);
+    sendMessage(message, encoder.putFit(fit, 0, fit.length).limit());
   }
 
   /** Sets the progress that the next outcomes message reports. */

@@ -92,10 +92,6 @@ final class SourceManager {
       }
     }
     link.sendSourceAccepted(term, sessions.findGatewayIds(source), sessions);
-    byte[] prior = models.getEncodedPrior();
-    if (prior != null) {
-      link.sendPrior(prior);
-    }
   }
 
   void onLogonRequest(SourceLink link, LogonRequestDecoder message) {

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Credentials;
-import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.core.clock.ClockSummary;
-import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.admin.ConfigurationStore;
@@ -98,16 +98,16 @@ class ParserFuzzTest {
   @Test
   void decodesMutatedClockSummary() {
     fuzzParser(
-        new GatewayClockEstimator(7, ClockSettings.DEFAULTS).createSummary().encode(),
+        new WorkerClocks(0, ClockSettings.DEFAULTS).createEstimator(7, 0).createSummary().encode(),
         bytes -> ClockSummary.decode(new UnsafeBuffer(bytes), 0, bytes.length),
         IllegalArgumentException.class);
   }
 
   @Test
-  void decodesMutatedAsymmetryPrior() {
+  void decodesMutatedMarketFit() {
     fuzzParser(
-        AsymmetryPrior.INITIAL.encode(),
-        bytes -> AsymmetryPrior.decode(new UnsafeBuffer(bytes), 0, bytes.length),
+        MarketFit.NONE.encode(),
+        bytes -> MarketFit.decode(new UnsafeBuffer(bytes), 0, bytes.length),
         IllegalArgumentException.class);
   }
 

@@ -3,16 +3,17 @@ package org.bilbrook.tools.simulate;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
-import org.bilbrook.core.clock.AsymmetryPrior;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
 
-/** The service's learning under one set of settings: every estimator, the prior and the model. */
+/** The service's learning under one set of settings: every estimator, the fit and the model. */
 final class ClockLearner {
   private static final long MODEL_INTERVAL_NS = 500_000_000;
 
@@ -22,15 +23,18 @@ final class ClockLearner {
   private final ModelBuilder builder = new ModelBuilder();
   private final LongArrayList timesNs = new LongArrayList();
   private final LongArrayList boundsNs = new LongArrayList();
-  private AsymmetryPrior prior = AsymmetryPrior.INITIAL;
+  private final List<VirtualIngress> ingresses;
+  private final WorkerClocks[] workers;
   private PreparedModel model = PreparedModel.createInitial();
   private long nextBuildNs = Long.MIN_VALUE;
   private long maxBuildDurationNs;
 
-  ClockLearner(int gatewayCount, int ingressCount, ClockSettings settings) {
+  ClockLearner(int gatewayCount, List<VirtualIngress> ingresses, ClockSettings settings) {
     estimators = new GatewayClockEstimator[gatewayCount];
-    Arrays.setAll(estimators, gatewayId -> new GatewayClockEstimator(gatewayId, settings));
-    Arrays.stream(estimators).forEach(GatewayClockEstimator::startSession);
+    this.ingresses = ingresses;
+    workers = new WorkerClocks[ingresses.size()];
+    Arrays.setAll(workers, index -> new WorkerClocks(index, settings));
+    Arrays.setAll(estimators, id -> workers[id % ingresses.size()].createEstimator(id, id));
     modelledStatuses = new ClockStatus[gatewayCount];
     floorsNs = new long[gatewayCount];
   }
@@ -44,7 +48,6 @@ final class ClockLearner {
       OrderWindow window,
       int firstIndex) {
     GatewayClockEstimator estimator = estimators[gatewayId];
-    estimator.setAsymmetryPrior(prior);
     estimator.addProbe(probe, ingress.toMarketTimeNs(timeNs), ingress.getBoundNs(timeNs));
     long minStampNs = Long.MAX_VALUE;
     long maxStampNs = Long.MIN_VALUE;
@@ -81,6 +84,10 @@ final class ClockLearner {
   void finishWindow(long nowNs) {
     timesNs.clear();
     boundsNs.clear();
+    for (int index = 0; index < workers.length; index++) {
+      VirtualIngress ingress = ingresses.get(index);
+      workers[index].startBlock(ingress.toMarketTimeNs(nowNs), ingress.getBoundNs(nowNs));
+    }
     boolean hasStatusChange = false;
     for (int gatewayId = 0; gatewayId < estimators.length; gatewayId++) {
       hasStatusChange |= modelledStatuses[gatewayId] != getStatus(gatewayId);
@@ -95,7 +102,10 @@ final class ClockLearner {
     long startNs = System.nanoTime();
     model = builder.buildModel(model, summaries).orElse(model);
     maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
-    prior = AsymmetryPrior.fitPrior(prior, summaries);
+    MarketFit fit = MarketFit.fitMarket(summaries, 0);
+    for (int index = 0; index < workers.length; index++) {
+      workers[index].setFit(fit, ingresses.get(index).toMarketTimeNs(nowNs));
+    }
   }
 
   ClockStatus getStatus(int gatewayId) {

@@ -65,7 +65,7 @@ public record MarketKind(
       warmup_s = 6
       duration_s = 4
       [load]
-      orders_per_second = 5000
+      orders_per_second = 50000
       gateway_count = %d
       zipf_exponent = 1.0
       payload_bytes = [24, 40]

@@ -34,7 +34,7 @@ public final class ScenarioSimulation {
   private static final int GATEWAYS_PER_INGRESS = 120;
 
   private final Scenario scenario;
-  private final int ingressCount;
+  private final List<VirtualIngress> ingresses = new ArrayList<>();
   private final Workload workload;
   private final List<VirtualGateway> gateways;
   private final ClockLearner learner;
@@ -49,9 +49,16 @@ public final class ScenarioSimulation {
     this.scenario = scenario;
     workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
-    ingressCount = Math.max(MIN_INGRESS_COUNT, gatewayCount / GATEWAYS_PER_INGRESS);
-    gateways = createGateways(workload, ingressCount);
-    learner = new ClockLearner(gatewayCount, ingressCount, ClockSettings.DEFAULTS);
+    int ingressCount = Math.max(MIN_INGRESS_COUNT, gatewayCount / GATEWAYS_PER_INGRESS);
+    FaultPlan faults = drawFaults(workload, ingressCount);
+    for (int index = 0; index < ingressCount; index++) {
+      ingresses.add(new VirtualIngress(workload, index, faults));
+    }
+    gateways =
+        IntStream.range(0, gatewayCount)
+            .mapToObj(id -> new VirtualGateway(workload, id, ingresses, faults))
+            .toList();
+    learner = new ClockLearner(gatewayCount, ingresses, ClockSettings.DEFAULTS);
     learners.add(learner);
     health = new GatewayHealth(gateways.stream().map(VirtualGateway::getClock).toList());
     ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 0));
@@ -74,7 +81,7 @@ public final class ScenarioSimulation {
     return simulation.runWindows();
   }
 
-  private static List<VirtualGateway> createGateways(Workload workload, int ingressCount) {
+  private static FaultPlan drawFaults(Workload workload, int ingressCount) {
     int gatewayCount = workload.getScenario().load().gatewayCount();
     List<String> ingressNames =
         IntStream.range(0, gatewayCount)
@@ -84,17 +91,7 @@ public final class ScenarioSimulation {
         IntStream.range(0, workload.getScenario().participants().count())
             .mapToObj(index -> "relay-" + (index + 1))
             .toList();
-    FaultPlan faults = FaultPlan.drawPlan(workload, ingressNames, relayNames);
-    List<VirtualIngress> ingresses =
-        IntStream.range(0, ingressCount)
-            .mapToObj(
-                i ->
-                    new VirtualIngress(
-                        workload, i, faults.getNodeFaults(VirtualIngress.getName(i))))
-            .toList();
-    return IntStream.range(0, gatewayCount)
-        .mapToObj(id -> new VirtualGateway(workload, id, ingresses, faults))
-        .toList();
+    return FaultPlan.drawPlan(workload, ingressNames, relayNames);
   }
 
   private void addStampRules() {
@@ -109,7 +106,7 @@ public final class ScenarioSimulation {
     ClockSettings defaults = ClockSettings.DEFAULTS;
     var strictSettings =
         new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
-    var strictLearner = new ClockLearner(gateways.size(), ingressCount, strictSettings);
+    var strictLearner = new ClockLearner(gateways.size(), ingresses, strictSettings);
     learners.add(strictLearner);
     addRule(
         "strict_reported_bounds",

@@ -1,6 +1,7 @@
 package org.bilbrook.tools.simulate;
 
 import java.util.List;
+import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
 
@@ -17,7 +18,8 @@ final class VirtualIngress {
   private long errorNs;
   private long boundNs;
 
-  VirtualIngress(Workload workload, int index, List<Fault> faults) {
+  VirtualIngress(Workload workload, int index, FaultPlan faultPlan) {
+    List<Fault> faults = faultPlan.getNodeFaults(getName(index));
     var service = workload.getScenario().service();
     List<Fault> delays = faults.stream().filter(f -> f.kind() == Fault.Kind.DELAY).toList();
     gatewayDelays =

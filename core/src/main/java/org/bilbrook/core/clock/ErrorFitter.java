@@ -1,0 +1,245 @@
+package org.bilbrook.core.clock;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.apache.commons.math3.stat.StatUtils;
+
+/**
+ * Splits every baseline into its worker's centre, its path group's skew, its own path's asymmetry
+ * and its clock's error, by expectation-maximization. See journal/path-asymmetry.md.
+ *
+ * <p>A correction must earn its weight from evidence, and so must a narrow published distribution.
+ * Corrections therefore come from a fit that presumes good clocks on paths as uneven as the round
+ * trips allow, and deviations from one that presumes typical clocks on even paths.
+ */
+final class ErrorFitter {
+  private static final double[] GOOD_CLOCK_SHARES = {0.85, 0.05, 0.08, 0.02};
+  private static final double[] TYPICAL_CLOCK_SHARES = {0.1, 0.15, 0.5, 0.25};
+
+  /** The weight of the presumed shares, in firms. */
+  private static final double PRIOR_FIRM_COUNT = 3;
+
+  /** The probabilities with which the paths are more uneven than each fit presumes. */
+  private static final double UNEVEN_PATH_RISK = 0.02;
+
+  private static final double EVEN_PATH_RISK = 0.7;
+
+  /** How far polling delays move the probes of two workers with one market time apart. */
+  private static final double WORKER_DEVIATION_NS = 1_500;
+
+  /** A group's mean offset is taken for skew beyond this many standard errors. */
+  private static final double SIGNIFICANT_SCORE = 2;
+
+  /** The error of a mean beyond its standard error, times the number of firms in it. */
+  private static final double SMALL_SAMPLE_DEVIATION_NS = 15_000;
+
+  private static final int ITERATION_COUNT = 30;
+
+  private static final class Gateway {
+    final ClockSummary summary;
+    final ErrorModel model;
+
+    /** The gateway's share of its firm's one vote. */
+    final double vote;
+
+    final double pathVariance;
+    Mean centre = new Mean(0, 0);
+    Mean skew = new Mean(0, 0);
+
+    Gateway(ClockSummary summary, ErrorModel model, double vote, double pathVariance) {
+      this.summary = summary;
+      this.model = model;
+      this.vote = vote;
+      this.pathVariance = pathVariance;
+    }
+
+    double getBaselineNs() {
+      return summary.path().baselineNs();
+    }
+  }
+
+  /** An estimate and the variance of its error. */
+  private record Mean(double valueNs, double variance) {}
+
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<List<Gateway>> groups = new ArrayList<>();
+  private final List<List<Gateway>> workers;
+
+  private ErrorFitter(List<PathGroup> pathGroups, double pathRisk) {
+    Map<Integer, Long> gatewayCounts =
+        pathGroups.stream()
+            .flatMap(group -> group.members().stream())
+            .collect(groupingBy(summary -> summary.path().firmId(), counting()));
+    double minDelayNs = PathGroup.findMinDelayNs(pathGroups);
+    for (PathGroup group : pathGroups) {
+      double groupVariance = group.computeVarianceLimit(pathRisk);
+      int firstIndex = gateways.size();
+      for (ClockSummary summary : group.members()) {
+        double delayNs = summary.path().halfRoundTripNs();
+        double vote = 1.0 / gatewayCounts.getOrDefault(summary.path().firmId(), 1L);
+        double variance = Math.min(groupVariance, 1 + 4 * delayNs * delayNs);
+        gateways.add(
+            new Gateway(summary, new ErrorModel(summary, delayNs - minDelayNs), vote, variance));
+      }
+      if (group.members().size() > 1) {
+        groups.add(List.copyOf(gateways.subList(firstIndex, gateways.size())));
+      }
+    }
+    workers =
+        List.copyOf(
+            gateways.stream().collect(groupingBy(each -> each.summary.path().workerId())).values());
+  }
+
+  /** Returns an estimate for each gateway that has a baseline, by gateway identifier. */
+  static Map<Integer, MarketFit.Estimate> estimateErrors(Collection<ClockSummary> summaries) {
+    List<PathGroup> groups =
+        PathGroup.findGroups(
+            summaries.stream()
+                .filter(summary -> summary.path().baselineId() != PathEvidence.NO_BASELINE)
+                .toList());
+    List<Gateway> cautious = new ErrorFitter(groups, UNEVEN_PATH_RISK).fit(GOOD_CLOCK_SHARES);
+    List<Gateway> typical = new ErrorFitter(groups, EVEN_PATH_RISK).fit(TYPICAL_CLOCK_SHARES);
+    Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
+    for (int index = 0; index < cautious.size(); index++) {
+      double errorNs = cautious.get(index).model.findQuantileNs(0.5);
+      Gateway gateway = typical.get(index);
+      // One standard deviation on each side of a normal distribution's median.
+      double lowNs = gateway.model.findQuantileNs(0.16) - errorNs;
+      double highNs = gateway.model.findQuantileNs(0.84) - errorNs;
+      int deviationNs = (int) Math.sqrt((lowNs * lowNs + highNs * highNs) / 2);
+      long baselineId = gateway.summary.path().baselineId();
+      estimates.put(
+          gateway.summary.gatewayId(),
+          new MarketFit.Estimate(baselineId, Math.round(errorNs), deviationNs));
+    }
+    return estimates;
+  }
+
+  private List<Gateway> fit(double[] priorShares) {
+    startFromMedians();
+    double[] shares = priorShares;
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      for (Gateway each : gateways) {
+        each.model.computePosterior(
+            each.getBaselineNs() - each.centre.valueNs - each.skew.valueNs,
+            each.pathVariance + each.centre.variance + each.skew.variance,
+            shares);
+      }
+      shares = computeClassShares(priorShares);
+      updateCentres();
+      groups.forEach(this::updateSkew);
+    }
+    return gateways;
+  }
+
+  /** Median polish, which no minority of wild baselines can mislead. */
+  private void startFromMedians() {
+    for (int iteration = 0; iteration < 3; iteration++) {
+      for (List<Gateway> worker : workers) {
+        Mean centre = findMedian(worker, each -> each.getBaselineNs() - each.skew.valueNs);
+        worker.forEach(each -> each.centre = centre);
+      }
+      for (List<Gateway> group : groups) {
+        Mean skew = findMedian(group, each -> each.getBaselineNs() - each.centre.valueNs);
+        group.forEach(each -> each.skew = skew);
+      }
+    }
+  }
+
+  private double[] computeClassShares(double[] priorShares) {
+    double[] counts = new double[ErrorModel.CLASS_COUNT];
+    for (int index = 0; index < counts.length; index++) {
+      counts[index] = PRIOR_FIRM_COUNT * priorShares[index];
+      for (Gateway gateway : gateways) {
+        counts[index] += gateway.vote * gateway.model.getClassProbability(index);
+      }
+    }
+    double totalCount = StatUtils.sum(counts);
+    return Arrays.stream(counts).map(count -> count / totalCount).toArray();
+  }
+
+  /** A worker's centre is drawn to the other workers' as far as their market times must agree. */
+  private void updateCentres() {
+    List<Mean> ownCentres =
+        workers.stream()
+            .map(worker -> computeMean(worker, each -> each.getBaselineNs() - each.skew.valueNs))
+            .toList();
+    for (int index = 0; index < workers.size(); index++) {
+      List<Gateway> worker = workers.get(index);
+      Mean own = ownCentres.get(index);
+      double precisionSum = 1 / own.variance;
+      double distanceSum = 0;
+      for (int otherIndex = 0; otherIndex < workers.size(); otherIndex++) {
+        if (otherIndex != index) {
+          List<Gateway> other = workers.get(otherIndex);
+          Mean theirs = ownCentres.get(otherIndex);
+          double distanceNs =
+              theirs.valueNs + getCommonShiftNs(other) - own.valueNs - getCommonShiftNs(worker);
+          double variance = theirs.variance + getTimeVariance(worker) + getTimeVariance(other);
+          variance += Math.max(0, distanceNs * distanceNs - 9 * (own.variance + variance));
+          precisionSum += 1 / variance;
+          distanceSum += distanceNs / variance;
+        }
+      }
+      var centre = new Mean(own.valueNs + distanceSum / precisionSum, 1 / precisionSum);
+      worker.forEach(each -> each.centre = centre);
+    }
+  }
+
+  private static double getCommonShiftNs(List<Gateway> worker) {
+    return worker.get(0).summary.path().commonShiftNs();
+  }
+
+  private static double getTimeVariance(List<Gateway> worker) {
+    return Numbers.square(WORKER_DEVIATION_NS + worker.get(0).summary.path().marketBoundNs() / 2);
+  }
+
+  private void updateSkew(List<Gateway> group) {
+    Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs);
+    double chanceVariance = Numbers.square(SIGNIFICANT_SCORE) * mean.variance;
+    double share =
+        groups.size() < 2
+            ? 0
+            : Math.max(0, 1 - Numbers.square(chanceVariance / Numbers.square(mean.valueNs)));
+    var skew = new Mean(share * mean.valueNs, share * mean.variance);
+    group.forEach(each -> each.skew = skew);
+  }
+
+  private static Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
+    double voteSum = 0;
+    double weightSum = 0;
+    double valueSum = 0;
+    for (Gateway gateway : members) {
+      double weight = gateway.vote * gateway.model.getPrecision();
+      voteSum += gateway.vote;
+      weightSum += weight;
+      valueSum += weight * getValue.applyAsDouble(gateway);
+    }
+    // A few clocks look accurate merely because the mean was fitted to them.
+    return new Mean(
+        valueSum / weightSum, 1 / weightSum + Numbers.square(SMALL_SAMPLE_DEVIATION_NS / voteSum));
+  }
+
+  /** Gateways on even paths count most. */
+  private static Mean findMedian(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
+    double typicalVariance = Numbers.square(ErrorModel.TYPICAL_ERROR_NS);
+    ToDoubleFunction<Gateway> getWeight = each -> each.vote / (typicalVariance + each.pathVariance);
+    List<Gateway> sorted = members.stream().sorted(Comparator.comparingDouble(getValue)).toList();
+    double remainingWeight = members.stream().mapToDouble(getWeight).sum() / 2;
+    int index = 0;
+    while (remainingWeight > getWeight.applyAsDouble(sorted.get(index))) {
+      remainingWeight -= getWeight.applyAsDouble(sorted.get(index));
+      index++;
+    }
+    return new Mean(getValue.applyAsDouble(sorted.get(index)), typicalVariance / members.size());
+  }
+}

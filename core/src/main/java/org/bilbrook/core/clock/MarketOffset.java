@@ -1,0 +1,129 @@
+package org.bilbrook.core.clock;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.apache.commons.math3.stat.StatUtils;
+
+/**
+ * The firms' consensus minus market time. See journal/market-offset.md.
+ *
+ * @param uncertaintyNs how far causality lets the true consensus be from {@code offsetNs}
+ */
+record MarketOffset(long offsetNs, long uncertaintyNs) {
+  static final MarketOffset INITIAL = new MarketOffset(0, 100_000);
+
+  /** In the vote, a clock without a report counts as one with this bound. */
+  private static final double UNREPORTED_BOUND_NS = 50_000;
+
+  /**
+   * Keeps the offset in force unless another has more votes. A firm votes for each offset under
+   * which one of its clocks is right. The service hosts' wall clocks have one vote, and no offset
+   * is elected that is beyond max_window from both them and market time.
+   */
+  static MarketOffset electOffset(List<PathEvidence> all, long utcOffsetNs) {
+    List<PathEvidence> paths =
+        all.stream().filter(path -> path.minOffsetNs() <= path.maxOffsetNs()).toList();
+    if (paths.isEmpty()) {
+      return INITIAL;
+    }
+    long[] offsetsInForceNs =
+        paths.stream().mapToLong(PathEvidence::marketOffsetNs).sorted().toArray();
+    long offsetNs = offsetsInForceNs[paths.size() / 2];
+    for (long anchorNs : new long[] {0, utcOffsetNs}) {
+      long candidateNs = findConsensusNs(paths, anchorNs, offsetNs);
+      int hostVote =
+          Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
+      if (countVotes(paths, candidateNs) + hostVote > countVotes(paths, offsetNs)
+          && countVotes(dropSupporters(paths, offsetNs), candidateNs) * 2
+              > countVotes(paths, candidateNs)) {
+        offsetNs = candidateNs;
+      }
+    }
+    return new MarketOffset(offsetNs, computeUncertaintyNs(paths, offsetNs));
+  }
+
+  /** Returns the median over the firms that are near {@code anchorNs}, or {@code defaultNs}. */
+  private static long findConsensusNs(List<PathEvidence> paths, long anchorNs, long defaultNs) {
+    List<Double> firmOffsetsNs =
+        paths.stream()
+            .filter(path -> Math.abs(getMiddleNs(path) - anchorNs) <= (double) path.maxWindowNs())
+            .collect(groupingBy(PathEvidence::firmId))
+            .values()
+            .stream()
+            .map(own -> findMedian(own.stream().map(MarketOffset::getMiddleNs).toList(), anchorNs))
+            .toList();
+    return firmOffsetsNs.isEmpty() ? defaultNs : Math.round(findMedian(firmOffsetsNs, anchorNs));
+  }
+
+  /** Of two middle values, returns the one nearer to {@code anchorNs}. */
+  private static double findMedian(List<Double> valuesNs, long anchorNs) {
+    return valuesNs.stream()
+        .sorted()
+        .skip((valuesNs.size() - 1) / 2)
+        .limit(2 - valuesNs.size() % 2)
+        .min(Comparator.comparingDouble(valueNs -> Math.abs(valueNs - anchorNs)))
+        .orElseThrow();
+  }
+
+  private static long countVotes(List<PathEvidence> paths, long offsetNs) {
+    return paths.stream()
+        .filter(path -> supportsOffset(path, offsetNs))
+        .mapToInt(PathEvidence::firmId)
+        .distinct()
+        .count();
+  }
+
+  private static List<PathEvidence> dropSupporters(List<PathEvidence> paths, long offsetNs) {
+    return paths.stream().filter(path -> !supportsOffset(path, offsetNs)).toList();
+  }
+
+  /**
+   * Each right clock confines the consensus to its interval, and a true report does for certain.
+   */
+  private static long computeUncertaintyNs(List<PathEvidence> paths, long offsetNs) {
+    List<PathEvidence> supporters =
+        paths.stream().filter(path -> supportsOffset(path, offsetNs)).toList();
+    if (supporters.isEmpty()) {
+      return INITIAL.uncertaintyNs;
+    }
+    List<PathEvidence> reporters =
+        supporters.stream().filter(path -> Double.isFinite(path.reportedBoundNs())).toList();
+    List<PathEvidence> voters = reporters.isEmpty() ? supporters : reporters;
+    return Math.round(
+        Math.max(
+            offsetNs - computePercentile(voters, MarketOffset::getLowEndNs, 75),
+            computePercentile(voters, MarketOffset::getHighEndNs, 25) - offsetNs));
+  }
+
+  private static double computePercentile(
+      List<PathEvidence> paths, ToDoubleFunction<PathEvidence> getValue, double percent) {
+    double[] firmValues =
+        paths.stream().collect(groupingBy(PathEvidence::firmId)).values().stream()
+            .mapToDouble(own -> getValue.applyAsDouble(own.get(0)))
+            .toArray();
+    return StatUtils.percentile(firmValues, percent);
+  }
+
+  private static boolean supportsOffset(PathEvidence path, long offsetNs) {
+    return getLowEndNs(path) <= (double) offsetNs && (double) offsetNs <= getHighEndNs(path);
+  }
+
+  private static double getMiddleNs(PathEvidence path) {
+    return (path.minOffsetNs() + path.maxOffsetNs()) / 2;
+  }
+
+  private static double getLowEndNs(PathEvidence path) {
+    return path.minOffsetNs() - getBoundNs(path);
+  }
+
+  private static double getHighEndNs(PathEvidence path) {
+    return path.maxOffsetNs() + getBoundNs(path);
+  }
+
+  private static double getBoundNs(PathEvidence path) {
+    return Double.isFinite(path.reportedBoundNs()) ? path.reportedBoundNs() : UNREPORTED_BOUND_NS;
+  }
+}

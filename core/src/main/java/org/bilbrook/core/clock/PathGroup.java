@@ -1,0 +1,87 @@
+package org.bilbrook.core.clock;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.commons.math3.distribution.ChiSquaredDistribution;
+
+/**
+ * Gateways at a similar distance. If the two directions of a path vary independently, its asymmetry
+ * has the variance of its half round trip, which the group reveals.
+ *
+ * @param variance sample variance of the half round trips; infinite for a single gateway
+ */
+record PathGroup(List<ClockSummary> members, double variance) {
+  private static final int MIN_SIZE = 3;
+  private static final double MIN_VARIANCE = Numbers.square(300);
+
+  /** The probability that evenly spread round trips yield a group by chance. */
+  private static final double CHANCE_PROBABILITY = 0.003;
+
+  /** Divides {@code summaries} into groups, tightest first. */
+  static List<PathGroup> findGroups(List<ClockSummary> summaries) {
+    List<ClockSummary> remaining = new ArrayList<>(summaries);
+    remaining.sort(Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs()));
+    List<PathGroup> groups = new ArrayList<>();
+    while (remaining.size() >= MIN_SIZE) {
+      groups.add(removeTightestGroup(remaining));
+    }
+    remaining.forEach(each -> groups.add(new PathGroup(List.of(each), Double.POSITIVE_INFINITY)));
+    return groups;
+  }
+
+  /** Returns the shortest half round trip of any member of {@code groups}. */
+  static double findMinDelayNs(List<PathGroup> groups) {
+    return groups.stream()
+        .mapToDouble(group -> group.members.get(0).path().halfRoundTripNs())
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the variance that the true one exceeds with {@code probability}. */
+  double computeVarianceLimit(double probability) {
+    int freedom = Math.max(1, members.size() - 1);
+    var distribution = new ChiSquaredDistribution(null, freedom);
+    return variance * freedom / distribution.inverseCumulativeProbability(probability);
+  }
+
+  /** Removes the run with the least variance among those that no other round trip is near to. */
+  private static PathGroup removeTightestGroup(List<ClockSummary> sorted) {
+    double[] delaysNs =
+        sorted.stream().mapToDouble(each -> each.path().halfRoundTripNs()).toArray();
+    int count = delaysNs.length;
+    // In deviations. Few round trips are easily close by chance, and so need more isolation.
+    double[] isolations = new double[count + 1];
+    for (int size = MIN_SIZE; size <= count; size++) {
+      isolations[size] = 1.1 + 1.6 * Math.pow(count / CHANCE_PROBABILITY, 1.0 / (size - 1));
+    }
+    int bestStart = 0;
+    int bestEnd = count;
+    double bestVariance = Double.POSITIVE_INFINITY;
+    for (int start = 0; start < count; start++) {
+      double belowNs = start == 0 ? Double.NEGATIVE_INFINITY : delaysNs[start - 1];
+      double meanNs = 0;
+      double squareSum = 0;
+      for (int end = start + 1; end <= count; end++) {
+        int size = end - start;
+        double distanceNs = delaysNs[end - 1] - meanNs;
+        meanNs += distanceNs / size;
+        squareSum += distanceNs * (delaysNs[end - 1] - meanNs);
+        double variance = MIN_VARIANCE + squareSum / Math.max(1, size - 1);
+        double aboveNs = end == count ? Double.POSITIVE_INFINITY : delaysNs[end];
+        double gapNs = Math.min(meanNs - belowNs, aboveNs - meanNs);
+        if (size >= MIN_SIZE
+            && variance < bestVariance
+            && gapNs > isolations[size] * Math.sqrt(variance)) {
+          bestStart = start;
+          bestEnd = end;
+          bestVariance = variance;
+        }
+      }
+    }
+    List<ClockSummary> members = sorted.subList(bestStart, bestEnd);
+    var group = new PathGroup(List.copyOf(members), bestVariance);
+    members.clear();
+    return group;
+  }
+}

@@ -1,0 +1,210 @@
+package org.bilbrook.core.clock;
+
+/**
+ * Tracks how far one clock has moved from its baseline, against the other gateways of its worker.
+ *
+ * <p>The half round trip, here the <i>delay</i>, has the same path noise as the offset and nothing
+ * of the clock. It passes through the same filter, and its movement says how much of the offset's
+ * is noise. See journal/offset-estimation.md.
+ */
+final class ShiftTracker {
+  /** Typical movement of a healthy clock around its baseline. */
+  private static final double WANDER_VARIANCE = Numbers.square(5_000);
+
+  /** A shift is significant beyond this plus {@link #SIGNIFICANT_SCORE} deviations of noise. */
+  private static final double MIN_SHIFT_NS = 15_000;
+
+  private static final double SIGNIFICANT_SCORE = 4;
+
+  /** The share of a block's nominal variance that its offset really has. */
+  private static final double NOISE_SHARE = 0.15;
+
+  /** Blocks in which the peers disagree are the noisiest, whatever their own delay. */
+  private static final double PEER_SCATTER_WEIGHT = 3;
+
+  private static final double MIN_NOISE_GAIN = 1.0 / 400;
+  private static final int SETTLING_BLOCK_COUNT = 16;
+
+  final ProbeBlock block = new ProbeBlock();
+  final Baseline baseline = new Baseline();
+
+  private final RouteTracker routes = new RouteTracker();
+  private final TrendFilter offsetFilter = new TrendFilter();
+  private final TrendFilter delayFilter = new TrendFilter();
+  private final StandbyFlow standby = new StandbyFlow();
+
+  private long startTimeNs;
+  private long nowNs;
+  private double localOffsetNs;
+
+  /** The sum of the shifts that the standby flow has shown to be the path's. */
+  private double pathShiftNs;
+
+  private double delayChangeNs;
+  private double delayVariance;
+  private double noiseNs;
+  private double thresholdNs;
+  private double previousOffsetNs;
+  private boolean isSignificant;
+
+  /** Whether the shift was seen on the gateway's host alone, as a step is. */
+  private boolean isLocalShift;
+
+  /** Starts a new baseline, which {@code timeNs} identifies. */
+  void reset(long timeNs) {
+    startTimeNs = timeNs;
+    pathShiftNs = 0;
+    isSignificant = false;
+    block.clear();
+    baseline.reset();
+    routes.reset();
+    offsetFilter.reset();
+    delayFilter.reset();
+    standby.reset();
+  }
+
+  /** Sets the stamping clock's offset from the clock on which the block's transits are measured. */
+  void setLocalOffset(long timeNs, double offsetNs) {
+    boolean isStep = Math.abs(offsetNs - localOffsetNs) > MIN_SHIFT_NS;
+    nowNs = timeNs;
+    localOffsetNs = offsetNs;
+    if (isSettled()) {
+      isSignificant =
+          Math.abs(getShiftNs())
+              > (isSignificant
+                  ? thresholdNs / 2
+                  : Math.max(thresholdNs, MIN_SHIFT_NS + 2 * (noiseNs + delayChangeNs)));
+      isLocalShift = isSignificant && (isLocalShift || isStep);
+    }
+  }
+
+  /** Keeps the shift when transits are measured from a new origin, at a local offset of 0. */
+  void moveOrigin() {
+    offsetFilter.moveValue(localOffsetNs);
+    localOffsetNs = 0;
+    block.clear();
+  }
+
+  /** Returns how far the complete block's offset is from the baseline. */
+  double getOffsetVoteNs() {
+    return getBlockOffsetNs() + localOffsetNs - routes.getAsymmetryNs() - baseline.getOffsetNs();
+  }
+
+  /** Returns how far the complete block's delay is from the usual one. */
+  double getDelayVoteNs() {
+    return block.getHalfRoundTripNs() - routes.getExtraDelayNs() - baseline.getMedianDelayNs();
+  }
+
+  /** Takes in the complete block, whose middle is at {@code timeNs}. */
+  void closeBlock(long timeNs, CommonShift common) {
+    double offsetNs = getBlockOffsetNs() - common.getOffsetNs();
+    double delayNs = block.getHalfRoundTripNs() - common.getDelayNs();
+    // A slewing clock has its two minima at opposite ends of the block, which shortens the delay.
+    if (routes.isBelowRoute(delayNs)) {
+      delayNs = Math.min(routes.getFloorNs(), delayNs + Math.abs(offsetNs - previousOffsetNs) / 2);
+    }
+    previousOffsetNs = offsetNs;
+    if (!routes.addBlock(delayNs, offsetNs - offsetFilter.getValueNs(timeNs))) {
+      offsetFilter.holdValue(timeNs);
+      delayFilter.holdValue(timeNs);
+    } else if (routes.wasFirstRouteCongested() && !isSignificant) {
+      reset(nowNs);
+    } else {
+      double variance =
+          Numbers.square(routes.getScatterNs())
+              + Numbers.square(PEER_SCATTER_WEIGHT * common.getScatterNs())
+              + Numbers.square(delayNs - routes.getFloorNs());
+      offsetNs -= routes.getAsymmetryNs();
+      delayNs -= routes.getExtraDelayNs();
+      offsetFilter.addMeasurement(timeNs, offsetNs, variance);
+      delayFilter.addMeasurement(timeNs, delayNs, variance);
+      double share = 0;
+      if (isSignificant) {
+        baseline.discardRecentBlocks();
+      } else {
+        share = baseline.addBlock(offsetNs + localOffsetNs, delayNs, variance, routes, common);
+      }
+      updateNoise(Math.max(MIN_NOISE_GAIN, share), common);
+    }
+  }
+
+  /** Adds a downlink transit of the standby flow, net of the common shift. */
+  void addStandbyTransit(double transitNs) {
+    if (!isSettled()) {
+      return;
+    }
+    double shiftNs = getShiftNs();
+    standby.addTransit(nowNs, transitNs + localOffsetNs - shiftNs, isSignificant);
+    // This is final, so noise must not be able to cause it.
+    if (isSignificant
+        && !isShifted()
+        && standby.isConclusive()
+        && Math.abs(shiftNs) > 3 * SIGNIFICANT_SCORE * noiseNs) {
+      pathShiftNs += shiftNs;
+      offsetFilter.moveValue(-shiftNs);
+    }
+  }
+
+  long getStartTimeNs() {
+    return startTimeNs;
+  }
+
+  /** Returns whether there is a baseline from which a shift can be judged. */
+  boolean isSettled() {
+    return baseline.getBlockCount() >= SETTLING_BLOCK_COUNT;
+  }
+
+  /** Returns whether the clock has moved by more than wander, noise and the path explain. */
+  boolean isShifted() {
+    return isSignificant && (isLocalShift || !standby.contradictsShift(nowNs, getShiftNs()));
+  }
+
+  /** Returns {@link #isShifted()} once the standby flow has had its say. */
+  boolean isShiftConfirmed() {
+    return isShifted() && (isLocalShift || !standby.isPending(nowNs));
+  }
+
+  /** Returns the part of the shift that is the clock's. */
+  double getClockShiftNs() {
+    return isSettled() ? getClockShare() * getShiftNs() : 0;
+  }
+
+  /** Returns the variance of the error of {@link #getClockShiftNs()}. */
+  double getClockShiftVariance() {
+    return isShifted() ? noiseNs * noiseNs : (1 - getClockShare()) * WANDER_VARIANCE;
+  }
+
+  /** Returns the standard deviation of the baseline offset's error. */
+  double getBaselineNoiseNs() {
+    return Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance());
+  }
+
+  private double getClockShare() {
+    if (isSignificant) {
+      return isShifted() ? 1 : 0;
+    }
+    return WANDER_VARIANCE / (WANDER_VARIANCE + Numbers.square(Math.max(noiseNs, delayChangeNs)));
+  }
+
+  private double getShiftNs() {
+    return localOffsetNs + offsetFilter.getValueNs(nowNs) - baseline.getOffsetNs();
+  }
+
+  private double getBlockOffsetNs() {
+    return block.getOffsetNs() - pathShiftNs;
+  }
+
+  private void updateNoise(double gain, CommonShift common) {
+    delayChangeNs = Math.abs(delayFilter.getValueNs(nowNs) - baseline.getDelayNs());
+    delayVariance += gain * (delayChangeNs * delayChangeNs - delayVariance);
+    double filterVariance =
+        NOISE_SHARE * (offsetFilter.getVariance() + baseline.getOffsetVariance());
+    noiseNs = Math.sqrt(Math.max(delayVariance, filterVariance)) + routes.getAsymmetryDeviationNs();
+    // Without peers, nothing shows a movement of the worker's market time or of its queues.
+    noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
+    thresholdNs =
+        MIN_SHIFT_NS
+            + SIGNIFICANT_SCORE * noiseNs
+            + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
+  }
+}

@@ -1,0 +1,117 @@
+package org.bilbrook.core.clock;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What the estimators of one ingress worker share: the leader's fit, and blocks of time that end
+ * together, so that each gateway is judged against the others. Not thread-safe.
+ */
+public final class WorkerClocks {
+  /** Longer than workers can disagree about the market offset while both are sources. */
+  private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
+
+  /** Longer than another source can still hold a fit that precedes this worker's first. */
+  private static final long FIRST_FIT_TRANSITION_NS = 1_000_000_000;
+
+  final int workerId;
+  final ClockSettings settings;
+  final CommonShift common = new CommonShift();
+
+  /** The estimators that have a probe in the open block. */
+  private final List<GatewayClockEstimator> activeEstimators = new ArrayList<>();
+
+  private final BitSet votedFirmIds = new BitSet();
+  private MarketFit fit = MarketFit.NONE;
+  private long blockStartNs;
+  private long blockNumber;
+  private long firstFitEndNs = Long.MAX_VALUE;
+  private long offsetChangeNs;
+  private long offsetChangeTimeNs;
+
+  /** Creates the state of the worker {@code workerId}, which is unique in the cluster. */
+  public WorkerClocks(int workerId, ClockSettings settings) {
+    this.workerId = workerId;
+    this.settings = settings;
+  }
+
+  /** Creates the estimator of one session. Each firm has one vote, however many gateways it has. */
+  public GatewayClockEstimator createEstimator(int gatewayId, int firmId) {
+    return new GatewayClockEstimator(gatewayId, firmId, this);
+  }
+
+  /** Sets the leader's latest fit, which applies from each gateway's next probe. */
+  public void setFit(MarketFit newFit, long marketTimeNs) {
+    long changeNs = Math.abs(newFit.getMarketOffsetNs() - fit.getMarketOffsetNs());
+    if (changeNs != 0) {
+      offsetChangeNs = Math.min(getOffsetChangeNs() + changeNs, 2 * settings.getMaxBracketNs());
+      offsetChangeTimeNs = marketTimeNs;
+    }
+    if (!fit.isFitted()) {
+      firstFitEndNs = marketTimeNs + FIRST_FIT_TRANSITION_NS;
+    }
+    fit = newFit;
+  }
+
+  /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
+  public void advanceTo(long marketTimeNs, long marketBoundNs) {
+    if (marketTimeNs - blockStartNs >= ProbeBlock.DURATION_NS) {
+      startBlock(marketTimeNs, marketBoundNs);
+    }
+  }
+
+  /** Ends the open block, and starts the next one at {@code marketTimeNs}. */
+  public void startBlock(long marketTimeNs, long marketBoundNs) {
+    closeBlock(marketBoundNs);
+    blockStartNs = marketTimeNs;
+  }
+
+  MarketFit getFit() {
+    return fit;
+  }
+
+  /**
+   * Returns how far the times of another worker can be from this one's, because it holds another
+   * market offset. A worker trusts reports only within a narrow causal bracket of market time,
+   * which limits the distance. See journal/declared-bounds.md.
+   */
+  long getDisagreementNs() {
+    return getOffsetChangeNs() + (blockStartNs < firstFitEndNs ? settings.getMaxBracketNs() : 0);
+  }
+
+  /** Records that {@code estimator} has a probe in the open block. */
+  void recordProbe(GatewayClockEstimator estimator) {
+    if (estimator.blockNumber != blockNumber) {
+      estimator.blockNumber = blockNumber;
+      activeEstimators.add(estimator);
+    }
+  }
+
+  private long getOffsetChangeNs() {
+    return blockStartNs - offsetChangeTimeNs > OFFSET_TRANSITION_NS ? 0 : offsetChangeNs;
+  }
+
+  private void closeBlock(long marketBoundNs) {
+    for (int index = 0; index < activeEstimators.size(); index++) {
+      GatewayClockEstimator estimator = activeEstimators.get(index);
+      ShiftTracker shift = estimator.getShiftTracker();
+      boolean canVote = shift.block.isComplete() && shift.baseline.getBlockCount() > 0;
+      if (canVote && !votedFirmIds.get(estimator.firmId)) {
+        votedFirmIds.set(estimator.firmId);
+        common.addVote(shift.getOffsetVoteNs(), shift.getDelayVoteNs());
+      }
+    }
+    common.countVotes(marketBoundNs);
+    for (int index = 0; index < activeEstimators.size(); index++) {
+      ShiftTracker shift = activeEstimators.get(index).getShiftTracker();
+      if (shift.block.isComplete()) {
+        shift.closeBlock(blockStartNs + ProbeBlock.DURATION_NS / 2, common);
+      }
+      shift.block.clear();
+    }
+    activeEstimators.clear();
+    votedFirmIds.clear();
+    blockNumber++;
+  }
+}

@@ -1,0 +1,68 @@
+package org.bilbrook.server.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.MarketFit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Computes the {@link MarketFit} of one leadership on the model executor, one at a time. */
+final class MarketFitUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(MarketFitUpdater.class);
+
+  /** Every connected gateway has sent a summary within this time. */
+  private static final long SUMMARY_PERIOD_NS = 600_000_000;
+
+  private record ReceivedSummary(ClockSummary summary, long timeNs) {}
+
+  private final Sequencer.Services services;
+  private final Int2ObjectHashMap<ReceivedSummary> summariesByGateway = new Int2ObjectHashMap<>();
+  private @Nullable CompletableFuture<byte[]> computation;
+  private long dueTimeNs;
+
+  MarketFitUpdater(Sequencer.Services services) {
+    this.services = services;
+  }
+
+  void addSummary(ClockSummary summary) {
+    long nowNs = services.monotonicClock().nanoTime();
+    if (summariesByGateway.isEmpty()) {
+      dueTimeNs = nowNs + SUMMARY_PERIOD_NS;
+    }
+    summariesByGateway.put(summary.gatewayId(), new ReceivedSummary(summary, nowNs));
+  }
+
+  /** Starts a computation that is due, and returns the encoded fit of one that has finished. */
+  byte @Nullable [] pollFit(long nowNs) {
+    CompletableFuture<byte[]> pending = computation;
+    if (pending == null && !summariesByGateway.isEmpty() && nowNs - dueTimeNs >= 0) {
+      startComputation(nowNs);
+    }
+    if (pending == null || !pending.isDone()) {
+      return null;
+    }
+    computation = null;
+    dueTimeNs = nowNs + SUMMARY_PERIOD_NS;
+    if (pending.isCompletedExceptionally()) {
+      LOG.error("Keeping the current market fit: its successor failed", pending.exceptionNow());
+      return null;
+    }
+    return pending.resultNow();
+  }
+
+  private void startComputation(long nowNs) {
+    // A gateway that has logged off must not keep its vote.
+    summariesByGateway.values().removeIf(each -> nowNs - each.timeNs() > 3 * SUMMARY_PERIOD_NS);
+    List<ClockSummary> summaries =
+        summariesByGateway.values().stream().map(ReceivedSummary::summary).toList();
+    long utcOffsetNs = services.marketClock().getUtcOffsetNs();
+    if (!summaries.isEmpty()) {
+      computation =
+          CompletableFuture.supplyAsync(
+              () -> MarketFit.fitMarket(summaries, utcOffsetNs).encode(), services.modelExecutor());
+    }
+  }
+}
