@@ -82,6 +82,7 @@ class SuspensionTest {
     leader.crash();
     followers.get(0).setPaused(false);
     cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(followers.get(1)).detail().endsWith("which is suspended"));
 
     cluster.startReplica(leader);
     cluster.verifyCompleteHistory();

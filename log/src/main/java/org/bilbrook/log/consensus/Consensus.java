@@ -19,6 +19,7 @@ import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -350,6 +351,12 @@ public final class Consensus implements Agent {
     }
     if (!context.gate().isOpen()) {
       return recovery.describeWait();
+    }
+    int suspendedSet = hasLeader ? 0 : Suspensions.getExcludedSet(context.getSuspensions());
+    for (Peer peer : context.peers()) {
+      if ((peer.bit & suspendedSet) != 0) {
+        return "waiting for a majority without " + peer.name + ", which is suspended";
+      }
     }
     return context.isLocalReplicaSuspended()
         ? "suspended until a majority of the other replicas resumes it"
