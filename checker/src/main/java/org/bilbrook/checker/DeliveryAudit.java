@@ -66,6 +66,12 @@ final class DeliveryAudit {
 
   void recordDelivery(DeliveryEvent event, int threadIndex) {
     long batchNumber = event.batchNumber;
+    if (event.recordCount == DeliveryEvent.KEY_ONLY) {
+      if (batches.extendTo(batchNumber)) {
+        releaseTimes.recordDelivery(event);
+      }
+      return;
+    }
     long nowNs = event.timeNs;
     int slot = slotByParticipant[event.participantIndex];
     ParticipantProgress participant = participants[event.participantIndex];

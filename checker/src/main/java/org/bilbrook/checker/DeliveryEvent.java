@@ -7,6 +7,9 @@ public final class DeliveryEvent {
   /** The value of {@link #firstPairProbabilityPpb} if the client has computed none. */
   public static final int NO_PROBABILITY = -1;
 
+  /** The {@link #recordCount} of a key that a probe received; only its time is checked. */
+  public static final int KEY_ONLY = -1;
+
   public int participantIndex;
   public long batchNumber;
   public long firstSequence;

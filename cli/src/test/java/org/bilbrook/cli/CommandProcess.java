@@ -3,6 +3,7 @@ package org.bilbrook.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.bilbrook.local.JavaCommand;
@@ -28,6 +30,13 @@ public final class CommandProcess implements AutoCloseable {
   /** The command's temporary files go to {@code directory}/tmp. */
   public CommandProcess(Class<?> mainClass, Path directory, Object... arguments)
       throws IOException {
+    this(List.of(), mainClass, directory, arguments);
+  }
+
+  /** Classes in {@code classDirectories} replace those of this JVM's class path. */
+  public CommandProcess(
+      List<Path> classDirectories, Class<?> mainClass, Path directory, Object... arguments)
+      throws IOException {
     outputFile = Files.createTempFile(directory, arguments[0] + "-", ".log");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -36,7 +45,9 @@ public final class CommandProcess implements AutoCloseable {
       command.add("@../server/src/main/resources/jvm/shared-host.options");
     }
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    var classPath = new StringJoiner(File.pathSeparator);
+    classDirectories.forEach(path -> classPath.add(path.toString()));
+    command.addAll(List.of("-cp", classPath.add(System.getProperty("java.class.path")).toString()));
     command.add(mainClass.getName());
     Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
     process =

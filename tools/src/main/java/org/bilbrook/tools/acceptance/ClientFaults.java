@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Set;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.probe.EarlyRequestProbe;
+import org.bilbrook.tools.probe.TamperingNetwork;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.SeededRandom;
 
@@ -12,9 +14,11 @@ import org.bilbrook.tools.scenario.SeededRandom;
 final class ClientFaults {
   private final LoadGenerator load;
   private final Firms firms;
+  private final EarlyRequestProbe keys;
   private final int embeddedTraderCount;
 
-  ClientFaults(LoadGenerator load, Firms firms, int embeddedTraderCount) {
+  ClientFaults(LoadGenerator load, Firms firms, int embeddedTraderCount, EarlyRequestProbe keys) {
+    this.keys = keys;
     this.load = load;
     this.firms = firms;
     this.embeddedTraderCount = embeddedTraderCount;
@@ -69,15 +73,10 @@ final class ClientFaults {
   }
 
   private void injectTampering(RecordingContext context) throws InterruptedException {
-    var keys = new KeyCollector(firms.participants().getFirst());
-    Thread keyThread = Thread.startVirtualThread(keys);
-    try {
-      load.decorateParticipantNetwork(0, network -> new TamperingProxy(context, network, keys));
-      injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.KILL, 0);
-      context.sleepDuringLoad(context.getOptions().duration().multipliedBy(2).toMillis());
-    } finally {
-      keyThread.interrupt();
-    }
+    load.decorateParticipantNetwork(
+        0,
+        network -> new TamperingNetwork(network, keys, context::isLoadOver, context::reportFault));
+    injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.KILL, 0);
   }
 
   private void injectFault(Fault.Target target, int index, Fault.Kind kind, long durationMs)

@@ -29,6 +29,7 @@ import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.ThreadedClientGroup;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.probe.EarlyRequestProbe;
 import org.bilbrook.tools.run.LoadSession;
 import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
@@ -86,7 +87,13 @@ public final class Recorder {
       Future<ExactChecks.Revocation> revocation = null;
       long startNs;
       long lastSequence;
-      try (LoadGenerator load = startClients()) {
+      try (LoadGenerator load = startClients();
+          var probe =
+              new EarlyRequestProbe(
+                  firms.participants().getFirst(),
+                  context.getClock(),
+                  recordings.createDeliveryRecorder(),
+                  RunDescription.NEVER)) {
         load.startRecording(recordings);
         var session =
             new LoadSession(
@@ -100,7 +107,8 @@ public final class Recorder {
           revocation = threads.submit(revokedFirm);
         }
         List<FaultSource> sources = new ArrayList<>(nodeFaults);
-        sources.addAll(new ClientFaults(load, firms, countEmbeddedTraders()).listSources(context));
+        sources.addAll(
+            new ClientFaults(load, firms, countEmbeddedTraders(), probe).listSources(context));
         runLoad(session, startNs, sources, threads);
         lastSequence = load.getStatus().getLastSequence();
       }
@@ -134,12 +142,15 @@ public final class Recorder {
         - Math.min(MAX_THREADED_GATEWAY_COUNT, firms.traders().size() / 2);
   }
 
-  /** Participant 0 is the target of faults, so it has a thread of its own. */
+  /**
+   * Participant 0 is the target of faults, and the last of four or more uses the threaded client.
+   */
   private LoadGenerator startClients() {
     int participantCount = firms.participants().size();
     IntPredicate isThreadedGateway =
         rank -> rank >= countEmbeddedTraders() && rank < firms.traders().size();
 
+    IntPredicate isThreadedParticipant = index -> index >= 3 && index == participantCount - 1;
     var clients =
         new LoadGenerator.Clients(
             mapByIndex(firms.listGateways()),
@@ -150,9 +161,11 @@ public final class Recorder {
     return new LoadGenerator(
         workload,
         context.getClock(),
-        clients.selectClients(isThreadedGateway.negate(), _ -> true),
+        clients.selectClients(isThreadedGateway.negate(), isThreadedParticipant.negate()),
         new ThreadedClientGroup(
-            workload, context.getClock(), clients.selectClients(isThreadedGateway, _ -> false)),
+            workload,
+            context.getClock(),
+            clients.selectClients(isThreadedGateway, isThreadedParticipant)),
         options.gatewayThreadCount(),
         Math.max(1, Math.ceilDiv(participantCount - 1, PARTICIPANTS_PER_THREAD)));
   }

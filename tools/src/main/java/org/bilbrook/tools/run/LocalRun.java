@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.bilbrook.checker.FaultTimeline;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
@@ -24,6 +25,7 @@ import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.ThreadedClientProcess;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.misbehaviour.MisbehavingClients;
+import org.bilbrook.tools.probe.EarlyRequestProbe;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 
@@ -157,7 +159,14 @@ public final class LocalRun {
       var faults = new FaultTimeline(description.faults());
       try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
         HostReport hostReport;
-        try (load) {
+        // The probe's logons load the relays, so it ends with the warm-up.
+        try (load;
+            var _ =
+                new EarlyRequestProbe(
+                    Objects.requireNonNull(clients.participants().get(0)),
+                    clock,
+                    checker.createDeliveryRecorder(),
+                    plan.measurementStartNs())) {
           load.startRecording(checker);
           hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
         }

@@ -1,0 +1,131 @@
+package org.bilbrook.tools.probe;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.checker.DeliveryEvent;
+import org.bilbrook.checker.DeliveryRecorder;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
+
+/**
+ * A participant that asks for batches before their release. One session follows the live keys. A
+ * new one, on each relay in turn, subscribes just before or after the last of them, so that its
+ * replay runs into the batches that the relay is holding. Every key is recorded for the checker.
+ */
+public final class EarlyRequestProbe implements AutoCloseable {
+  private static final long REQUEST_INTERVAL_NS = 50_000_000;
+  private static final int MAX_REQUEST_DISTANCE = 3;
+  private static final int RETAINED_KEY_COUNT = 4096;
+
+  private final Credentials firm;
+  private final TlsMaterial tlsMaterial;
+  private final NanoClock clock;
+  private final DeliveryRecorder recorder;
+  private final DeliveryEvent event = new DeliveryEvent();
+  private final TreeMap<Long, byte[]> keysByBatchNumber = new TreeMap<>();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final CompletableFuture<Void> completion;
+  private long lastBatchNumber;
+  private volatile boolean isClosed;
+
+  /** Starts a thread that runs until the true time {@code endNs}, or until {@link #close}. */
+  public EarlyRequestProbe(
+      Credentials firm, NanoClock trueClock, DeliveryRecorder recorder, long endNs) {
+    this.firm = firm;
+    this.recorder = recorder;
+    clock = trueClock;
+    tlsMaterial = firm.createTlsMaterial();
+    event.recordCount = DeliveryEvent.KEY_ONLY;
+    event.isLate = true;
+    completion =
+        CompletableFuture.runAsync(
+            () -> sendRequests(endNs), Thread.ofPlatform().name("early-requests").daemon()::start);
+  }
+
+  /** Waits until that batch's key or a later one has arrived, or for {@code timeout}. */
+  synchronized Optional<byte[]> waitForKey(long batchNumber, Duration timeout)
+      throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (keysByBatchNumber.ceilingKey(batchNumber) == null && System.nanoTime() < deadlineNs) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
+    }
+    return Optional.ofNullable(keysByBatchNumber.get(batchNumber));
+  }
+
+  /** Stops the thread, after which the recorder is not called, and rethrows its failure. */
+  @Override
+  public void close() {
+    isClosed = true;
+    completion.join();
+  }
+
+  private void sendRequests(long endNs) {
+    try (var network = new NioNetwork(clock)) {
+      KeySession follower = openSession(network, () -> KeySession.LIVE_END);
+      KeySession request = openSession(network, this::drawBatchNumber);
+      while (!isClosed && clock.nanoTime() + REQUEST_INTERVAL_NS < endNs) {
+        boolean wasRequestSent = request.isLoggedOn();
+        long intervalEndNs = clock.nanoTime() + REQUEST_INTERVAL_NS;
+        while (clock.nanoTime() < intervalEndNs) {
+          network.awaitAndPoll(REQUEST_INTERVAL_NS / 10);
+        }
+        recorder.flush();
+        follower.sendProgress();
+        if (follower.isClosed()) {
+          follower = openSession(network, () -> KeySession.LIVE_END);
+        }
+        if (wasRequestSent || request.isClosed()) {
+          request.close("the request is complete");
+          request = openSession(network, this::drawBatchNumber);
+        }
+      }
+    }
+  }
+
+  private KeySession openSession(Network network, LongSupplier firstBatchNumber) {
+    Endpoint relay = firm.relays().get(random.nextInt(firm.relays().size()));
+    return new KeySession(
+        network,
+        firm,
+        Security.forClient(tlsMaterial, relay.node()),
+        relay,
+        firstBatchNumber,
+        this::recordKey);
+  }
+
+  private long drawBatchNumber() {
+    return lastBatchNumber <= MAX_REQUEST_DISTANCE
+        ? KeySession.LIVE_END
+        : lastBatchNumber + random.nextInt(-MAX_REQUEST_DISTANCE, MAX_REQUEST_DISTANCE + 1);
+  }
+
+  private synchronized void recordKey(KeyDecoder message) {
+    event.timeNs = clock.nanoTime();
+    event.batchNumber = message.batchNumber();
+    event.releaseTimeNs = message.releaseTimeNs();
+    event.pathCompensationNs = message.pathCompensationNs();
+    event.relayClockBoundNs = message.clockBoundNs();
+    // Under trusted_hold, relays send keys early by design.
+    if (!message.flags().hold()) {
+      recorder.onDelivered(event);
+    }
+    lastBatchNumber = Math.max(lastBatchNumber, message.batchNumber());
+    byte[] key = new byte[BatchCipher.KEY_LENGTH];
+    message.getKey(key, 0, key.length);
+    keysByBatchNumber.put(message.batchNumber(), key);
+    keysByBatchNumber.headMap(lastBatchNumber - RETAINED_KEY_COUNT).clear();
+    notifyAll();
+  }
+}
