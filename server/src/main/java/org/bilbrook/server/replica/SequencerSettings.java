@@ -11,7 +11,8 @@ import org.bilbrook.server.node.config.HostSize;
  *     closed, so that the market continues without it
  * @param modelIntervalNs the shortest interval between two fits of the clock models
  * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
- *     into a larger batch
+ *     into a larger batch. In a backlog an entry covers about 3 ms of orders, so 3 ms times this
+ *     count must exceed the commit latency, or the backlog grows; see journal/many-machines.md
  */
 public record SequencerSettings(
     long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
@@ -27,6 +28,6 @@ public record SequencerSettings(
   /** Returns the defaults, or the small-host profile if {@code coreCount} is below 8. */
   public static SequencerSettings createDefaults(int coreCount) {
     return new SequencerSettings(
-        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 8);
+        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 64);
   }
 }

@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
 import org.bilbrook.log.archive.BatchArchive;
+import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.RefusalReason;
@@ -248,6 +250,35 @@ class SequencerTest {
     fixture.runMilliseconds(30);
 
     assertEquals(2 * slotCount * 500, fixture.readFeed().size());
+  }
+
+  /** Otherwise a backlog grows for good once a commit takes that long. */
+  @Test
+  void proposesABacklogOf100MillisecondsWithinOneCommit() {
+    int slotCount = 200;
+    long slotNs = 500_000;
+    fixture.runMilliseconds(110);
+    fixture.log.isCommitting = false;
+    for (ScriptedSource source : List.of(first, second)) {
+      for (int slot = 1; slot <= slotCount; slot++) {
+        source.addOrders(source == first ? 0 : 1, timeNs + slot * slotNs, 1000, 500, 8);
+        source.closeThrough(timeNs + slot * slotNs);
+      }
+      fixture.minBatchIntervalNs = 3_000_000;
+      fixture.runMilliseconds(20);
+    }
+    fixture.closeAllSlots();
+
+    int proposedCount =
+        fixture.log.uncommitted.stream()
+            .mapToInt(
+                bytes ->
+                    new EntryView()
+                        .wrap(new UnsafeBuffer(bytes), 0, bytes.length)
+                        .getBatch()
+                        .getRecordCount())
+            .sum();
+    assertEquals(2 * slotCount * 500, proposedCount);
   }
 
   @Test

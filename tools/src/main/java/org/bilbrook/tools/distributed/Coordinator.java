@@ -225,6 +225,9 @@ public final class Coordinator {
                 lines.add(slowest.formatLine());
                 extraKeys.put("slowest", slowest);
               });
+      List<String> bottlenecks = SlowestStage.findTreeBottlenecks(hosts);
+      lines.addAll(bottlenecks);
+      extraKeys.put("tree_bottlenecks", bottlenecks);
       return new RunResult(scenario, checker.finish(), lines, extraKeys);
     }
   }

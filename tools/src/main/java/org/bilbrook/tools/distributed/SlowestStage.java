@@ -1,12 +1,15 @@
 package org.bilbrook.tools.distributed;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.bilbrook.tools.run.HostReport;
 
 /** The host and the stage that added the most delay in a distributed run. */
@@ -29,6 +32,17 @@ record SlowestStage(String host, String stage, long delayUs) {
                   lagUs -> candidates.add(new SlowestStage(host, "delivery", lagUs - minLagUs)));
         });
     return candidates.stream().max(Comparator.comparingLong(SlowestStage::delayUs));
+  }
+
+  /** Returns the slow relays and links of the tree, as the replicas saw them at the end. */
+  static List<String> findTreeBottlenecks(Map<String, HostReport> reports) {
+    Set<String> descriptions = new LinkedHashSet<>();
+    for (HostReport report : reports.values()) {
+      for (JsonNode status : report.nodes().values()) {
+        status.at("/release/bottlenecks").forEach(text -> descriptions.add(text.asText()));
+      }
+    }
+    return List.copyOf(descriptions);
   }
 
   String formatLine() {
