@@ -20,6 +20,7 @@ import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ScheduledAgent;
+import org.bilbrook.transport.TimeoutClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +35,8 @@ public final class LeaderMonitor implements ScheduledAgent {
   private static final long HOLD_DOWN_NS = SECONDS.toNanos(5);
   private static final List<HealthMeasure> MEASURES = List.of(HealthMeasure.values());
 
-  /** How long the followers leave a slow leader to hand over, before they elect another. */
-  private static final long TRANSFER_TIMEOUT_NS = LAG_WINDOW_NS / 2;
+  /** A leader whose probes are this late may be unable to hand over, or even to report. */
+  private static final long CONGESTED_DELAY_NS = MILLISECONDS.toNanos(100);
 
   /** A round trip can meet a stall at each end, and a stall is several times the mean wait. */
   private static final int NOISE_PER_PROCESSOR_WAIT = 8;
@@ -45,11 +46,11 @@ public final class LeaderMonitor implements ScheduledAgent {
   private final PeerTable peers;
   private final HealthSampler sampler;
   private final Map<HealthMeasure, PeerHealth> comparisons = new EnumMap<>(HealthMeasure.class);
+  private final TimeoutClock slowLeaderClock;
   private final ReplicaHealth ownHealth;
   private final Map<String, ReplicaHealth> healthByPeerName = new HashMap<>();
   private long sampleTimeNs;
-  private long leaderToleratedTimeNs;
-  private long transferTerm;
+  private long warnedTerm;
   private volatile String slowMeasures = "";
 
   private LeaderMonitor(NodeContext context, LogReplica log, NanoClock clock) {
@@ -57,6 +58,7 @@ public final class LeaderMonitor implements ScheduledAgent {
     this.log = log;
     peers = context.getPeerTable();
     sampleTimeNs = clock.nanoTime();
+    slowLeaderClock = new TimeoutClock(sampleTimeNs);
     sampler = new HealthSampler(context, sampleTimeNs);
     for (HealthMeasure measure : HealthMeasure.values()) {
       comparisons.put(
@@ -96,13 +98,9 @@ public final class LeaderMonitor implements ScheduledAgent {
     // Pauses of this thread are what PROCESSOR measures, so they count, but one does not suffice.
     comparisons.values().forEach(it -> it.updateNodes(Math.min(elapsedNs, LAG_WINDOW_NS / 4)));
     slowMeasures = ownHealth.describeExclusions();
-    exchangeReports(sampler.sampleDelaysNs(status, nowNs, elapsedNs), status, nowNs);
+    exchangeReports(sampler.sampleDelaysNs(status, nowNs, elapsedNs), nowNs);
 
-    ReplicaHealth leaderHealth = healthByPeerName.get(status.leaderName());
-    if (leaderHealth == null || leaderHealth.isFit() || !ownHealth.isFit()) {
-      leaderToleratedTimeNs = nowNs;
-    }
-    log.setSuspectedTerm(nowNs - leaderToleratedTimeNs > TRANSFER_TIMEOUT_NS ? status.term() : 0);
+    updateSuspicion(status, nowNs);
     if (status.role() == LogStatus.Role.LEADER && !ownHealth.isFit()) {
       status.followers().stream()
           .filter(this::isFitToLead)
@@ -122,18 +120,14 @@ public final class LeaderMonitor implements ScheduledAgent {
     return "leader-monitor";
   }
 
-  private void exchangeReports(List<Long> delaysNs, LogStatus status, long nowNs) {
+  private void exchangeReports(List<Long> delaysNs, long nowNs) {
     ownHealth.report = new PeerTable.Report(delaysNs, !slowMeasures.isEmpty());
     peers.publishReport(ownHealth.report);
     long commonWaitNs = ownHealth.getReportedDelayNs(HealthMeasure.PROCESSOR);
     for (Map.Entry<String, ReplicaHealth> entry : healthByPeerName.entrySet()) {
       ReplicaHealth health = entry.getValue();
-      long linkDelayNs = peers.getDelayNs(entry.getKey(), nowNs);
-      boolean isLeader = entry.getKey().equals(status.leaderName());
-      // The report of a leader whose links are congested arrives too late to say so.
-      health.observedDelayNs = isLeader ? linkDelayNs : 0;
       health.report =
-          isLeader || linkDelayNs < PeerTable.MAX_DELAY_NS
+          peers.getDelayNs(entry.getKey(), nowNs) < PeerTable.MAX_DELAY_NS
               ? peers.getReport(entry.getKey())
               : PeerTable.Report.NONE;
       if (health.hasReport()) {
@@ -145,14 +139,35 @@ public final class LeaderMonitor implements ScheduledAgent {
     healthByPeerName.values().forEach(health -> health.updateDelays(noiseNs));
   }
 
+  /** Suspects a leader that has been slow or congested for a whole window without handing over. */
+  private void updateSuspicion(LogStatus status, long nowNs) {
+    String leaderName = status.leaderName();
+    boolean isLeaderSlow =
+        leaderName != null
+            && healthByPeerName.containsKey(leaderName)
+            && (peers.getReport(leaderName).isSlow()
+                || peers.getDelayNs(leaderName, nowNs)
+                    > 2 * ownHealth.getReportedDelayNs(HealthMeasure.REPLICAS)
+                        + CONGESTED_DELAY_NS);
+    if (!isLeaderSlow || !ownHealth.isFit()) {
+      slowLeaderClock.restartAt(nowNs);
+    }
+    long term = slowLeaderClock.checkExpiry(nowNs, LAG_WINDOW_NS) ? status.term() : 0;
+    if (term != 0 && term != warnedTerm) {
+      warnedTerm = term;
+      LOG.warn("Seeking another leader: {} is slow and has not handed over", leaderName);
+    }
+    log.setSuspectedTerm(term);
+  }
+
   private boolean isFitToLead(LogStatus.Follower follower) {
     ReplicaHealth health = healthByPeerName.get(follower.name());
     return follower.connected() && follower.restored() && health != null && health.isFit();
   }
 
   private void transferLeadership(String targetName, long term) {
-    if (term != transferTerm) {
-      transferTerm = term;
+    if (term != warnedTerm) {
+      warnedTerm = term;
       LOG.warn(
           "Handing the leadership to {}; much longer here than on the other replicas: {}",
           targetName,
@@ -165,7 +180,6 @@ public final class LeaderMonitor implements ScheduledAgent {
   private final class ReplicaHealth {
     private final Map<HealthMeasure, PeerHealth.Node> nodes = new EnumMap<>(HealthMeasure.class);
     PeerTable.Report report = PeerTable.Report.NONE;
-    long observedDelayNs;
 
     ReplicaHealth() {
       comparisons.forEach((measure, comparison) -> nodes.put(measure, comparison.addNode()));
@@ -187,12 +201,7 @@ public final class LeaderMonitor implements ScheduledAgent {
       }
       nodes.forEach(
           (measure, node) -> {
-            long minDelayNs =
-                switch (measure) {
-                  case PROCESSOR -> 0;
-                  case REPLICAS -> Math.max(noiseNs, observedDelayNs);
-                  default -> noiseNs;
-                };
+            long minDelayNs = measure == HealthMeasure.PROCESSOR ? 0 : noiseNs;
             node.setDelayNs(Math.max(minDelayNs, getReportedDelayNs(measure)));
           });
     }
