@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "compare",
     description = "Run a scenario's load on this service and on Aeron Cluster, alternately.",
-    footer = "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input.",
+    footer =
+        "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input or a failed run.",
     showDefaultValues = true)
 final class CompareCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
@@ -40,7 +41,7 @@ final class CompareCommand implements Callable<Integer> {
       names = "--trial-seconds",
       paramLabel = "SECONDS",
       description = "Measured time of each run in the search for the highest rate.")
-  private double trialSeconds = 5;
+  private double trialSeconds = 30;
 
   @Override
   public Integer call() throws Exception {
@@ -64,11 +65,16 @@ final class CompareCommand implements Callable<Integer> {
         .writerWithDefaultPrettyPrinter()
         .writeValue(report, result);
     output.printf(
-        Locale.ROOT,
-        "p99_ratio %.2f, throughput_ratio %.2f%n",
-        result.p99Ratio(),
-        result.throughputRatio());
+        "p99_ratio %s, throughput_ratio %s, bare_p99_ratio %s, bare_throughput_ratio %s%n",
+        formatRatio(result.p99Ratio()),
+        formatRatio(result.throughputRatio()),
+        formatRatio(result.bareP99Ratio()),
+        formatRatio(result.bareThroughputRatio()));
     output.flush();
-    return result.promiseBroken() ? 1 : 0;
+    return result.computeExitStatus();
+  }
+
+  private static String formatRatio(@Nullable Double ratio) {
+    return ratio == null ? "none (a run failed)" : String.format(Locale.ROOT, "%.2f", ratio);
   }
 }

@@ -1,7 +1,6 @@
 package org.bilbrook.tools.peer;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.aeron.samples.cluster.ClusterConfig;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,13 +11,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.tools.run.ThreadLayout;
 import org.bilbrook.tools.run.WorkDirectory;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.ScenarioParser;
+import org.bilbrook.tools.scenario.Workload;
 
 /** Runs the peer once, as three member processes and a client process, and removes its data. */
 final class AeronTrial {
   private static final String PACKAGE_NAME = AeronTrial.class.getPackageName();
   private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
-  private static final int PORT_COUNT = 2 * ClusterConfig.PORTS_PER_NODE + 10;
+
   private static final List<String> JAVA_OPTIONS =
       List.of(
           "-Xms1g",
@@ -33,41 +36,44 @@ final class AeronTrial {
 
   private AeronTrial() {}
 
-  static TrialResult runTrial(Path scenarioFile, double ordersPerSecond, long durationNs)
+  /** With {@code isBare}, the run has no participants and is timed to the acknowledgement. */
+  static TrialResult runTrial(Path scenarioFile, TrialLoad load, boolean isBare)
       throws IOException, InterruptedException {
+    Scenario scenario = load.applyTo(ScenarioParser.readScenario(scenarioFile));
+    ThreadLayout layout =
+        ThreadLayout.computeLayout(
+            new Workload(scenario), Runtime.getRuntime().availableProcessors());
+    int relayCount =
+        isBare ? 0 : Math.min(layout.participantThreadCount(), load.participantCount());
+    int feedTermLength = PeerPlan.selectTermLength(scenario.load().getFeedBytesPerSecond());
     String classPath = findPeerJars() + File.pathSeparator + System.getProperty("java.class.path");
     List<Process> processes = new ArrayList<>();
     try (var ports = new PortAllocator();
         var directory = new WorkDirectory(null)) {
       Path driverDirectory = Files.createTempDirectory(SHARED_MEMORY_DIRECTORY, "bilbrook-peer-");
-      Path resultFile = directory.getPath().resolve("result.json");
+
       try {
-        int basePort = ports.allocatePorts(PORT_COUNT);
+        var plan =
+            new PeerPlan(
+                scenarioFile.toString(),
+                load,
+                layout.gatewayThreadCount(),
+                relayCount,
+                feedTermLength,
+                ports.allocatePorts(PeerPlan.countPorts(relayCount, layout.gatewayThreadCount())),
+                directory.getPath().toString(),
+                driverDirectory.toString());
+        Path planFile = directory.getPath().resolve("plan.json");
+        new ObjectMapper().writeValue(planFile.toFile(), plan);
         for (int memberId = 0; memberId < AeronTuning.MEMBER_COUNT; memberId++) {
-          processes.add(
-              startJava(
-                  classPath,
-                  "AeronNode",
-                  memberId,
-                  basePort,
-                  directory.getPath(),
-                  driverDirectory));
+          processes.add(startJava(classPath, "AeronNode", planFile, memberId));
         }
-        processes.add(
-            startJava(
-                classPath,
-                "AeronLoad",
-                scenarioFile,
-                ordersPerSecond,
-                durationNs,
-                basePort,
-                driverDirectory,
-                resultFile));
+        processes.add(startJava(classPath, "AeronLoad", planFile));
         int exitStatus = processes.getLast().waitFor();
         if (exitStatus != 0) {
           throw new IOException("the peer's client exited with status " + exitStatus);
         }
-        return new ObjectMapper().readValue(resultFile.toFile(), TrialResult.class);
+        return new ObjectMapper().readValue(plan.resolveResultFile(), TrialResult.class);
       } finally {
         processes.forEach(process -> process.destroyForcibly().onExit().join());
         IoUtil.delete(driverDirectory.toFile(), true);

@@ -1,19 +1,31 @@
 package org.bilbrook.tools.peer;
 
+import io.aeron.cluster.client.AeronCluster;
 import io.aeron.driver.MediaDriver;
 import io.aeron.driver.ThreadingMode;
+import io.aeron.protocol.DataHeaderFlyweight;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.BackoffIdleStrategy;
 import org.agrona.concurrent.BusySpinIdleStrategy;
 import org.agrona.concurrent.IdleStrategy;
+import org.bilbrook.tools.scenario.Scenario;
+import org.bilbrook.tools.scenario.Workload;
 
 /** The peer's settings, shared by its nodes and its client; see journal/peer.md. */
 final class AeronTuning {
   static final int MEMBER_COUNT = 3;
   static final String HOST = "127.0.0.1";
   static final List<String> HOSTS = Collections.nCopies(MEMBER_COUNT, HOST);
-  static final String CHANNEL = "aeron:udp?term-length=16m|mtu=8192";
+  static final int FEED_STREAM_ID = 1000;
+  static final int FEED_MTU = 32 * 1024;
+
+  static final int TERM_LENGTH = 16 * 1024 * 1024;
+  private static final int MTU = 8192;
+  static final String CHANNEL = "aeron:udp?mtu=" + MTU + "|term-length=" + TERM_LENGTH;
+  static final int MAX_ORDER_MESSAGE_LENGTH =
+      MTU - DataHeaderFlyweight.HEADER_LENGTH - AeronCluster.SESSION_HEADER_LENGTH;
   static final int FRAGMENT_LIMIT = 200;
   static final int MAX_FILE_IO_LENGTH = 4 * 1024 * 1024;
 
@@ -22,7 +34,34 @@ final class AeronTuning {
 
   private static final int SOCKET_BUFFER_LENGTH = 4 * 1024 * 1024;
 
+  private static final long MIN_LINGER_NS = 50_000;
+
+  /** What the leader carries with the lowest p99. */
+  private static final double MAX_MESSAGES_PER_SECOND = 400_000;
+
   private AeronTuning() {}
+
+  /**
+   * Returns the shortest time to batch orders for which the gateways stay within the message rate.
+   */
+  static long selectLingerNs(Workload workload) {
+    long lingerNs = MIN_LINGER_NS;
+    while (computeMessageRate(workload, lingerNs) > MAX_MESSAGES_PER_SECOND) {
+      lingerNs += lingerNs / 10;
+    }
+    return lingerNs;
+  }
+
+  private static double computeMessageRate(Workload workload, long lingerNs) {
+    Scenario.Load load = workload.getScenario().load();
+    return IntStream.range(0, load.gatewayCount())
+        .mapToDouble(
+            id ->
+                1
+                    / (lingerNs / 1e9
+                        + load.basketOrders().getMean() / workload.getOrdersPerSecond(id)))
+        .sum();
+  }
 
   static IdleStrategy createIdleStrategy() {
     return HAS_SPARE_CORES ? new BusySpinIdleStrategy() : new BackoffIdleStrategy();

@@ -20,26 +20,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the service and the peer alternately on a scenario's load, without its faults. */
 public final class Comparison {
-  private static final int THROUGHPUT_PARTICIPANT_COUNT = 4;
 
   /** One system's runs at the scenario's rate, its searches' results and all of their trials. */
   public record SystemResult(
       List<TrialResult> latencyRuns, List<Double> highestRates, List<TrialResult> throughputRuns) {}
 
   /**
-   * The report. Ratios are of medians, the service's over the peer's.
+   * The report. Ratios are of medians, the service's over the peer's, and null if a run at the
+   * scenario's rate failed or a search found no rate.
    *
-   * @param p99Ratio the service's delivery latency over the peer's acknowledgement latency
-   * @param throughputRatio of the highest rates held with p99 under 20 ms; null if the peer held
-   *     none
+   * @param p99Ratio for the same job: the scenario's gateways and participants, timed to the last
+   *     delivery
+   * @param throughputRatio of the highest rates at which each does the same job with p99 under 20
+   *     ms
+   * @param bareP99Ratio the service's whole job against the peer with one session and no
+   *     participants, both timed to the acknowledgement
+   * @param bareThroughputRatio the service with one participant against that peer
    */
   public record Result(
       String scenario,
-      double p99Ratio,
+      @Nullable Double p99Ratio,
       @Nullable Double throughputRatio,
+      @Nullable Double bareP99Ratio,
+      @Nullable Double bareThroughputRatio,
       boolean promiseBroken,
       SystemResult bilbrook,
-      SystemResult aeron) {}
+      SystemResult aeron,
+      SystemResult bareBilbrook,
+      SystemResult bareAeron) {
+    /** Returns 1 if a promise was broken, otherwise 2 if a ratio is missing, otherwise 0. */
+    public int computeExitStatus() {
+      boolean hasFailedRun =
+          Stream.of(p99Ratio, throughputRatio, bareP99Ratio, bareThroughputRatio)
+              .anyMatch(Objects::isNull);
+      return promiseBroken ? 1 : hasFailedRun ? 2 : 0;
+    }
+  }
+
+  @FunctionalInterface
+  private interface SystemRunner {
+    TrialResult runAt(double ordersPerSecond, long durationNs)
+        throws IOException, InterruptedException;
+  }
 
   private final Path scenarioFile;
   private final Scenario scenario;
@@ -61,82 +83,121 @@ public final class Comparison {
   public Result compareSystems(int repeatCount, long trialDurationNs)
       throws IOException, InterruptedException {
     double rate = scenario.load().ordersPerSecond();
-    List<TrialResult> serviceRuns = new ArrayList<>();
-    List<TrialResult> peerRuns = new ArrayList<>();
-    for (int i = 0; i < repeatCount; i++) {
-      serviceRuns.add(runService(rate, scenario.durationNs(), scenario.participants().count()));
-      peerRuns.add(runPeer(rate, scenario.durationNs()));
+    List<SystemRunner> runners =
+        List.of(
+            (trialRate, durationNs) -> runService(trialRate, durationNs, false),
+            (trialRate, durationNs) -> runPeer(trialRate, durationNs, false),
+            (trialRate, durationNs) -> runService(trialRate, durationNs, true),
+            (trialRate, durationNs) -> runPeer(trialRate, durationNs, true));
+    List<RateSearch> searches =
+        runners.stream()
+            .map(
+                system ->
+                    new RateSearch(trialRate -> system.runAt(trialRate, trialDurationNs), rate))
+            .toList();
+    List<SystemResult> results =
+        searches.stream()
+            .map(
+                search ->
+                    new SystemResult(
+                        new ArrayList<>(), search.getHighestRates(), search.getTrials()))
+            .toList();
+    for (int run = 0; run < repeatCount * runners.size(); run++) {
+      int index = run % runners.size();
+      results.get(index).latencyRuns().add(runners.get(index).runAt(rate, scenario.durationNs()));
     }
-    var serviceSearch =
-        new RateSearch(
-            trialRate -> runService(trialRate, trialDurationNs, THROUGHPUT_PARTICIPANT_COUNT),
-            rate);
-    var peerSearch = new RateSearch(trialRate -> runPeer(trialRate, trialDurationNs), rate);
-    for (int i = 0; i < repeatCount; i++) {
-      serviceSearch.searchOnce();
-      peerSearch.searchOnce();
+    for (int run = 0; run < repeatCount * searches.size(); run++) {
+      searches.get(run % searches.size()).searchOnce();
     }
-    double peerRate = computeMedian(peerSearch.getHighestRates().stream());
+    SystemResult service = results.get(0);
+    SystemResult peer = results.get(1);
+    SystemResult bareService = results.get(2);
+    SystemResult barePeer = results.get(3);
     return new Result(
         scenario.name(),
-        computeMedian(serviceRuns.stream().map(TrialResult::p99Us))
-            / computeMedian(peerRuns.stream().map(TrialResult::p99Us)),
-        peerRate == 0 ? null : computeMedian(serviceSearch.getHighestRates().stream()) / peerRate,
+        computeP99Ratio(service, peer),
+        computeThroughputRatio(service, peer),
+        computeP99Ratio(bareService, barePeer),
+        computeThroughputRatio(bareService, barePeer),
         isPromiseBroken,
-        new SystemResult(serviceRuns, serviceSearch.getHighestRates(), serviceSearch.getTrials()),
-        new SystemResult(peerRuns, peerSearch.getHighestRates(), peerSearch.getTrials()));
+        service,
+        peer,
+        bareService,
+        barePeer);
   }
 
-  private TrialResult runService(double rate, long durationNs, int participantCount)
+  static @Nullable Double computeP99Ratio(SystemResult service, SystemResult peer) {
+    return Stream.concat(service.latencyRuns().stream(), peer.latencyRuns().stream())
+            .allMatch(TrialResult::carriesLoad)
+        ? computeMedian(service.latencyRuns().stream().map(TrialResult::p99Us))
+            / computeMedian(peer.latencyRuns().stream().map(TrialResult::p99Us))
+        : null;
+  }
+
+  static @Nullable Double computeThroughputRatio(SystemResult service, SystemResult peer) {
+    return service.highestRates().contains(0.0) || peer.highestRates().contains(0.0)
+        ? null
+        : computeMedian(service.highestRates().stream())
+            / computeMedian(peer.highestRates().stream());
+  }
+
+  private TrialResult runService(double rate, long durationNs, boolean isBare)
       throws IOException, InterruptedException {
-    Scenario.Load load = scenario.load();
-    var variant =
-        new Scenario(
-            scenario.name(),
-            scenario.seed(),
-            scenario.warmupNs(),
+    var load =
+        new TrialLoad(
+            rate,
             durationNs,
-            new Scenario.Load(
-                rate,
-                load.gatewayCount(),
-                load.zipfExponent(),
-                load.payloadBytes(),
-                load.basketOrders(),
-                load.surges(),
-                load.races()),
-            scenario.clockGroups(),
-            scenario.clockEvents(),
-            new Scenario.Participants(participantCount, scenario.participants().useClockGroups()),
-            List.of());
+            scenario.load().gatewayCount(),
+            isBare ? 1 : scenario.participants().count());
     RunResult run =
-        new LocalRun(variant, RunOptions.DEFAULTS, new PrintWriter(Writer.nullWriter())).run();
-    isPromiseBroken |= run.report().hasViolation();
-    Report.Latency latency = run.report().latencyUs();
+        new LocalRun(
+                load.applyTo(scenario), RunOptions.DEFAULTS, new PrintWriter(Writer.nullWriter()))
+            .run();
+    Report report = run.report();
+    isPromiseBroken |= report.hasViolation();
     return printResult(
-        "Bilbrook",
+        isBare ? "Bilbrook, bare" : "Bilbrook",
         new TrialResult(
             rate,
-            Objects.requireNonNullElse(latency.p50(), Report.INFINITE_US),
-            Objects.requireNonNullElse(latency.p99(), Report.INFINITE_US),
-            Objects.requireNonNullElse(latency.p999(), Report.INFINITE_US),
+            Objects.requireNonNullElse(
+                isBare ? report.ackLatencyUs().p50() : report.latencyUs().p50(),
+                Report.INFINITE_US),
+            Objects.requireNonNullElse(
+                isBare ? report.ackLatencyUs().p99() : report.latencyUs().p99(),
+                Report.INFINITE_US),
+            Objects.requireNonNullElse(
+                isBare ? report.ackLatencyUs().p999() : report.latencyUs().p999(),
+                Report.INFINITE_US),
+            Objects.requireNonNullElse(report.healthyRefusalShare(), 1.0),
             run.getExitStatus() == 0));
   }
 
-  private TrialResult runPeer(double rate, long durationNs)
+  /**
+   * A sum of Poisson processes is one Poisson process, so the bare job's one gateway has the same
+   * arrivals.
+   */
+  private TrialResult runPeer(double rate, long durationNs, boolean isBare)
       throws IOException, InterruptedException {
-    return printResult("Aeron", AeronTrial.runTrial(scenarioFile, rate, durationNs));
+    var load =
+        new TrialLoad(
+            rate,
+            durationNs,
+            isBare ? 1 : scenario.load().gatewayCount(),
+            scenario.participants().count());
+    return printResult(
+        isBare ? "Aeron, bare" : "Aeron", AeronTrial.runTrial(scenarioFile, load, isBare));
   }
 
   private TrialResult printResult(String systemName, TrialResult result) {
     output.printf(
         Locale.ROOT,
-        "%-8s %,11.0f orders/s  p50 %,9.0f us  p99 %,9.0f us  p99.9 %,9.0f us%s%n",
+        "%-14s %,11.0f orders/s  p50 %,9.0f us  p99 %,9.0f us  p99.9 %,9.0f us%s%n",
         systemName,
         result.ordersPerSecond(),
         result.p50Us(),
         result.p99Us(),
         result.p999Us(),
-        result.valid() ? "" : "  (void or promise broken)");
+        result.carriesLoad() ? "" : "  (failed)");
     output.flush();
     return result;
   }

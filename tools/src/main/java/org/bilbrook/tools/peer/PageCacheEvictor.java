@@ -12,8 +12,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.agrona.concurrent.Agent;
-import org.agrona.concurrent.AgentRunner;
-import org.agrona.concurrent.SleepingMillisIdleStrategy;
 
 /**
  * Drops the peer's written archive pages from Linux's page cache. Some virtual machines are slow to
@@ -22,7 +20,7 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
 final class PageCacheEvictor implements Agent {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
-  private static final int INTERVAL_MS = 50;
+  static final int INTERVAL_MS = 50;
 
   /** Older segments were evicted in full by earlier passes. */
   private static final long MAX_SEGMENT_AGE_MS = 10L * INTERVAL_MS;
@@ -37,19 +35,8 @@ final class PageCacheEvictor implements Agent {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private final Path archiveDirectory;
 
-  private PageCacheEvictor(Path archiveDirectory) {
+  PageCacheEvictor(Path archiveDirectory) {
     this.archiveDirectory = archiveDirectory;
-  }
-
-  static AgentRunner startEvictor(Path archiveDirectory) {
-    var runner =
-        new AgentRunner(
-            new SleepingMillisIdleStrategy(INTERVAL_MS),
-            Throwable::printStackTrace,
-            null,
-            new PageCacheEvictor(archiveDirectory));
-    AgentRunner.startOnThread(runner);
-    return runner;
   }
 
   @Override

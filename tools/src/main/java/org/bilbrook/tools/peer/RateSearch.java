@@ -37,7 +37,7 @@ final class RateSearch {
     while (failedRate > heldRate * RESOLUTION * 1.001 && rate >= MIN_RATE) {
       TrialResult result = trial.runAt(rate);
       trials.add(result);
-      if (result.valid() && result.p99Us() < MAX_P99_US) {
+      if (result.carriesLoad() && result.p99Us() < MAX_P99_US) {
         heldRate = rate;
       } else {
         failedRate = rate;

@@ -14,7 +14,8 @@ class RateSearchTest {
   void findsCapacityFromAboveAndBelow(double capacity) throws Exception {
     var search =
         new RateSearch(
-            rate -> new TrialResult(rate, 1, rate <= capacity ? 1 : RateSearch.MAX_P99_US, 1, true),
+            rate ->
+                new TrialResult(rate, 1, rate <= capacity ? 1 : RateSearch.MAX_P99_US, 1, 0, true),
             2e6);
 
     search.searchOnce();
@@ -28,7 +29,7 @@ class RateSearchTest {
 
   @Test
   void invalidRunHoldsNoRate() throws Exception {
-    var search = new RateSearch(rate -> new TrialResult(rate, 1, 1, 1, false), 2e6);
+    var search = new RateSearch(rate -> new TrialResult(rate, 1, 1, 1, 0, false), 2e6);
 
     search.searchOnce();
 
