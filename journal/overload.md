@@ -42,6 +42,22 @@ fragment is waiting.
   counted, and become one run for each gateway every 10 ms, or when the buffer has room again. The ingress keeps reading, so watermarks,
   probes and liveness continue. Only publishers, which are never refused, get backpressure.
 
+## One rule in place of these
+
+The rules above and below had six thresholds on the backlog's age, and still refused orders whenever a catch-up took more
+than 3 s. They are replaced by one question: how much of the backlog did load cause? That part is what was admitted above
+the highest rate that the leader has recently resolved. A fault at a steady load adds nothing to it, however long the
+backlog takes to drain. When it exceeds 250 ms, the worker admits the rate that is being resolved, scaled to bring the
+backlog to that target, until the backlog is half of it.
+
+| In virtual time | Before | Now |
+|---|---|---|
+| A 2.5 s outage at 62% of the capacity: refused | 10,058 | 0 |
+| One ingress flooded: a light gateway of the other is refused | Yes | No |
+
+CoDel's own test, a delay above the target that has not fallen for an interval, was not built. A slow leader or link looks
+the same to it as overload, and one interval of a tenfold surge already queues a second of work.
+
 ## A tenfold surge
 
 `scenarios/overload.toml` offers 20 million orders a second for 2 s, seven to nine times what the

@@ -80,7 +80,20 @@
     </group>
   </sbe:message>
 
+  <sbe:message name="SourceReport" id="8" description="Answers each SourceStatus at once">
+    <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>
+    <field name="isClockDoubtful" id="2" type="Flag"/>
+  </sbe:message>
+
   <!-- Replica to source -->
+
+  <sbe:message name="SourceStatus" id="26" description="From the leader, every 10 ms">
+    <field name="leaderTimeNs" id="1" type="int64" description="The leader's monotonic time"/>
+    <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
+    <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source invites those that have a standby connection to it">
+      <field name="gatewayId" id="4" type="uint16"/>
+    </group>
+  </sbe:message>
   <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">
     <field name="leaderTerm" id="1" type="int64" description="The term in which the sender leads, or 0"/>
     <field name="epoch" id="2" type="int64" description="Valid from a leader. When it changes, the source discards its sessions and fragments before it resumes"/>

@@ -1,12 +1,13 @@
 package org.bilbrook.transport;
 
+import org.agrona.DirectBuffer;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated TCP connection. */
-final class SimulatedConnection extends FramedConnection {
+final class SimulatedConnection extends FramedConnection implements DatagramSender {
   private static final int SPLIT_PROBABILITY_INVERSE = 8;
 
   /** Bytes in flight; no bytes means the end of the stream. */
@@ -73,7 +74,15 @@ final class SimulatedConnection extends FramedConnection {
     }
   }
 
-  @Override
+  @Override public void sendDatagram(DirectBuffer buffer, int length) {
+if (peer != null && isConnected()) {
+byte[] bytes = new byte[length];
+buffer.getBytes(0, bytes);
+peer.network.getDatagrams().addDatagram(network.getHost(), getRemoteAddress().getPort(), bytes);
+}
+}
+
+@Override
   void writeOutbound() {
     if (peer == null) {
       return;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * then swaps the links. See journal/gateway-handover.md.
  */
 final class IngressConnector {
-  /** Silence takes two checks, so a stalled thread has this long to read what has arrived. */
+  
   private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
   private static final long CONNECT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
@@ -51,7 +51,18 @@ final class IngressConnector {
     void onRejected(DisconnectCode code, String reason);
   }
 
-  private final List<Endpoint> endpoints;
+  private enum State {
+/** Without a session. A failure leads to the standby link, or else to the next endpoint. */
+CONNECTING,
+LOGGED_ON,
+/** Logged on and told to leave: logs on as soon as a standby link is ready. */
+MOVING,
+/** The next attempt uses the same worker, since moving would crowd the others. */
+EVICTED,
+CLOSED
+}
+
+private final List<Endpoint> endpoints;
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
@@ -61,10 +72,7 @@ final class IngressConnector {
   private long logonAttempt;
   private long epoch;
   private boolean hasLoggedOn;
-  private boolean isLoggedOn;
-  private boolean isKeepingIngress;
-  private boolean isMoveRequested;
-  private boolean isClosed;
+  private State state = State.CONNECTING;
   private long dueNs;
   private String lastFailure = "no connection attempt has ended";
 
@@ -116,10 +124,10 @@ final class IngressConnector {
 
   /** Connects and checks the timeouts, if due at {@code nowNs}. */
   int doWork(long nowNs) {
-    if (nowNs - dueNs < 0) {
+    if (nowNs - dueNs < 0 || state == State.CLOSED) {
       return 0;
     }
-    dueNs = nowNs + (isLoggedOn ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
+    dueNs = nowNs + (hasSession() ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
     String failure = active.pollFailure();
     if (failure != null) {
       replaceActiveIngress(failure);
@@ -128,12 +136,14 @@ final class IngressConnector {
   }
 
   void close() {
-    isClosed = true;
+    state = State.CLOSED;
     active.close();
     standby.close();
   }
 
-  private void replaceActiveIngress(String reason) {
+  private boolean hasSession() { return state == State.LOGGED_ON || state == State.MOVING; }
+
+private void replaceActiveIngress(String reason) { boolean isKeepingIngress = state == State.EVICTED; state = State.CONNECTING;
     lastFailure = describeIngress() + ": " + reason;
     if (standby.isLogonSent() || (standby.isOnStandby() && !isKeepingIngress)) {
       swapLinks();
@@ -142,9 +152,7 @@ final class IngressConnector {
         sendLogon(active);
       }
     } else if (!isKeepingIngress) {
-      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size());
-    }
-    isKeepingIngress = false;
+      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size()); }
   }
 
   private void swapLinks() {
@@ -180,7 +188,7 @@ final class IngressConnector {
   private void postponeStandby() {
     isStandbyStarted = false;
     long delayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
-    standbyStartNs = clock.nanoTime() + (isMoveRequested ? SILENCE_CHECK_INTERVAL_NS : delayNs);
+    standbyStartNs = clock.nanoTime() + (state == State.MOVING ? SILENCE_CHECK_INTERVAL_NS : delayNs);
   }
 
   private boolean isStandbyMisplaced(long nowNs) {
@@ -219,7 +227,7 @@ final class IngressConnector {
   }
 
   private void startMove() {
-    if (isLoggedOn && standby.isOnStandby()) {
+    if (hasSession() && standby.isOnStandby()) {
       sendLogon(standby);
     }
   }
@@ -243,17 +251,15 @@ final class IngressConnector {
 
     @Override
     public void onStandbyAccepted(IngressLink link) {
-      if (isMoveRequested) {
+      if (state == State.MOVING) {
         startMove();
       }
     }
 
     @Override
     public void onMove(IngressLink link) {
-      if (link.equals(active)) {
-        // An invitation can cross the logon with which this link became active.
-        isMoveRequested = isLoggedOn;
-        standbyStartNs = isLoggedOn ? clock.nanoTime() : standbyStartNs;
+      // An invitation can cross the logon with which this link became active.
+if (link.equals(active) && hasSession()) { state = State.MOVING; standbyStartNs = clock.nanoTime();
       }
       startMove();
     }
@@ -284,9 +290,7 @@ final class IngressConnector {
         active.shortenConnectTimeout();
         postponeStandby();
       }
-      isLoggedOn = true;
-      isMoveRequested = false;
-      isKeepingIngress = false;
+      state = State.LOGGED_ON;
       // The status may have arrived while this link was the standby.
       forwardStatus();
       listener.onLogonAccepted(message, receiveTimeNs);
@@ -306,24 +310,21 @@ final class IngressConnector {
         listener.onRejected(code, reason);
         return;
       }
-      if (link.equals(active)) {
-        // Moving would leave this worker empty and crowd the others.
-        isKeepingIngress = code == DisconnectCode.EVICTED;
+      if (link.equals(active) && code == DisconnectCode.EVICTED) { state = State.EVICTED;
       }
       link.disconnect(reason);
     }
 
     @Override
     public void onClosed(IngressLink link, String reason) {
-      if (isClosed) {
+      if (state == State.CLOSED) {
         return;
       }
       if (link.equals(standby)) {
         postponeStandby();
         return;
       }
-      isLoggedOn = false;
-      isMoveRequested = false;
+      
       dueNs = clock.nanoTime();
       replaceActiveIngress(reason);
       listener.onSessionLost(lastFailure);

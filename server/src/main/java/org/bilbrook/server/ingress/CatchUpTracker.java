@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * refuses less readily. A firm cannot start one. See journal/failover-refusals.md.
  */
 final class CatchUpTracker {
-  /** Below the age at which load is shed, so that an outage is recognized first. */
+  
   private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
   private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
@@ -34,18 +34,12 @@ final class CatchUpTracker {
 
   /** Starts a catch-up if fragments are waiting and the leader has resolved none for too long. */
   void checkProgress(long backlogAgeNs, long nowNs) {
-    if (Math.min(backlogAgeNs, getTimeSinceProgressNs(nowNs)) >= PROGRESS_TIMEOUT_NS) {
+    if (Math.min(backlogAgeNs, nowNs - lastProgressTimeNs) >= PROGRESS_TIMEOUT_NS) {
       recordOutage(nowNs);
     }
   }
 
-  long getTimeSinceProgressNs(long nowNs) {
-    return nowNs - lastProgressTimeNs;
-  }
-
-  boolean isCatchingUp(long nowNs) {
-    return nowNs - lastOutageTimeNs < CATCH_UP_NS;
-  }
+  
 
   /** Returns how much later than usual a frame may arrive. It falls to 0 during the catch-up. */
   long getExtraSlackNs(long nowNs) {

@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import org.bilbrook.transport.TimeoutClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -19,31 +20,28 @@ import org.bilbrook.transport.Security;
  * journal/gateway-handover.md.
  */
 final class CutOffDetector implements ConnectionHandler {
-  /** A longer time between two checks is a stall of this thread, and not the replicas' silence. */
-  private static final long MAX_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+  
 
   private final Network network;
   private final List<ReconnectingLink> links;
   private final long timeoutNs;
   private final List<Connection> probes = new ArrayList<>();
-  private long checkTimeNs;
-  private long silentNs;
+  private final TimeoutClock silence; private boolean isSilent;
   private boolean isProbeAnswered;
 
   CutOffDetector(Network network, List<ReconnectingLink> links, long timeoutNs) {
     this.network = network;
     this.links = links;
     this.timeoutNs = timeoutNs;
-    checkTimeNs = network.getClock().nanoTime();
+    silence = new TimeoutClock(network.getClock().nanoTime());
   }
 
   boolean isCutOff() {
-    return silentNs >= timeoutNs && !isProbeAnswered;
+    return isSilent && !isProbeAnswered;
   }
 
   /** Records a message from any replica. */
-  void recordMessage() {
-    silentNs = 0;
+  void recordMessage(long nowNs) { silence.restartAt(nowNs); isSilent = false;
     isProbeAnswered = false;
     while (!probes.isEmpty()) {
       probes.removeLast().close("a replica sent a message");
@@ -52,13 +50,9 @@ final class CutOffDetector implements ConnectionHandler {
 
   /** Counts silence while a link is open. A replica that closed its link is down for everyone. */
   void checkSilence(long nowNs) {
-    long elapsedNs = Math.min(nowNs - checkTimeNs, MAX_CHECK_INTERVAL_NS);
-    checkTimeNs = nowNs;
-    if (!isAnyLinkConnected()) {
-      return;
-    }
-    silentNs += elapsedNs;
-    if (silentNs >= timeoutNs / 2 && probes.isEmpty()) {
+    if (!isAnyLinkConnected()) { silence.advanceTo(nowNs, 0); return; }
+isSilent = silence.checkExpiry(nowNs, timeoutNs);
+if (silence.getElapsedNs() >= timeoutNs / 2 && probes.isEmpty()) {
       for (ReconnectingLink link : links) {
         if (link.isConnected()) {
           probes.add(network.connect(link.getAddress(), Security.PLAIN, this));

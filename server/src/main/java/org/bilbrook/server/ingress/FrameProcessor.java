@@ -124,7 +124,7 @@ final class FrameProcessor {
     } else if (frame.isWatermark) {
       advanceWatermark(session, marketTimeNs);
     }
-    if (session.isInHandover && frame.isWatermark) {
+    if (session.handover.isResending() && frame.isWatermark) {
       admission.tryEndHandover(session, session.estimator.getWatermarkNs(), receiveTimeNs);
     }
   }

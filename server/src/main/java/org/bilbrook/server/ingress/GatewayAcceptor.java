@@ -41,7 +41,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final LoadShedder shedder;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
-  private @Nullable String unavailableReason = "the ingress is starting";
+  private @Nullable String unavailableReason = "the ingress is starting"; private boolean isExcluded;
 
   GatewayAcceptor(
       Supplier<FirmRegistry> registry,
@@ -67,7 +67,9 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     unavailableReason = reason;
   }
 
-  /** Closes the connections that have not logged on in time. */
+  void setExcluded(boolean isExcluded) { this.isExcluded = isExcluded; }
+
+/** Closes the connections that have not logged on in time. */
   void closeExpiredConnections(long drainTimeNs) {
     while (!anonymousSinceNs.isEmpty()) {
       Map.Entry<Connection, Long> oldest = anonymousSinceNs.firstEntry();
@@ -124,13 +126,17 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
     Firm firm = authorizeGateway(connection, logon, nowNs);
     if (firm != null) {
-      boolean isInvited = standbys.isInvited(connection, logon.gatewayId(), nowNs);
-      standbys.remove(connection);
+      Handover.State invitation = standbys.getInvitation(connection, logon.gatewayId(), nowNs);
+// A logon on a standby connection means that the gateway's other ingress has failed.
+if (!standbys.remove(connection) && isExcluded) {
+rejectConnection(connection, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
+return;
+}
       connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
       connection.setHandler(
           new SessionHandler(
               sessions.openSession(
-                  connection, logon, firm, getLimits(logon, nowNs), isInvited, nowNs)));
+                  connection, logon, firm, getLimits(logon, nowNs), invitation, nowNs)));
     }
   }
 

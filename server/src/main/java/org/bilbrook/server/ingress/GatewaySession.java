@@ -18,24 +18,11 @@ final class GatewaySession {
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
   final GatewayWindow window;
-  final SessionPace pace;
+  final SessionPace pace; final Handover handover;
   Firm firm;
   boolean isEstablished;
 
-  /** Whether this worker asked the gateway to move to it. */
-  boolean isInvited;
-
-  /** Whether this worker has asked the gateway to leave it. */
-  boolean isMoveRequested;
-
-  /** Whether the leader holds its horizon at {@link #closedThroughNs} for the resent orders. */
-  boolean isInHandover;
-
-  /** Whether the resent orders began with one whose window had closed before the handover. */
-  boolean wasLateAtHandover;
-
-  /** The time that the gateway has left to resend, which stalls of this worker do not reduce. */
-  long handoverAllowanceNs;
+  
 
   // Orders
   long nextGatewaySequence;
@@ -98,7 +85,7 @@ final class GatewaySession {
       long sessionId,
       GatewayLimits limits,
       GatewayClockEstimator estimator,
-      GatewayWindow window) {
+      GatewayWindow window, Handover.State invitation) { handover = new Handover(invitation);
     this.connection = connection;
     this.logon = logon;
     this.gatewayId = logon.gatewayId();

@@ -39,8 +39,7 @@ public final class IngressWorker implements Agent {
   /** A gateway that sends no frame still hears from the worker this often. */
   private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
 
-  /** The leader must learn of a drain before the gateways' logons at other workers reach it. */
-  private static final long DRAIN_NOTICE_NS = MILLISECONDS.toNanos(50);
+  
 
   /** Behind a longer backlog, a handover would stall the market for long. */
   private static final long MAX_INVITING_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
@@ -76,8 +75,7 @@ public final class IngressWorker implements Agent {
   private long fragmentDueNs;
   private long maintenanceDueNs;
   private long statusDueNs;
-  private boolean isDrainAnnounced;
-  private long moveDueNs;
+  
   private volatile boolean isDrainRequested;
   private volatile IngressStatus status;
 
@@ -93,7 +91,7 @@ public final class IngressWorker implements Agent {
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     catchUp = new CatchUpTracker(nowNs);
     long maxWaitNs = config.settings().slackNs() + maxWindowNs;
-    shedder = new LoadShedder(fragments, catchUp, maxRetainedBytes, maxWaitNs, nowNs);
+    shedder = new LoadShedder(fragments, maxRetainedBytes, maxWaitNs, nowNs);
     budget = new FrameBudget(config.settings(), nowNs);
     intervals = new FrameIntervalSelector(config.settings(), nowNs);
     var pacer = new FramePacer(intervals, config.settings());
@@ -200,8 +198,9 @@ public final class IngressWorker implements Agent {
       sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);
     } else if (isDrainRequested) {
       unavailableReason = "the ingress is stopping";
-      drainSessions(nowNs);
-    }
+      leader.announceDrain(nowNs); }
+if (leader.mustEvacuate()) { sessions.requestMoves(nowNs); }
+acceptor.setExcluded(leader.mustEvacuate());
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
@@ -229,27 +228,16 @@ public final class IngressWorker implements Agent {
     }
   }
 
-  private void drainSessions(long nowNs) {
-    if (!isDrainAnnounced) {
-      isDrainAnnounced = true;
-      moveDueNs = nowNs + DRAIN_NOTICE_NS;
-      leader.announceDrain(nowNs);
-    } else if (nowNs - moveDueNs >= 0) {
-      sessions.requestMoves();
-    }
-  }
-
   private void maintainStandbys(@Nullable String unavailableReason, long nowNs) {
     if (unavailableReason != null) {
       standbys.disconnectAll(unavailableReason);
       return;
     }
     standbys.sendHeartbeats(nowNs);
-    if (leader.getConnection() != null) {
-      standbys.recordLeaderContact(leader.getLastMessageTimeNs());
+    boolean isAdmitted = leader.getConnection() != null && !leader.mustEvacuate();
+if (isAdmitted) { standbys.recordLeaderContact(leader.getLastMessageTimeNs());
     }
-    boolean isHealthy =
-        leader.getConnection() != null
+    boolean isHealthy = isAdmitted
             && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
     standbys.inviteGateways(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
   }
@@ -294,7 +282,9 @@ public final class IngressWorker implements Agent {
       fragments.discardFragments();
     }
 
-    @Override
+    @Override public void onGatewayDisplaced(int gatewayId, long nowNs) { standbys.inviteDisplacedGateway(gatewayId, nowNs); }
+
+@Override
     public void onSourceAccepted(LongHashSet sessionIds) {
       fragments.rewindFragments();
       if (fragments.getRetainedBytes() > 0) {

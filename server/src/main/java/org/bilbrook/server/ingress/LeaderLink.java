@@ -1,5 +1,8 @@
 package org.bilbrook.server.ingress;
 
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceStatusDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -54,6 +57,9 @@ final class LeaderLink {
     /** The next leader has another history, to which no session or fragment of this one belongs. */
     void onEpochChanged();
 
+/** The worker of a gateway is failing, slow or stopping. Repeated until the gateway has moved. */
+void onGatewayDisplaced(int gatewayId, long nowNs);
+
     /** A leader accepted this source; the log has only the sessions in {@code sessionIds}. */
     void onSourceAccepted(LongHashSet sessionIds);
 
@@ -78,21 +84,21 @@ final class LeaderLink {
   private final RandomGenerator random;
   private final long silenceTimeoutNs;
   private final CutOffDetector cutOffDetector;
-  private final NanoClock clock;
+  private final NanoClock clock; private final MarketClock marketClock;
   private final Listener listener;
 
   private @Nullable Replica leader;
   private long leaderTerm;
   private long epoch;
   private long incarnation;
-  private boolean isAccepted;
+  private boolean isAccepted; private boolean mustEvacuate;
   private long observedCommitIndex;
   private long lastAcceptedTimeNs;
   private long heartbeatDueNs;
 
   LeaderLink(IngressConfig config, Network network, Listener listener) {
     this.listener = listener;
-    clock = network.getClock();
+    clock = network.getClock(); marketClock = config.marketClock();
     random = config.random();
     incarnation = random.nextLong();
     silenceTimeoutNs = 2 * config.settings().silenceTimeoutNs();
@@ -135,7 +141,10 @@ final class LeaderLink {
     heartbeatDueNs = nowNs;
   }
 
-  /** Returns when the leader was last heard, if {@link #getConnection} is not null. */
+  /** Returns whether the leader hands over the gateways that leave this worker. */
+boolean mustEvacuate() { return mustEvacuate && getConnection() != null; }
+
+/** Returns when the leader was last heard, if {@link #getConnection} is not null. */
   long getLastMessageTimeNs() {
     return Objects.requireNonNull(leader).lastMessageTimeNs;
   }
@@ -201,7 +210,7 @@ final class LeaderLink {
     if (session.isPublisher()) {
       return HandoverCause.NONE;
     }
-    return session.isInvited ? HandoverCause.INVITATION : HandoverCause.PREVIOUS_SOURCE;
+    return session.handover.getState() == Handover.State.UNINVITED ? HandoverCause.PREVIOUS_SOURCE : HandoverCause.INVITATION;
   }
 
   private void selectLeader() {
@@ -251,12 +260,19 @@ final class LeaderLink {
     if (message.term() == leaderTerm) {
       var sessionIds = new LongHashSet();
       message.sessions().forEach(session -> sessionIds.add(session.sessionId()));
-      isAccepted = true;
+      isAccepted = true; mustEvacuate = false;
       listener.onSourceAccepted(sessionIds);
     }
   }
 
-  private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long nowNs) {
+  private void onSourceStatus(SourceStatusDecoder status, long nowNs) {
+SourceReportEncoder report = new SourceReportEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).echoNs(status.leaderTimeNs()).isClockDoubtful(marketClock.isSynchronized() && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
+Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
+mustEvacuate = status.mustEvacuate() == Flag.YES;
+for (var gateway : status.displacedGateways()) { listener.onGatewayDisplaced(gateway.gatewayId(), nowNs); }
+}
+
+private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long nowNs) {
     switch (headerDecoder.templateId()) {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
@@ -269,7 +285,8 @@ final class LeaderLink {
             offset + length,
             nowNs);
       }
-      case LogonAcceptedDecoder.TEMPLATE_ID ->
+      case SourceStatusDecoder.TEMPLATE_ID -> onSourceStatus(new SourceStatusDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
+case LogonAcceptedDecoder.TEMPLATE_ID ->
           listener.onLogonAccepted(
               new LogonAcceptedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
       case SessionClosedDecoder.TEMPLATE_ID -> {
@@ -307,7 +324,7 @@ final class LeaderLink {
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       lastMessageTimeNs = receiveTimeNs;
-      cutOffDetector.recordMessage();
+      cutOffDetector.recordMessage(receiveTimeNs);
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {

@@ -9,57 +9,43 @@ import java.util.List;
  * Decides how many bytes each gateway may add in one period while the backlog is too large. The
  * limit is max-min fair, so the heaviest senders are refused first.
  *
- * <p>The admitted share falls with the backlog's memory, and with its delay while the leader makes
- * progress. The delay is the backlog's age, or the time that it will take to resolve if that is
- * longer. It does not count during an outage, and counts only from 2 s on in the catch-up after it,
- * so a failover refuses nothing. See journal/overload.md.
+ * <p>Load is shed while memory is short, or while the part of the backlog that load has caused exceeds the target delay. That part is what was admitted above the highest rate that the leader has recently resolved. The rest is a fault's, and is never a reason to refuse. See journal/overload.md.
  */
 final class LoadShedder {
-  private static final long MIN_SHEDDING_AGE_NS = MILLISECONDS.toNanos(250);
+private static final long MIN_TARGET_DELAY_NS = MILLISECONDS.toNanos(250);
 
-  /** A longer gap in progress may be the start of an outage, so it does not lower the share. */
-  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(30);
+/** A shorter backlog may be a burst in a quiet market, whose rate is not the leader's limit. */
+private static final long BURST_LENGTH = 2 << 20;
 
-  /** A leader so overloaded that it looks like a series of outages must still get relief. */
-  private static final long CATCH_UP_AGE_NS = MILLISECONDS.toNanos(2000);
+/** A younger backlog is orders in flight, however large it is. */
+private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
-  /**
-   * Below this, a backlog may be a burst in a quiet market, whose rate is not the leader's limit.
-   */
-  private static final long MIN_ESTIMATED_BACKLOG_LENGTH = 2 << 20;
+/** A lasting loss of capacity counts as overload after about 3 s, when no failover has cured it. */
+private static final long PEAK_TIME_CONSTANT_NS = MILLISECONDS.toNanos(20_000);
 
-  /** A younger backlog is orders in flight, however large it is. */
-  private static final long MIN_ESTIMATED_AGE_NS = MILLISECONDS.toNanos(30);
+private final FragmentQueue fragments;
+private final long maxRetainedBytes;
+private final long targetDelayNs;
+private long byteLimit = Long.MAX_VALUE;
+private boolean isOverloaded;
+private double resolvedBytesPerNs;
+private double peakBytesPerNs;
+private double excessLength;
+private long periodStartNs;
+private long progressTimeNs;
+private long previousResolvedLength;
+private long previousBacklogLength;
 
-  private static final long RATE_TIME_CONSTANT_NS = MILLISECONDS.toNanos(250);
+/** {@code maxWaitNs} is how long a slot can wait for one gateway, which is no sign of overload. */
+LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long maxWaitNs, long nowNs) {
+targetDelayNs = Math.max(MIN_TARGET_DELAY_NS, 2 * maxWaitNs);
+this.fragments = fragments;
+this.maxRetainedBytes = maxRetainedBytes;
+periodStartNs = nowNs;
+progressTimeNs = nowNs;
+}
 
-  private final FragmentQueue fragments;
-  private final CatchUpTracker catchUp;
-  private final long maxRetainedBytes;
-  private final long sheddingAgeNs;
-  private long byteLimit = Long.MAX_VALUE;
-  private double delayShare = 1;
-  private double resolvedBytesPerNs;
-  private long rateResolvedLength;
-  private long rateTimeNs;
-
-  /**
-   * {@code maxWaitNs} is how long a slot can wait for one gateway, which is no sign of overload.
-   */
-  LoadShedder(
-      FragmentQueue fragments,
-      CatchUpTracker catchUp,
-      long maxRetainedBytes,
-      long maxWaitNs,
-      long nowNs) {
-    sheddingAgeNs = Math.max(MIN_SHEDDING_AGE_NS, 2 * maxWaitNs);
-    this.fragments = fragments;
-    this.catchUp = catchUp;
-    this.maxRetainedBytes = maxRetainedBytes;
-    rateTimeNs = nowNs;
-  }
-
-  /** Returns whether nothing more may be retained, not even refusals. */
+/** Returns whether nothing more may be retained, not even refusals. */
   boolean isFull() {
     return fragments.getRetainedBytes() >= maxRetainedBytes;
   }
@@ -75,8 +61,14 @@ final class LoadShedder {
 
   /** Starts a period, whose limit follows from what the sessions offered in the last one. */
   void startPeriod(List<GatewaySession> sessions, long nowNs) {
-    updateResolutionRate(nowNs);
-    double admittedShare = computeAdmittedShare(nowNs);
+    long elapsedNs = nowNs - periodStartNs;
+periodStartNs = nowNs;
+detectOverload(elapsedNs, nowNs);
+double admittedShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+if (isOverloaded) {
+long offeredBytes = sessions.stream().mapToLong(session -> session.offeredBytes).sum();
+admittedShare = Math.min(admittedShare, computeAdmittedBytesPerNs() * elapsedNs / Math.max(1, offeredBytes));
+}
     long previousLimit = byteLimit;
     byteLimit =
         admittedShare >= 1
@@ -105,47 +97,29 @@ final class LoadShedder {
     return remaining;
   }
 
-  /** Periods without progress are left out, so that the rate outlasts a stall. */
-  private void updateResolutionRate(long nowNs) {
-    long length = fragments.getResolvedLength() - rateResolvedLength;
-    long elapsedNs = nowNs - rateTimeNs;
-    if (length > 0) {
-      resolvedBytesPerNs =
-          (resolvedBytesPerNs * RATE_TIME_CONSTANT_NS + length)
-              / (RATE_TIME_CONSTANT_NS + elapsedNs);
-    }
-    rateResolvedLength += length;
-    rateTimeNs = nowNs;
-  }
+  private void detectOverload(long elapsedNs, long nowNs) {
+long backlogLength = fragments.getBacklogLength();
+long resolvedLength = fragments.getResolvedLength() - previousResolvedLength;
+long admittedLength = resolvedLength + backlogLength - previousBacklogLength;
+previousResolvedLength += resolvedLength;
+previousBacklogLength = backlogLength;
+progressTimeNs = resolvedLength > 0 ? nowNs : progressTimeNs;
+if (nowNs - progressTimeNs > MIN_TARGET_DELAY_NS / 2) {
+// No leader is committing, so the rates say nothing about its capacity.
+return;
+}
+resolvedBytesPerNs = (resolvedBytesPerNs * MIN_TARGET_DELAY_NS + resolvedLength) / (MIN_TARGET_DELAY_NS + elapsedNs);
+peakBytesPerNs = Math.max(resolvedBytesPerNs, peakBytesPerNs * PEAK_TIME_CONSTANT_NS / (PEAK_TIME_CONSTANT_NS + elapsedNs));
+excessLength = Math.clamp(excessLength + admittedLength - peakBytesPerNs * elapsedNs, 0, (double) backlogLength);
+boolean isAboveTarget = isOverloaded
+ ? backlogLength > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
+ : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs;
+isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
+}
 
-  /** Returns the time that the backlog will take to resolve, or 0 if there is no estimate. */
-  private double estimateDelayNs(long ageNs) {
-    long excessLength = fragments.getBacklogLength() - MIN_ESTIMATED_BACKLOG_LENGTH;
-    return ageNs < MIN_ESTIMATED_AGE_NS || resolvedBytesPerNs == 0
-        ? 0
-        : excessLength / resolvedBytesPerNs;
-  }
-
-  private double computeAdmittedShare(long nowNs) {
-    long ageNs = fragments.getBacklogAgeNs(nowNs);
-    long stallNs = Math.min(ageNs, catchUp.getTimeSinceProgressNs(nowNs));
-    if (stallNs < MIN_STALL_NS || catchUp.isCatchingUp(nowNs)) {
-      delayShare = computeDelayShare(ageNs, nowNs);
-    }
-    return Math.min(delayShare, 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes);
-  }
-
-  private double computeDelayShare(long ageNs, long nowNs) {
-    long permittedAgeNs =
-        Math.max(sheddingAgeNs, catchUp.isCatchingUp(nowNs) ? CATCH_UP_AGE_NS : 0);
-    double delayNs = estimateDelayNs(ageNs);
-    if (Math.max((double) ageNs, delayNs) <= permittedAgeNs
-        || catchUp.getTimeSinceProgressNs(nowNs) > CATCH_UP_AGE_NS / 2) {
-      return 1;
-    }
-    // The age responds late and overshoots, so its share falls slowly and light senders pass.
-    double ageShare = Math.pow((double) permittedAgeNs / ageNs, 3);
-    // The estimate responds at once, before a surge has queued many times the permitted age.
-    return Math.min(ageShare, Math.pow(permittedAgeNs / Math.max(1, delayNs), 6));
-  }
+/** Returns the rate that brings the backlog to the target delay, and leaves room for light senders. */
+private double computeAdmittedBytesPerNs() {
+double targetLength = resolvedBytesPerNs * targetDelayNs;
+return resolvedBytesPerNs * Math.max(0.5, targetLength / fragments.getBacklogLength());
+}
 }

@@ -78,13 +78,13 @@ final class OrderAdmission {
 
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
-    if (session.isInHandover) {
+    if (session.handover.isResending()) {
       long floorNs = Math.max(updateResendFloor(session, frame), marketTimeNs - MAX_RESENT_AGE_NS);
       earliestTimeNs = Math.min(earliestTimeNs, floorNs);
     }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
-    handoverBoundNs = session.isInHandover ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
+    handoverBoundNs = session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
     if (session.hasWatermark && session.window.watermarkNs >= earliestTimeNs) {
       // A correction that has grown since the watermark does not make the orders after it late.
       // They are raised to the watermark, which is still open. See journal/window-closing.md.
@@ -115,7 +115,7 @@ final class OrderAdmission {
    */
   void tryEndHandover(GatewaySession session, long watermarkNs, long timeNs) {
     if (watermarkNs >= closer.getClosedThroughNs() || !session.window.isAwaited) {
-      session.isInHandover = false;
+      session.handover.markSettled();
       releaseHorizon(session.gatewayId, session.sessionId, timeNs);
     }
   }
@@ -143,8 +143,8 @@ final class OrderAdmission {
    */
   private long updateResendFloor(GatewaySession session, Frame frame) {
     long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
-    session.wasLateAtHandover |= baseTimeNs + frame.minTimeOffsetNs < floorNs;
-    return session.wasLateAtHandover ? session.closedThroughNs : floorNs;
+    if (baseTimeNs + frame.minTimeOffsetNs < floorNs) { session.handover.recordLateOrder(); }
+return session.handover.getState() == Handover.State.RESENDING_LATE ? session.closedThroughNs : floorNs;
   }
 
   private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {

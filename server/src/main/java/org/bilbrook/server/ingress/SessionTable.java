@@ -94,7 +94,7 @@ final class SessionTable {
       Logon logon,
       Firm firm,
       GatewayLimits limits,
-      boolean isInvited,
+      Handover.State invitation,
       long nowNs) {
     var session =
         new GatewaySession(
@@ -104,10 +104,10 @@ final class SessionTable {
             config.random().nextLong(1, Long.MAX_VALUE),
             limits,
             clocks.createEstimator(logon.gatewayId(), firm.id()),
-            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
+            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)), invitation);
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
-    session.isInvited = isInvited;
+    
     session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
     limits.applyFirmLimit(firm);
     closePendingSession(session.gatewayId, nowNs);
@@ -196,7 +196,7 @@ final class SessionTable {
     session.closedThroughNs = message.closedThroughNs();
     if (message.isHandover() == Flag.YES) {
       startHandover(session, nowNs);
-    }
+    } else { session.handover.markSettled(); }
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
     session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
@@ -208,7 +208,7 @@ final class SessionTable {
     }
     session.clockStatus = session.estimator.getStatus();
     config.marketClock().advanceTo(session.closedThroughNs);
-    if (!session.isInHandover && !session.limits.expectedSessions.tryTakeToken(nowNs)) {
+    if (!session.handover.isResending() && !session.limits.expectedSessions.tryTakeToken(nowNs)) {
       session.window.creditStartNs =
           config.marketClock().toMarketTimeNs(nowNs) + LOOPING_CREDIT_DELAY_NS;
     }
@@ -221,12 +221,11 @@ final class SessionTable {
   /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
   void resumeSessions(LongHashSet loggedSessionIds, long nowNs) {
     for (GatewaySession session : List.copyOf(sessions)) {
-      session.isInHandover = false;
       if (!session.isEstablished) {
         requestLogon(session, nowNs);
       } else if (!loggedSessionIds.contains(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
-      }
+      } else { session.handover.markSettled(); }
     }
   }
 
@@ -261,13 +260,7 @@ final class SessionTable {
   void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
-      if (session.isInHandover) {
-        session.handoverAllowanceNs -= checkIntervalNs;
-        if (session.handoverAllowanceNs < 0) {
-          monitor.recordExpiredHandover(session, drainTimeNs);
-          endHandover(session, drainTimeNs);
-        }
-      }
+      if (session.handover.checkExpiry(checkIntervalNs)) { monitor.recordExpiredHandover(session, drainTimeNs); endHandover(session, drainTimeNs); }
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {
         session.lastFrameTimeNs = drainTimeNs;
@@ -285,12 +278,9 @@ final class SessionTable {
   }
 
   /** Asks each gateway, once, to move to another ingress. */
-  void requestMoves() {
-    for (GatewaySession session : sessions) {
-      if (session.isEstablished && !session.isMoveRequested) {
-        session.isMoveRequested = true;
-        replies.sendMove(session.connection);
-      }
+  void requestMoves(long nowNs) { for (GatewaySession session : List.copyOf(sessions)) {
+if (session.handover.tryStartLeaving()) { replies.sendMove(session.connection); }
+else if (!session.isEstablished && nowNs - session.lastFrameTimeNs > config.settings().silenceTimeoutNs()) { disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", nowNs); }
     }
   }
 
@@ -336,21 +326,19 @@ final class SessionTable {
     }
   }
 
-  /** A gateway that left a failed or stopping worker has more to resend than an invited one. */
+  /** A gateway that left a failed or stopping worker has more to resend than a returning one. */
   private void startHandover(GatewaySession session, long nowNs) {
-    session.isInHandover = true;
-    session.handoverAllowanceNs =
+    long timeoutNs =
         Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
-    if (!session.isInvited) {
+    if (session.handover.getState() != Handover.State.RETURNING) {
       long backlogNs = config.marketClock().toMarketTimeNs(nowNs) - session.closedThroughNs;
-      session.handoverAllowanceNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);
+      timeoutNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);
       catchUp.recordOutage(nowNs);
-    }
+    } session.handover.startResending(timeoutNs);
   }
 
   private void endHandover(GatewaySession session, long nowNs) {
-    if (session.isInHandover) {
-      session.isInHandover = false;
+    if (session.handover.isResending()) { session.handover.markSettled();
       admission.releaseHorizon(session.gatewayId, session.sessionId, nowNs);
     }
   }

@@ -37,7 +37,7 @@ final class StandbyTable {
     final Firm firm;
 
     long heartbeatDueNs;
-    long invitationEndNs;
+    long invitationEndNs; Handover.State invitation = Handover.State.UNINVITED;
 
     Standby(Connection connection, StandbyRequest request, Firm firm) {
       this.connection = connection;
@@ -82,19 +82,30 @@ final class StandbyTable {
     replies.sendStandbyAccepted(connection);
   }
 
-  void remove(Connection connection) {
+  /** Returns whether {@code connection} was a standby connection. */
+boolean remove(Connection connection) { return
     standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
-  /** Returns whether a logon of {@code gatewayId} on {@code connection} answers an invitation. */
-  boolean isInvited(Connection connection, int gatewayId, long nowNs) {
-    for (Standby standby : standbys) {
-      if (standby.connection.equals(connection)) {
-        return standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs < 0;
-      }
-    }
-    return false;
-  }
+  /** Returns the invitation that a logon of {@code gatewayId} on {@code connection} answers. */
+Handover.State getInvitation(Connection connection, int gatewayId, long nowNs) {
+for (Standby standby : standbys) {
+if (standby.connection.equals(connection) && standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs < 0) { return standby.invitation; }
+}
+return Handover.State.UNINVITED; }
+
+/** Invites a gateway away from its worker, unless it has an invitation already. */
+void inviteDisplacedGateway(int gatewayId, long nowNs) {
+for (Standby standby : standbys) {
+if (standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs >= 0) { sendInvitation(standby, Handover.State.EVACUATING, nowNs); }
+}
+}
+
+private void sendInvitation(Standby standby, Handover.State invitation, long nowNs) {
+standby.invitation = invitation;
+standby.invitationEndNs = ROUND_NS + nowNs;
+replies.sendMove(standby.connection);
+}
 
   void sendHeartbeats(long nowNs) {
     for (int index = 0; index < standbys.size(); index++) {
@@ -154,8 +165,7 @@ final class StandbyTable {
       int gatewayId = standby.request.gatewayId();
       if (standby.request.isPreferred() && !invitedGatewayIds.get(gatewayId)) {
         invitedGatewayIds.set(gatewayId);
-        standby.invitationEndNs = nowNs + ROUND_NS;
-        replies.sendMove(standby.connection);
+        sendInvitation(standby, Handover.State.RETURNING, nowNs);
         invitedCount++;
       }
     }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.transport.TimeoutClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -50,7 +51,7 @@ final class Leadership {
   private long dispatchedBatchNumber = -1;
   private long lastClosedThroughNs;
   private long lastProposalNs = Long.MIN_VALUE / 2;
-  private long lastTickNs;
+  private final TimeoutClock timeoutClock; private long lastTickNs; private long lastStatusNs;
   private long lastModelNs;
   private boolean isMergeDue = true;
   private boolean wasBatchFull;
@@ -87,9 +88,9 @@ final class Leadership {
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
         new SourceManager(
-            sessions, merger, dispatcher, models, proposals::addReleaseAction, counters);
+            sessions, merger, dispatcher, models, proposals::addReleaseAction, counters, services.settings().evictionTimeoutNs());
     writer = new EntryWriter(entryBuffer, state, log.getEpoch(), merger, sessions);
-    lastTickNs = nowNs;
+    timeoutClock = new TimeoutClock(nowNs); lastStatusNs = nowNs; lastTickNs = nowNs;
     lastModelNs = nowNs;
   }
 
@@ -177,18 +178,16 @@ final class Leadership {
 
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
   void runTimers(long nowNs, IntPredicate hasConnected) {
-    long elapsedNs = nowNs - lastTickNs;
-    if (elapsedNs < TICK_INTERVAL_NS) {
+    if (proposals.hasCapacity()) { sources.recordReadyCycle(); }
+if (nowNs - lastTickNs < TICK_INTERVAL_NS) {
       return;
     }
     lastTickNs = nowNs;
     // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
     isMergeDue = true;
-    if (canPropose()) {
-      long timeoutNs = services.settings().evictionTimeoutNs();
-      sources.evictStalledSources(
-          Math.min(elapsedNs, MAX_TICK_DURATION_NS), timeoutNs, hasConnected);
-    }
+    long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);
+if (canPropose()) { sources.evictStalledSources(elapsedNs, hasConnected); }
+if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) { lastStatusNs = nowNs; sources.sendStatuses(nowNs); }
     byte[] fit = fits.pollFit(nowNs);
     if (fit != null) {
       sendFit(fit);

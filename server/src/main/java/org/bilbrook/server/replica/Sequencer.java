@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -248,7 +249,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
-    counters.haltState.setRelease(cause != null || state.isHalted() ? 1 : 0);
+    
     counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
   }
 
@@ -326,7 +327,8 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
         case LogonRequestDecoder.TEMPLATE_ID ->
             sources.onLogonRequest(
                 link, new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
-        case ConfirmationsDecoder.TEMPLATE_ID ->
+        case SourceReportDecoder.TEMPLATE_ID -> link.onReport(new SourceReportDecoder().wrapAndApplyHeader(buffer, offset, header), getNowNs());
+case ConfirmationsDecoder.TEMPLATE_ID ->
             sources.onConfirmations(
                 new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
         case ClockSummaryReportDecoder.TEMPLATE_ID -> {

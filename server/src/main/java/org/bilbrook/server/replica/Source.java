@@ -23,7 +23,16 @@ final class Source {
   /** Whether the leader has stopped reading, to bound its backlog. */
   boolean isPaused;
 
-  /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
+  /** Whether {@link IngressHealth} has found the source's ingress to be slow. */
+boolean isExcluded;
+
+/** The length of the fragments since {@link IngressHealth} last reset it. */
+long receivedLength;
+
+private long unpausedNs;
+private long excludedNs;
+
+/** For how long the leader has waited without {@link #closedThroughNs} advancing. */
   private long stalledNs;
 
   /** The part of {@link #stalledNs} since a gateway last left. */
@@ -52,10 +61,13 @@ final class Source {
     return isSuspected;
   }
 
-  /** Returns whether the source is failing or stopping, so that its gateways must move. */
-  boolean isLeaving() {
-    return isSuspected || isLinkClosed() || isDraining();
-  }
+  /** Returns the link's round trip, as far as the leader's flow control cannot explain it. */
+long getLagNs() { return link == null ? 0 : Math.min(unpausedNs, link.getRoundTripNs()); }
+
+/** Returns whether the source is failing, slow or stopping, so that its gateways must move. */
+boolean isLeaving() { return isSuspected || isLinkClosed() || mustEvacuate(); }
+
+boolean mustEvacuate() { return isExcluded || isDraining(); }
 
   void recordProgress() {
     stalledNs = 0;
@@ -68,6 +80,8 @@ final class Source {
 
   /** Adds time during which the leader was ready for this source's fragments. */
   void recordWait(long waitedNs, long timeoutNs) {
+unpausedNs = isPaused ? 0 : unpausedNs + waitedNs;
+excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
     stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
     sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
     disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
@@ -85,13 +99,13 @@ final class Source {
     long stallTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
     long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
     return stalledNs > stallTimeoutNs + extensionNs
-        || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
+        || excludedNs > 2 * timeoutNs || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
   }
 
   void setPaused(boolean shouldPause) {
     if (isPaused != shouldPause && link != null) {
       link.getConnection().setReadEnabled(!shouldPause);
-      isPaused = shouldPause;
+      isPaused = shouldPause; unpausedNs = 0;
     }
   }
 

@@ -1,5 +1,8 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceStatusEncoder;
+import org.agrona.collections.IntArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -17,7 +20,7 @@ import org.bilbrook.transport.Connection;
 
 /** Encodes a replica's messages to one source. A source that stops reading is disconnected. */
 final class SourceLink {
-  static final int UNKNOWN_SOURCE_ID = -1;
+  static final int UNKNOWN_SOURCE_ID = -1; static final long STATUS_INTERVAL_NS = 10_000_000;
 
   private static final int OUTCOMES_HEADER_LENGTH =
       MessageHeaderEncoder.ENCODED_LENGTH + OutcomesEncoder.BLOCK_LENGTH;
@@ -29,12 +32,12 @@ final class SourceLink {
   private final ExpandableArrayBuffer outcomes = new ExpandableArrayBuffer();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final OutcomesEncoder outcomesEncoder = new OutcomesEncoder();
-  private int sourceId = UNKNOWN_SOURCE_ID;
+  private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder(); private int sourceId = UNKNOWN_SOURCE_ID;
   private int outcomesLength = OUTCOMES_HEADER_LENGTH;
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
-  private boolean isDraining;
+  private boolean isDraining; private boolean isClockDoubtful; private int unansweredStatusCount; private long roundTripNs;
 
   SourceLink(Connection connection) {
     this.connection = connection;
@@ -61,7 +64,25 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
-  void sendHeartbeat(long leaderTerm, long epoch) {
+  boolean isClockDoubtful() { return isClockDoubtful; }
+
+/** Returns the last round trip, or the age of the oldest unanswered status if that is longer. */
+long getRoundTripNs() { return Math.max(roundTripNs, (unansweredStatusCount - 1) * STATUS_INTERVAL_NS); }
+
+void sendStatus(long nowNs, boolean mustEvacuate, IntArrayList displacedGatewayIds) {
+var gateways = statusEncoder.wrapAndApplyHeader(message, 0, header).leaderTimeNs(nowNs).mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO).displacedGatewaysCount(displacedGatewayIds.size());
+for (int index = 0; index < displacedGatewayIds.size(); index++) { gateways.next().gatewayId(displacedGatewayIds.getInt(index)); }
+sendMessage(message, statusEncoder.limit());
+unansweredStatusCount++;
+}
+
+void onReport(SourceReportDecoder report, long nowNs) {
+unansweredStatusCount--;
+roundTripNs = nowNs - report.echoNs();
+isClockDoubtful = report.isClockDoubtful() == Flag.YES;
+}
+
+void sendHeartbeat(long leaderTerm, long epoch) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
     sendMessage(message, encoder.leaderTerm(leaderTerm).epoch(epoch).limit());
   }
@@ -74,7 +95,7 @@ final class SourceLink {
     }
     sendMessage(message, encoder.limit());
     resolvedFragmentNumber = 0;
-    sentFragmentNumber = 0;
+    sentFragmentNumber = 0; unansweredStatusCount = 0;
   }
 
   void sendLogonAccepted(

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.agrona.collections.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -37,7 +38,9 @@ final class SourceManager {
    */
   private static final long MIN_LOOKAHEAD_NS = 3_000_000;
 
-  private final LeaderSessions sessions;
+  private static final IntArrayList NO_GATEWAY_IDS = new IntArrayList();
+
+private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final ModelUpdater models;
@@ -46,7 +49,10 @@ final class SourceManager {
   private final RunHeaderDecoder run = new RunHeaderDecoder();
   private final Handovers handovers = new Handovers();
   private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
-  private boolean isAnySourceSuspected;
+  private final IntArrayList displacedGatewayIds = new IntArrayList();
+private final IngressHealth health;
+private final long evictionTimeoutNs;
+private boolean isAnySourceSuspected; private boolean hasNewFragment; private boolean wasIdle;
 
   /**
    * Creates a manager.
@@ -59,7 +65,7 @@ final class SourceManager {
       OutcomeDispatcher dispatcher,
       ModelUpdater models,
       Consumer<Runnable> releaseActions,
-      SequencerCounters counters) {
+      SequencerCounters counters, long evictionTimeoutNs) { this.evictionTimeoutNs = evictionTimeoutNs; health = new IngressHealth(evictionTimeoutNs);
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
@@ -80,7 +86,7 @@ final class SourceManager {
       source.progress = new FragmentProgress();
       source.closedThroughNs = Long.MIN_VALUE;
     }
-    source.link = link;
+    source.link = link; health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
     source.recordProgress();
     for (int gatewayId : sessions.findGatewayIds(source)) {
       handovers.remove(gatewayId);
@@ -183,7 +189,7 @@ final class SourceManager {
     if (source == null) {
       return;
     }
-    DirectBuffer buffer = fragment.buffer();
+    hasNewFragment = true; source.receivedLength += limit - fragment.limit(); DirectBuffer buffer = fragment.buffer();
     long fragmentNumber = fragment.fragmentNumber();
     for (int offset = fragment.limit(); offset < limit; ) {
       int recordsOffset = offset + FragmentWriter.RUN_HEADER_LENGTH;
@@ -231,7 +237,25 @@ final class SourceManager {
     return closedThroughNs;
   }
 
-  boolean isAnyPaused() {
+  /** Notes the end of a duty cycle in which the leader could have taken more fragments. */
+void recordReadyCycle() { wasIdle |= !hasNewFragment; hasNewFragment = false; }
+
+/** Measures each source's lag, and tells the healthy sources which gateways to invite. */
+void sendStatuses(long nowNs) {
+List<Source> sources = sessions.getSources();
+displacedGatewayIds.clear();
+for (int i = 0; i < sources.size(); i++) {
+Source source = sources.get(i);
+if (source.sessionCount > 0 && source.isLeaving()) { displacedGatewayIds.addAll(sessions.findGatewayIds(source)); }
+}
+for (int i = 0; i < sources.size(); i++) {
+Source source = sources.get(i);
+SourceLink link = source.getOpenLink();
+if (link != null) { link.sendStatus(nowNs, source.mustEvacuate(), source.isLeaving() ? NO_GATEWAY_IDS : displacedGatewayIds); }
+}
+}
+
+boolean isAnyPaused() {
     List<Source> sources = sessions.getSources();
     for (int i = 0; i < sources.size(); i++) {
       if (sources.get(i).isPaused) {
@@ -256,26 +280,26 @@ final class SourceManager {
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica
    */
-  void evictStalledSources(long waitedNs, long timeoutNs, IntPredicate hasConnected) {
-    for (int gatewayId : handovers.findExpired(waitedNs, timeoutNs)) {
+  void evictStalledSources(long waitedNs, IntPredicate hasConnected) { health.updateSources(waitedNs, wasIdle); wasIdle = false;
+    for (int gatewayId : handovers.findExpired(waitedNs, evictionTimeoutNs)) {
       LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
       closeSession(gatewayId, CloseReason.EVICTED);
     }
     isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
-      source.recordWait(waitedNs, timeoutNs);
+      source.recordWait(waitedNs, evictionTimeoutNs);
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
       processLogon(deferredLogonsByGateway.pollFirstEntry().getValue());
     }
     for (Source source : sessions.getSources()) {
-      if (source.isEvictionDue(timeoutNs, hasConnected.test(source.sourceId))) {
+      if (source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
         LOG.warn(
-            "Evicting ingress worker {} with {} sessions: it closed no slot for {} ms",
+            "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,
             source.sessionCount,
-            source.getStalledNs() / 1_000_000);
+            source.isExcluded ? "its ingress is excluded" : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
         counters.evictionCount.incrementAndGet();
         sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
       }

@@ -1,0 +1,118 @@
+package org.bilbrook.server.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.core.health.PeerHealth;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the ingresses by the round trip of the leader's status messages, whose replies queue
+ * behind the fragments. No firm can lengthen it by holding a window open. See
+ * journal/peer-health.md.
+ */
+final class IngressHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(IngressHealth.class);
+  private static final int TOLERANCES_PER_EVICTION_TIMEOUT = 64;
+  private static final long MIN_HOLD_DOWN_NS = 5_000_000_000L;
+  private static final long DOUBTFUL_CLOCK_DELAY_NS = 1_000_000_000;
+
+  private static final long USUAL_LOAD_PERIOD_NS = 20_000_000_000L;
+
+  /** Half of the ingresses carry the market's usual load and half as much again. */
+  private static final double CAPACITY_IN_USUAL_SHARES = 3;
+
+  private static final double MIN_CAPACITY_BYTES_PER_NS = 0.001;
+
+  /** The workers of one ingress. */
+  private static final class Ingress {
+    final String name;
+    final PeerHealth.Node node;
+    final List<Source> sources = new ArrayList<>();
+    double bytesPerNs;
+
+    Ingress(String name, PeerHealth.Node node) {
+      this.name = name;
+      this.node = node;
+    }
+  }
+
+  private final PeerHealth health;
+  private final List<Ingress> ingresses = new ArrayList<>();
+  private final long windowNs;
+  private double usualBytesPerNs;
+  
+
+  IngressHealth(long evictionTimeoutNs) {
+    windowNs = evictionTimeoutNs;
+    health = new PeerHealth(evictionTimeoutNs / TOLERANCES_PER_EVICTION_TIMEOUT, windowNs, MIN_HOLD_DOWN_NS);
+  }
+
+  /** Adds a source that has resumed. Its earlier connection's lag no longer counts. */
+  void addSource(Source source, String ingressName) {
+    Ingress ingress = ingresses.stream().filter(it -> it.name.equals(ingressName)).findAny().orElse(null);
+    if (ingress == null) {
+      ingress = new Ingress(ingressName, health.addNode());
+      ingresses.add(ingress);
+    }
+    ingress.sources.remove(source);
+    ingress.sources.add(source);
+    ingress.node.clearVerdict();
+  }
+
+  /**
+   * Sets {@link Source#isExcluded}.
+   *
+   * @param wasLeaderIdle whether the leader has waited for input since the last call. Otherwise the
+   *     lag is the leader's own
+   */
+  void updateSources(long elapsedNs, boolean wasLeaderIdle) {
+    double totalBytesPerNs = 0; boolean isAnyLagging = false;
+    for (int index = 0; index < ingresses.size(); index++) {
+      isAnyLagging |= measureIngress(ingresses.get(index), elapsedNs) > windowNs / 8;
+      totalBytesPerNs += ingresses.get(index).bytesPerNs;
+    }
+    // A load that arrived together with the lag may be its cause, so it becomes usual only slowly.
+long periodNs = isAnyLagging ? USUAL_LOAD_PERIOD_NS : windowNs;
+usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs + elapsedNs);
+    health.updateNodes(wasLeaderIdle ? elapsedNs : 0);
+    for (int index = 0; index < ingresses.size(); index++) {
+      applyVerdict(ingresses.get(index));
+    }
+  }
+
+  /** Returns the ingress's delay, or -1 if it is not connected. */
+private long measureIngress(Ingress ingress, long elapsedNs) {
+    long delayNs = -1;
+    long receivedLength = 0;
+    for (int index = 0; index < ingress.sources.size(); index++) {
+      Source source = ingress.sources.get(index);
+      SourceLink link = source.getOpenLink();
+      if (link != null) {
+        delayNs = Math.max(delayNs, link.isClockDoubtful() ? DOUBTFUL_CLOCK_DELAY_NS : source.getLagNs());
+      }
+      receivedLength += source.receivedLength;
+      source.receivedLength = 0;
+    }
+    if (delayNs < 0) {
+      ingress.node.clearDelay();
+    } else {
+      ingress.node.setDelayNs(delayNs);
+    }
+    ingress.bytesPerNs = (ingress.bytesPerNs * windowNs + receivedLength) / (windowNs + elapsedNs);
+    ingress.node.setLoad(
+        ingress.bytesPerNs,
+        MIN_CAPACITY_BYTES_PER_NS + CAPACITY_IN_USUAL_SHARES * usualBytesPerNs / ingresses.size()); return delayNs;
+  }
+
+  private static void applyVerdict(Ingress ingress) {
+    for (int index = 0; index < ingress.sources.size(); index++) {
+      Source source = ingress.sources.get(index);
+      if (source.isExcluded != ingress.node.isExcluded()) {
+        source.isExcluded = ingress.node.isExcluded();
+        LOG.warn("{} worker {} of ingress {}; its lag is {} us",
+            source.isExcluded ? "Moving the gateways off" : "Readmitting", source.sourceId, ingress.name, source.getLagNs() / 1000);
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.Collections.nCopies;
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.RefusalReason;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Slow and partly connected ingresses. All durations are virtual. */
+class SlowIngressTest {
+  private static final List<String> PREFERRED_NAMES = List.of("ingress0", "ingress1", "ingress0", "ingress1");
+
+  private final OrderEntryFixture fixture = new OrderEntryFixture(2);
+
+  @BeforeEach
+  void startTrading() {
+    fixture.startTrading(4, 2000);
+    fixture.runMilliseconds(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ingress0, replica0", "replica0, ingress0"})
+  void movesGatewaysOffDelayedIngressAndBack(String sourceHost, String targetHost) {
+    fixture.simulation.setDelay(sourceHost, targetHost, 10 * MILLISECOND_NS, 0);
+    assertEvacuated();
+
+    fixture.simulation.setDelay(sourceHost, targetHost, 50_000, 0);
+    fixture.runUntil(() -> getIngressNames().equals(PREFERRED_NAMES));
+  }
+
+  /** A socket buffer of 256 KiB and a delay of 20 ms carry 13 of the 20 MB/s. */
+  @Test
+  void movesGatewaysOffThrottledIngress() {
+    setLargeOrderRate(10_000);
+    fixture.runMilliseconds(1000);
+    fixture.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    assertEvacuated();
+  }
+
+  @Test
+  void movesGatewaysOffIngressThatCannotSendToLeader() {
+    fixture.simulation.partitionOneWay("ingress0", "replica0");
+    assertEvacuated();
+  }
+
+  @Test
+  void movesGatewaysOffIngressThatRunsHalfOfTheTime() {
+    for (int count = 0; count < 30; count++) {
+      fixture.workerNetworks[0].setPaused(count % 2 == 0);
+      fixture.runMilliseconds(50);
+    }
+    assertEquals(nCopies(4, "ingress1"), getIngressNames());
+    assertEvacuated();
+  }
+
+  @Test
+  void evictsGatewayThatStaysAtExcludedIngress() {
+    RawGateway staying = new RawGateway(fixture).logOn(10);
+    fixture.simulation.setDelay("ingress0", "replica0", 10 * MILLISECOND_NS, 0);
+    assertEvacuated();
+
+    assertEquals(DisconnectCode.EVICTED, staying.disconnectCode);
+    assertEquals(DisconnectCode.UNAVAILABLE, new RawGateway(fixture).logOn(10).disconnectCode);
+  }
+
+  @Test
+  void movesNothingWhenAllIngressesAreSlowOrOverloaded() {
+    fixture.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
+    fixture.simulation.setDelay("ingress1", "replica0", 20 * MILLISECOND_NS, 0);
+    fixture.runMilliseconds(1000);
+    SimulatedGateway heavy = fixture.gateways.getFirst();
+    heavy.payloadLength = 1000;
+    heavy.setOrderRate(26_000);
+    fixture.runMilliseconds(2000);
+    fixture.drainAndVerify();
+
+    fixture.gateways.forEach(gateway -> assertEquals(1, gateway.stateChanges.size()));
+    assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+  }
+
+  /** Each ingress's path carries 13 MB/s, so the backlog takes about 4 s to drain. */
+  @Test
+  void shedsNothingWhileLongBacklogDrains() {
+    fixture.simulation.setDelay("ingress0", "replica1", 20 * MILLISECOND_NS, 0);
+    fixture.simulation.setDelay("ingress1", "replica1", 20 * MILLISECOND_NS, 0);
+    setLargeOrderRate(4000);
+    fixture.runMilliseconds(1000);
+    fixture.leader.crash();
+    fixture.runMilliseconds(2500);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(4000);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
+    assertEquals(PREFERRED_NAMES, getIngressNames());
+  }
+
+  private void setLargeOrderRate(int ordersPerSecond) {
+    for (SimulatedGateway gateway : fixture.gateways) {
+      gateway.payloadLength = 1000;
+      gateway.setOrderRate(ordersPerSecond);
+    }
+  }
+
+  private void assertEvacuated() {
+    fixture.runMilliseconds(1000);
+    assertEquals(nCopies(4, "ingress1"), getIngressNames());
+    fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
+    fixture.runMilliseconds(200);
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+    for (SimulatedGateway gateway : fixture.gateways) {
+      assertTrue(gateway.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
+    }
+  }
+
+  private List<String> getIngressNames() {
+    return fixture.gateways.stream().map(gateway -> gateway.client.getIngressName()).toList();
+  }
+}
