@@ -83,6 +83,7 @@
   <sbe:message name="SourceReport" id="8" description="Answers each SourceStatus at once">
     <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>
     <field name="isClockDoubtful" id="2" type="Flag"/>
+    <field name="requiredFrameIntervalNs" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Replica to source -->
@@ -90,6 +91,7 @@
   <sbe:message name="SourceStatus" id="26" description="From the leader, every 10 ms">
     <field name="leaderTimeNs" id="1" type="int64" description="The leader's monotonic time"/>
     <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
+    <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
     <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source invites those that have a standby connection to it">
       <field name="gatewayId" id="4" type="uint16"/>
     </group>

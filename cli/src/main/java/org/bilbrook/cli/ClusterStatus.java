@@ -128,6 +128,19 @@ record ClusterStatus(
     } else {
       text.append(degradedGateways.size()).append('\n').append(formatGateways());
     }
+    nodes.stream()
+        .flatMap(node -> node.details().path("ingress").valueStream())
+        .map(worker -> worker.path("slowest_gateway"))
+        .filter(JsonNode::isObject)
+        .max(Comparator.comparingLong(gateway -> gateway.path("wait_ns").asLong()))
+        .ifPresent(
+            gateway ->
+                text.append(
+                    "The window is set by gateway %d of firm %s: %dus\n"
+                        .formatted(
+                            gateway.path("gateway_id").asInt(),
+                            gateway.path("firm").asText(),
+                            gateway.path("wait_ns").asLong() / 1000)));
     text.append("Late participants: ");
     text.append(lateParticipants.isEmpty() ? "none" : String.join(", ", lateParticipants));
     for (Node node : nodes) {

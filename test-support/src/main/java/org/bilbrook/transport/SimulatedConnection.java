@@ -1,8 +1,8 @@
 package org.bilbrook.transport;
 
-import org.agrona.DirectBuffer;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,15 +74,18 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     }
   }
 
-  @Override public void sendDatagram(DirectBuffer buffer, int length) {
-if (peer != null && isConnected()) {
-byte[] bytes = new byte[length];
-buffer.getBytes(0, bytes);
-peer.network.getDatagrams().addDatagram(network.getHost(), getRemoteAddress().getPort(), bytes);
-}
-}
+  @Override
+  public void sendDatagram(DirectBuffer buffer, int length) {
+    if (peer != null && isConnected()) {
+      byte[] bytes = new byte[length];
+      buffer.getBytes(0, bytes);
+      peer.network
+          .getDatagrams()
+          .addDatagram(network.getHost(), getRemoteAddress().getPort(), bytes);
+    }
+  }
 
-@Override
+  @Override
   void writeOutbound() {
     if (peer == null) {
       return;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * then swaps the links. See journal/gateway-handover.md.
  */
 final class IngressConnector {
-  
+
   private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
   private static final long CONNECT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
@@ -52,17 +52,17 @@ final class IngressConnector {
   }
 
   private enum State {
-/** Without a session. A failure leads to the standby link, or else to the next endpoint. */
-CONNECTING,
-LOGGED_ON,
-/** Logged on and told to leave: logs on as soon as a standby link is ready. */
-MOVING,
-/** The next attempt uses the same worker, since moving would crowd the others. */
-EVICTED,
-CLOSED
-}
+    /** Without a session. A failure leads to the standby link, or else to the next endpoint. */
+    CONNECTING,
+    LOGGED_ON,
+    /** Logged on and told to leave: logs on as soon as a standby link is ready. */
+    MOVING,
+    /** The next attempt uses the same worker, since moving would crowd the others. */
+    EVICTED,
+    CLOSED
+  }
 
-private final List<Endpoint> endpoints;
+  private final List<Endpoint> endpoints;
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
@@ -141,9 +141,13 @@ private final List<Endpoint> endpoints;
     standby.close();
   }
 
-  private boolean hasSession() { return state == State.LOGGED_ON || state == State.MOVING; }
+  private boolean hasSession() {
+    return state == State.LOGGED_ON || state == State.MOVING;
+  }
 
-private void replaceActiveIngress(String reason) { boolean isKeepingIngress = state == State.EVICTED; state = State.CONNECTING;
+  private void replaceActiveIngress(String reason) {
+    boolean isKeepingIngress = state == State.EVICTED;
+    state = State.CONNECTING;
     lastFailure = describeIngress() + ": " + reason;
     if (standby.isLogonSent() || (standby.isOnStandby() && !isKeepingIngress)) {
       swapLinks();
@@ -152,7 +156,8 @@ private void replaceActiveIngress(String reason) { boolean isKeepingIngress = st
         sendLogon(active);
       }
     } else if (!isKeepingIngress) {
-      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size()); }
+      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size());
+    }
   }
 
   private void swapLinks() {
@@ -188,7 +193,8 @@ private void replaceActiveIngress(String reason) { boolean isKeepingIngress = st
   private void postponeStandby() {
     isStandbyStarted = false;
     long delayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
-    standbyStartNs = clock.nanoTime() + (state == State.MOVING ? SILENCE_CHECK_INTERVAL_NS : delayNs);
+    standbyStartNs =
+        clock.nanoTime() + (state == State.MOVING ? SILENCE_CHECK_INTERVAL_NS : delayNs);
   }
 
   private boolean isStandbyMisplaced(long nowNs) {
@@ -259,7 +265,9 @@ private void replaceActiveIngress(String reason) { boolean isKeepingIngress = st
     @Override
     public void onMove(IngressLink link) {
       // An invitation can cross the logon with which this link became active.
-if (link.equals(active) && hasSession()) { state = State.MOVING; standbyStartNs = clock.nanoTime();
+      if (link.equals(active) && hasSession()) {
+        state = State.MOVING;
+        standbyStartNs = clock.nanoTime();
       }
       startMove();
     }
@@ -310,7 +318,8 @@ if (link.equals(active) && hasSession()) { state = State.MOVING; standbyStartNs 
         listener.onRejected(code, reason);
         return;
       }
-      if (link.equals(active) && code == DisconnectCode.EVICTED) { state = State.EVICTED;
+      if (link.equals(active) && code == DisconnectCode.EVICTED) {
+        state = State.EVICTED;
       }
       link.disconnect(reason);
     }
@@ -324,7 +333,7 @@ if (link.equals(active) && hasSession()) { state = State.MOVING; standbyStartNs 
         postponeStandby();
         return;
       }
-      
+
       dueNs = clock.nanoTime();
       replaceActiveIngress(reason);
       listener.onSessionLost(lastFailure);

@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * refuses less readily. A firm cannot start one. See journal/failover-refusals.md.
  */
 final class CatchUpTracker {
-  
+
   private static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(200);
 
   private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
@@ -38,8 +38,6 @@ final class CatchUpTracker {
       recordOutage(nowNs);
     }
   }
-
-  
 
   /** Returns how much later than usual a frame may arrive. It falls to 0 during the catch-up. */
   long getExtraSlackNs(long nowNs) {

@@ -1,8 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import org.bilbrook.transport.TimeoutClock;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -11,6 +8,7 @@ import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ReconnectingLink;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TimeoutClock;
 
 /**
  * Decides whether the network has cut a worker off from the replicas. Silence alone does not show
@@ -20,13 +18,13 @@ import org.bilbrook.transport.Security;
  * journal/gateway-handover.md.
  */
 final class CutOffDetector implements ConnectionHandler {
-  
 
   private final Network network;
   private final List<ReconnectingLink> links;
   private final long timeoutNs;
   private final List<Connection> probes = new ArrayList<>();
-  private final TimeoutClock silence; private boolean isSilent;
+  private final TimeoutClock silence;
+  private boolean isSilent;
   private boolean isProbeAnswered;
 
   CutOffDetector(Network network, List<ReconnectingLink> links, long timeoutNs) {
@@ -41,7 +39,9 @@ final class CutOffDetector implements ConnectionHandler {
   }
 
   /** Records a message from any replica. */
-  void recordMessage(long nowNs) { silence.restartAt(nowNs); isSilent = false;
+  void recordMessage(long nowNs) {
+    silence.restartAt(nowNs);
+    isSilent = false;
     isProbeAnswered = false;
     while (!probes.isEmpty()) {
       probes.removeLast().close("a replica sent a message");
@@ -50,9 +50,12 @@ final class CutOffDetector implements ConnectionHandler {
 
   /** Counts silence while a link is open. A replica that closed its link is down for everyone. */
   void checkSilence(long nowNs) {
-    if (!isAnyLinkConnected()) { silence.advanceTo(nowNs, 0); return; }
-isSilent = silence.checkExpiry(nowNs, timeoutNs);
-if (silence.getElapsedNs() >= timeoutNs / 2 && probes.isEmpty()) {
+    if (!isAnyLinkConnected()) {
+      silence.advanceTo(nowNs, 0);
+      return;
+    }
+    isSilent = silence.checkExpiry(nowNs, timeoutNs);
+    if (silence.getElapsedNs() >= timeoutNs / 2 && probes.isEmpty()) {
       for (ReconnectingLink link : links) {
         if (link.isConnected()) {
           probes.add(network.connect(link.getAddress(), Security.PLAIN, this));

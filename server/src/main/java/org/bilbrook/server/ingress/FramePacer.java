@@ -1,46 +1,95 @@
 package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static org.bilbrook.server.ingress.FrameIntervalSelector.IDLE_FRAME_INTERVAL_NS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Derives when one session sends frames and gets replies, from its mode and the interval of a
- * {@link FrameIntervalSelector}. See journal/frame-interval.md.
+ * Derives each session's frames and replies from the market's frame interval.
+ *
+ * <p>A gateway sends a frame within its linger time of an order, and otherwise a heartbeat. Both
+ * equal the interval, and a slot waits for the gateway's watermark. Once the interval exceeds a
+ * safe margin, the heartbeats of light gateways become rarer, and a slot waits only for their
+ * linger time plus that margin. See journal/frame-interval.md.
  */
 final class FramePacer {
   static final long PUBLISHER_LINGER_NS = MICROSECONDS.toNanos(100);
 
+  /** Keeps the clock model of a gateway without orders current. */
+  static final long MAX_HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(20);
+
+  /** Time after its logon for which a gateway counts as busy, so that its clock is learned. */
+  static final long LEARNING_PERIOD_NS = MILLISECONDS.toNanos(1000);
+
+  /** A shared stall is noticed after one slack, and the second covers the time until then. */
+  private static final int MARGIN_IN_SLACKS = 2;
+
+  /** A steeper rise of the heartbeat interval would make the controller oscillate. */
+  private static final int HEARTBEAT_EXPONENT = 4;
+
+  // A light gateway has at most one order in this many intervals, after a burst.
+  private static final int INTERVALS_PER_LIGHT_ARRIVAL = 3;
+  private static final int LIGHT_BURST_COUNT = 4;
+
+  /** Timers of common runtimes are no finer, so a frame is never late by a shorter interval. */
+  private static final long MIN_ENFORCED_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+  /** The time between the replies to a gateway at {@code max_frames_per_second}. */
+  private static final long FULL_LOAD_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
   private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
+  private static final double IMMEDIATE_REPLY_SHARE = 0.02;
+  private static final int IMMEDIATE_REPLY_BURST_COUNT = 8;
 
-  // A gateway on demand is periodic again once it has this many more arrivals than expected.
-  private static final int BURST_ARRIVAL_COUNT = 4;
-  private static final int BURST_FACTOR = 3;
+  private final IngressSettings settings;
+  private final long marginNs;
+  private final TokenBucket immediateReplies;
+  private long intervalNs;
+  private long lightHeartbeatIntervalNs;
+  private long framesPerReply;
 
-  private final FrameIntervalSelector selector;
-  private final long slackNs;
-
-  FramePacer(FrameIntervalSelector selector, IngressSettings settings) {
-    this.selector = selector;
-    slackNs = settings.slackNs();
+  FramePacer(IngressSettings settings, long nowNs) {
+    this.settings = settings;
+    marginNs = MARGIN_IN_SLACKS * settings.slackNs();
+    immediateReplies =
+        new TokenBucket(
+            IMMEDIATE_REPLY_SHARE * settings.maxFramesPerSecond(),
+            IMMEDIATE_REPLY_BURST_COUNT,
+            nowNs);
+    setIntervalNs(settings.frameIntervalNs());
   }
 
-  /**
-   * Returns the frame interval of a gateway. A slot waits for the largest sum of interval and
-   * transit time, so a distant or noisy gateway sends up to twice as often to make up for it.
-   */
-  long selectFrameIntervalNs(SessionPace pace) {
-    long intervalNs = selector.getFrameIntervalNs();
+  long getIntervalNs() {
+    return intervalNs;
+  }
+
+  void setIntervalNs(long intervalNs) {
+    this.intervalNs = intervalNs;
+    double ratio =
+        Math.max(1, (double) intervalNs / Math.max(marginNs, settings.frameIntervalNs()));
+    lightHeartbeatIntervalNs = (long) (intervalNs * Math.pow(ratio, HEARTBEAT_EXPONENT));
+  }
+
+  /** Returns a gateway's frames a second, without the minimum that no interval can lower. */
+  double computeFrameRate(SessionPace pace) {
+    return 1e9 / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
+  }
+
+  /** Spaces the replies in proportion to the worker's frame rate. */
+  void setFrameRate(double framesPerSecond) {
+    double share = Math.min(1, framesPerSecond / settings.maxFramesPerSecond());
+    framesPerReply = Math.round(share * FULL_LOAD_REPLY_INTERVAL_NS / intervalNs);
+  }
+
+  /** Returns the longest time between two frames of a gateway. */
+  long selectHeartbeatIntervalNs(SessionPace pace) {
     return pace.isOnDemand
-        ? IDLE_FRAME_INTERVAL_NS
-        : Math.clamp(computeCompensatedIntervalNs(pace), intervalNs / 2, intervalNs);
+        ? Math.min(MAX_HEARTBEAT_INTERVAL_NS, lightHeartbeatIntervalNs)
+        : intervalNs;
   }
 
   /** Returns the longest time for which an order of a gateway may wait for a frame. */
   long selectLingerNs(SessionPace pace) {
-    return pace.isOnDemand
-        ? Math.max(
-            selector.getMinLingerNs(), computeCompensatedIntervalNs(pace) - selector.getMarginNs())
-        : selectFrameIntervalNs(pace);
+    return pace.isOnDemand ? Math.max(0, intervalNs - marginNs) : intervalNs;
   }
 
   /** Returns how long a slot waits for a gateway on demand, or 0 if it waits for the watermark. */
@@ -50,8 +99,8 @@ final class FramePacer {
     }
     // Until it is told, a gateway still sends periodically. That frame needs no more than a slack.
     long announcedNs =
-        pace.announcedLingerNs + (pace.isAnnouncedOnDemand() ? selector.getMarginNs() : slackNs);
-    return Math.max(selectLingerNs(pace) + selector.getMarginNs(), announcedNs) + pace.transitNs;
+        pace.announcedLingerNs + (pace.isAnnouncedOnDemand() ? marginNs : settings.slackNs());
+    return Math.max(selectLingerNs(pace) + marginNs, announcedNs) + pace.transitNs;
   }
 
   /** Returns whether a gateway must be told its pace at once, instead of in the next reply. */
@@ -61,21 +110,26 @@ final class FramePacer {
 
   /** Returns the longest time from a frame to the next that is not late. */
   long computeMaxFrameGapNs(SessionPace pace) {
-    long selectedNs = selectFrameIntervalNs(pace);
-    long intervalNs =
-        isIntervalMuchShorter(pace) ? selectedNs : Math.max(selectedNs, pace.announcedIntervalNs);
+    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, selectHeartbeatIntervalNs(pace));
+    gapNs = isIntervalMuchShorter(pace) ? gapNs : Math.max(gapNs, pace.announcedIntervalNs);
     // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
-    return pace.isOnDemand ? intervalNs : intervalNs + intervalNs / 4;
+    return pace.isOnDemand ? gapNs : gapNs + gapNs / 4;
   }
 
-  /** Counts the distinct stamps of a frame, and applies a pending change of mode. */
-  void recordArrivals(SessionPace pace, int arrivalCount) {
-    pace.arrivalCount += arrivalCount;
-    pace.isNextOnDemand &=
-        pace.arrivalCount
-            <= BURST_ARRIVAL_COUNT
-                + BURST_FACTOR * pace.arrivalsPerSecond * selector.getPeriodSeconds();
-    pace.isOnDemand = pace.isNextOnDemand;
+  /** Counts the distinct stamps of a frame, and decides whether the gateway sends on demand. */
+  void recordArrivals(SessionPace pace, int arrivalCount, long nowNs) {
+    long costNs = INTERVALS_PER_LIGHT_ARRIVAL * intervalNs;
+    long busyNs = Math.max(0, pace.busyEndNs - nowNs);
+    busyNs += Math.clamp(LEARNING_PERIOD_NS / 2 - busyNs, 0, arrivalCount * costNs);
+    pace.busyEndNs = nowNs + busyNs;
+    pace.isOnDemand =
+        lightHeartbeatIntervalNs > intervalNs
+            && busyNs <= (pace.isOnDemand ? LIGHT_BURST_COUNT : 1) * costNs;
+  }
+
+  /** Returns whether outcomes may be sent now, instead of after their gateway's next frame. */
+  boolean tryReplyImmediately(long nowNs) {
+    return framesPerReply <= 1 || immediateReplies.tryTakeToken(nowNs);
   }
 
   /**
@@ -86,18 +140,13 @@ final class FramePacer {
    */
   boolean countFrame(SessionPace pace, boolean hasOutcomes, long timeSinceReplyNs) {
     if (pace.isOnDemand) {
-      return timeSinceReplyNs >= IDLE_FRAME_INTERVAL_NS / 2;
+      return timeSinceReplyNs >= FULL_LOAD_REPLY_INTERVAL_NS;
     }
-    long frameCount =
-        Math.max(selector.getFramesPerReply(), hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP);
-    return ++pace.frameCount % frameCount == 0;
+    return ++pace.frameCount % Math.max(framesPerReply, hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP)
+        == 0;
   }
 
   private boolean isIntervalMuchShorter(SessionPace pace) {
-    return selectFrameIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
-  }
-
-  private long computeCompensatedIntervalNs(SessionPace pace) {
-    return selector.getFrameIntervalNs() + selector.getMeanTransitNs() - pace.transitNs;
+    return selectHeartbeatIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
   }
 }

@@ -27,7 +27,7 @@ final class FrameProcessor {
   private final long maxWindowNs;
   private final MarketClock marketClock;
   private final OrderAdmission admission;
-  private final FrameBudget budget;
+  private final FrameIntervalController controller;
   private final FramePacer pacer;
   private final ReplyWriter replies;
   private final FragmentQueue fragments;
@@ -38,7 +38,7 @@ final class FrameProcessor {
       IngressConfig config,
       WorkerClocks clocks,
       OrderAdmission admission,
-      FrameBudget budget,
+      FrameIntervalController controller,
       FramePacer pacer,
       ReplyWriter replies,
       FragmentQueue fragments,
@@ -48,7 +48,7 @@ final class FrameProcessor {
     this.marketClock = config.marketClock();
     this.clocks = clocks;
     this.admission = admission;
-    this.budget = budget;
+    this.controller = controller;
     this.pacer = pacer;
     this.replies = replies;
     this.fragments = fragments;
@@ -62,7 +62,7 @@ final class FrameProcessor {
         Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
     session.lastFrameTimeNs = receiveTimeNs;
     monitor.recordFrame();
-    budget.recordMessage(receiveTimeNs);
+    controller.recordMessage(receiveTimeNs);
     boolean hasStatusChanged = false;
     if (!session.isPublisher()) {
       processGatewayFrame(session, frame, receiveTimeNs);
@@ -118,7 +118,7 @@ final class FrameProcessor {
     }
     session.estimator.setBacklogged(
         !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);
-    pacer.recordArrivals(session.pace, frame.stampCount);
+    pacer.recordArrivals(session.pace, frame.stampCount, receiveTimeNs);
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
     } else if (frame.isWatermark) {
@@ -136,7 +136,8 @@ final class FrameProcessor {
         Math.clamp(estimator.getJitterExtentNs() / 2, 0, maxWindowNs) + WATERMARK_MARGIN_NS;
     long watermarkNs = Math.clamp(estimator.getWatermarkNs(), 0, marketTimeNs - delayNs);
     SessionPace pace = session.pace;
-    pace.transitNs = Math.min(maxWindowNs, delayNs + uncertaintyNs);
+    long steadyAgeNs = pace.watermarkAgeNs.addValue(marketTimeNs - watermarkNs);
+    pace.transitNs = Math.min(maxWindowNs, Math.max(steadyAgeNs, delayNs + uncertaintyNs));
     session.window.advanceWatermark(
         watermarkNs - WATERMARK_MARGIN_NS,
         pacer.computeMaxFrameGapNs(pace) + pace.transitNs + settings.slackNs(),

@@ -41,7 +41,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final LoadShedder shedder;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
-  private @Nullable String unavailableReason = "the ingress is starting"; private boolean isExcluded;
+  private @Nullable String unavailableReason = "the ingress is starting";
+  private boolean isExcluded;
 
   GatewayAcceptor(
       Supplier<FirmRegistry> registry,
@@ -67,9 +68,11 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     unavailableReason = reason;
   }
 
-  void setExcluded(boolean isExcluded) { this.isExcluded = isExcluded; }
+  void setExcluded(boolean isExcluded) {
+    this.isExcluded = isExcluded;
+  }
 
-/** Closes the connections that have not logged on in time. */
+  /** Closes the connections that have not logged on in time. */
   void closeExpiredConnections(long drainTimeNs) {
     while (!anonymousSinceNs.isEmpty()) {
       Map.Entry<Connection, Long> oldest = anonymousSinceNs.firstEntry();
@@ -127,11 +130,12 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     Firm firm = authorizeGateway(connection, logon, nowNs);
     if (firm != null) {
       Handover.State invitation = standbys.getInvitation(connection, logon.gatewayId(), nowNs);
-// A logon on a standby connection means that the gateway's other ingress has failed.
-if (!standbys.remove(connection) && isExcluded) {
-rejectConnection(connection, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
-return;
-}
+      // A logon on a standby connection means that the gateway's other ingress has failed.
+      if (!standbys.remove(connection) && isExcluded) {
+        rejectConnection(
+            connection, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
+        return;
+      }
       connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
       connection.setHandler(
           new SessionHandler(

@@ -18,11 +18,10 @@ final class GatewaySession {
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
   final GatewayWindow window;
-  final SessionPace pace; final Handover handover;
+  final SessionPace pace;
+  final Handover handover;
   Firm firm;
   boolean isEstablished;
-
-  
 
   // Orders
   long nextGatewaySequence;
@@ -85,7 +84,9 @@ final class GatewaySession {
       long sessionId,
       GatewayLimits limits,
       GatewayClockEstimator estimator,
-      GatewayWindow window, Handover.State invitation) { handover = new Handover(invitation);
+      GatewayWindow window,
+      Handover.State invitation) {
+    handover = new Handover(invitation);
     this.connection = connection;
     this.logon = logon;
     this.gatewayId = logon.gatewayId();

@@ -2,6 +2,8 @@ package org.bilbrook.server.ingress;
 
 /** What {@link SlotCloser} knows about one gateway. All times are market times. */
 final class GatewayWindow {
+  private static final int MEAN_FRAME_COUNT = 16;
+
   final Logon logon;
   final SlotCloser.FirmCredit firmCredit;
 
@@ -26,6 +28,9 @@ final class GatewayWindow {
   /** The part of the current stall that was charged to this gateway. */
   long stallChargeNs;
 
+  /** The mean of the longest time for which this gateway holds a slot open between two frames. */
+  long meanWaitNs;
+
   GatewayWindow(Logon logon, SlotCloser.FirmCredit firmCredit) {
     this.logon = logon;
     this.firmCredit = firmCredit;
@@ -33,6 +38,10 @@ final class GatewayWindow {
 
   /** Records a watermark frame; {@code maxAgeNs} is the age at which its watermark is late. */
   void advanceWatermark(long newWatermarkNs, long maxAgeNs, long newAllowanceNs, long nowNs) {
+    if (isAwaited) {
+      long waitNs = Math.min(nowNs - watermarkNs, allowanceNs > 0 ? allowanceNs : Long.MAX_VALUE);
+      meanWaitNs += (waitNs - meanWaitNs) / MEAN_FRAME_COUNT;
+    }
     watermarkNs = Math.max(watermarkNs, newWatermarkNs);
     dueNs = watermarkNs + maxAgeNs;
     allowanceNs = newAllowanceNs;

@@ -144,7 +144,7 @@ final class IngressMonitor {
     for (GatewaySession session : sessions) {
       gatewayCount += session.isEstablished ? 1 : 0;
       if (session.window.isAwaited
-          && (slowest == null || session.pace.transitNs > slowest.pace.transitNs)) {
+          && (slowest == null || session.window.meanWaitNs > slowest.window.meanWaitNs)) {
         slowest = session;
       }
       if (session.clockStatus.isFlagged()) {
@@ -180,7 +180,10 @@ final class IngressMonitor {
         slowest == null
             ? null
             : new IngressStatus.SlowestGateway(
-                slowest.gatewayId, slowest.firm.name(), slowest.pace.transitNs),
+                slowest.gatewayId,
+                slowest.firm.name(),
+                slowest.pace.transitNs,
+                slowest.window.meanWaitNs),
         degradedGateways);
   }
 

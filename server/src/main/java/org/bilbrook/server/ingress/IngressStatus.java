@@ -37,8 +37,8 @@ public record IngressStatus(
     @Nullable SlowestGateway slowestGateway,
     List<DegradedGateway> degradedGateways) {
 
-  /** The awaited gateway with the largest learned delay plus clock uncertainty. */
-  public record SlowestGateway(int gatewayId, String firm, long transitNs) {}
+  /** The gateway that holds slots open for longest, {@code waitNs}, and so sets the window. */
+  public record SlowestGateway(int gatewayId, String firm, long transitNs, long waitNs) {}
 
   /** A gateway whose clock is flagged. */
   public record DegradedGateway(

@@ -39,8 +39,6 @@ public final class IngressWorker implements Agent {
   /** A gateway that sends no frame still hears from the worker this often. */
   private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
 
-  
-
   /** Behind a longer backlog, a handover would stall the market for long. */
   private static final long MAX_INVITING_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
 
@@ -54,9 +52,8 @@ public final class IngressWorker implements Agent {
   private final SlotCloser closer;
   private final CatchUpTracker catchUp;
   private final LoadShedder shedder;
-  private final FrameBudget budget;
-  private final FrameIntervalSelector intervals;
-  private final List<SessionPace> paces = new ArrayList<>();
+  private final FrameIntervalController controller;
+  private final FramePacer pacer;
   private final ReplyWriter replies;
   private final LeaderLink leader;
   private final OrderAdmission admission;
@@ -75,7 +72,7 @@ public final class IngressWorker implements Agent {
   private long fragmentDueNs;
   private long maintenanceDueNs;
   private long statusDueNs;
-  
+
   private volatile boolean isDrainRequested;
   private volatile IngressStatus status;
 
@@ -92,15 +89,15 @@ public final class IngressWorker implements Agent {
     catchUp = new CatchUpTracker(nowNs);
     long maxWaitNs = config.settings().slackNs() + maxWindowNs;
     shedder = new LoadShedder(fragments, maxRetainedBytes, maxWaitNs, nowNs);
-    budget = new FrameBudget(config.settings(), nowNs);
-    intervals = new FrameIntervalSelector(config.settings(), nowNs);
-    var pacer = new FramePacer(intervals, config.settings());
+    controller = new FrameIntervalController(config.settings(), nowNs);
+    pacer = new FramePacer(config.settings(), nowNs);
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
     processor =
-        new FrameProcessor(config, clocks, admission, budget, pacer, replies, fragments, monitor);
+        new FrameProcessor(
+            config, clocks, admission, controller, pacer, replies, fragments, monitor);
     sessions =
         new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
@@ -114,7 +111,7 @@ public final class IngressWorker implements Agent {
     fragmentDueNs = nowNs;
     maintenanceDueNs = nowNs;
     statusDueNs = nowNs;
-    status = monitor.createStatus(false, List.of(), intervals.getFrameIntervalNs(), 0, nowNs);
+    status = monitor.createStatus(false, List.of(), pacer.getIntervalNs(), 0, nowNs);
   }
 
   /** Returns the address at which the worker accepts gateways. */
@@ -135,7 +132,7 @@ public final class IngressWorker implements Agent {
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
-    budget.recordCycleEnd(nowNs);
+    controller.recordCycleEnd(nowNs);
     int workCount = 0;
     if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
@@ -198,9 +195,12 @@ public final class IngressWorker implements Agent {
       sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);
     } else if (isDrainRequested) {
       unavailableReason = "the ingress is stopping";
-      leader.announceDrain(nowNs); }
-if (leader.mustEvacuate()) { sessions.requestMoves(nowNs); }
-acceptor.setExcluded(leader.mustEvacuate());
+      leader.announceDrain(nowNs);
+    }
+    if (leader.mustEvacuate()) {
+      sessions.requestMoves(nowNs);
+    }
+    acceptor.setExcluded(leader.mustEvacuate());
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
@@ -209,6 +209,7 @@ acceptor.setExcluded(leader.mustEvacuate());
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
     shedder.startPeriod(openSessions, nowNs);
+    updatePace(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
       leader.sendConfirmations(openSessions);
     }
@@ -217,12 +218,12 @@ acceptor.setExcluded(leader.mustEvacuate());
     }
     if (nowNs - statusDueNs >= 0) {
       statusDueNs = nowNs + STATUS_INTERVAL_NS;
-      updatePace(openSessions, nowNs);
+
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,
               openSessions,
-              intervals.getFrameIntervalNs(),
+              pacer.getIntervalNs(),
               fragments.getRetainedBytes(),
               nowNs);
     }
@@ -235,18 +236,28 @@ acceptor.setExcluded(leader.mustEvacuate());
     }
     standbys.sendHeartbeats(nowNs);
     boolean isAdmitted = leader.getConnection() != null && !leader.mustEvacuate();
-if (isAdmitted) { standbys.recordLeaderContact(leader.getLastMessageTimeNs());
+    if (isAdmitted) {
+      standbys.recordLeaderContact(leader.getLastMessageTimeNs());
     }
-    boolean isHealthy = isAdmitted
-            && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
+    boolean isHealthy =
+        isAdmitted && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
     standbys.inviteGateways(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
   }
 
   private void updatePace(List<GatewaySession> openSessions, long nowNs) {
-    budget.endPeriod(fragments.getBacklogAgeNs(nowNs), closer.takeSharedLatenessNs(), nowNs);
-    paces.clear();
-    openSessions.forEach(session -> paces.add(session.pace));
-    intervals.updateIntervals(paces, budget, nowNs);
+    pacer.setIntervalNs(leader.getFrameIntervalNs());
+    double framesPerSecond = 0;
+    for (int index = 0; index < openSessions.size(); index++) {
+      framesPerSecond += pacer.computeFrameRate(openSessions.get(index).pace);
+    }
+    pacer.setFrameRate(framesPerSecond);
+    controller.endPeriod(
+        pacer.getIntervalNs(),
+        framesPerSecond,
+        fragments.getBacklogAgeNs(nowNs),
+        closer.takeSharedLatenessNs(),
+        nowNs);
+    leader.setRequiredFrameIntervalNs(controller.getRequiredIntervalNs());
   }
 
   private void maintainSession(GatewaySession session, long nowNs) {
@@ -282,9 +293,12 @@ if (isAdmitted) { standbys.recordLeaderContact(leader.getLastMessageTimeNs());
       fragments.discardFragments();
     }
 
-    @Override public void onGatewayDisplaced(int gatewayId, long nowNs) { standbys.inviteDisplacedGateway(gatewayId, nowNs); }
+    @Override
+    public void onGatewayDisplaced(int gatewayId, long nowNs) {
+      standbys.inviteDisplacedGateway(gatewayId, nowNs);
+    }
 
-@Override
+    @Override
     public void onSourceAccepted(LongHashSet sessionIds) {
       fragments.rewindFragments();
       if (fragments.getRetainedBytes() > 0) {
@@ -306,7 +320,7 @@ if (isAdmitted) { standbys.recordLeaderContact(leader.getLastMessageTimeNs());
     @Override
     public void onOutcomes(
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs) {
-      budget.recordMessage(nowNs);
+      controller.recordMessage(nowNs);
       if (fragments.resolveThrough(resolvedFragmentNumber)) {
         catchUp.recordProgress(nowNs);
       }
@@ -339,7 +353,7 @@ if (isAdmitted) { standbys.recordLeaderContact(leader.getLastMessageTimeNs());
         return;
       }
       if (session.unsentOutcomesLength == 0
-          && (session.isPublisher() || intervals.isForwardingImmediately())) {
+          && (session.isPublisher() || pacer.tryReplyImmediately(nowNs))) {
         dueSessions.add(session);
       }
       session.nextOutcomeSequence = block.getNextGatewaySequence();

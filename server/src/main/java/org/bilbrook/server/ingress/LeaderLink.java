@@ -1,8 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
-import org.bilbrook.protocol.sbe.sequencer.SourceStatusDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -31,7 +28,10 @@ import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceStatusDecoder;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -57,8 +57,10 @@ final class LeaderLink {
     /** The next leader has another history, to which no session or fragment of this one belongs. */
     void onEpochChanged();
 
-/** The worker of a gateway is failing, slow or stopping. Repeated until the gateway has moved. */
-void onGatewayDisplaced(int gatewayId, long nowNs);
+    /**
+     * The worker of a gateway is failing, slow or stopping. Repeated until the gateway has moved.
+     */
+    void onGatewayDisplaced(int gatewayId, long nowNs);
 
     /** A leader accepted this source; the log has only the sessions in {@code sessionIds}. */
     void onSourceAccepted(LongHashSet sessionIds);
@@ -84,21 +86,27 @@ void onGatewayDisplaced(int gatewayId, long nowNs);
   private final RandomGenerator random;
   private final long silenceTimeoutNs;
   private final CutOffDetector cutOffDetector;
-  private final NanoClock clock; private final MarketClock marketClock;
+  private final NanoClock clock;
+  private final MarketClock marketClock;
   private final Listener listener;
 
   private @Nullable Replica leader;
   private long leaderTerm;
   private long epoch;
   private long incarnation;
-  private boolean isAccepted; private boolean mustEvacuate;
+  private boolean isAccepted;
+  private boolean mustEvacuate;
+  private long marketFrameIntervalNs;
+  private long requiredFrameIntervalNs;
   private long observedCommitIndex;
   private long lastAcceptedTimeNs;
   private long heartbeatDueNs;
 
   LeaderLink(IngressConfig config, Network network, Listener listener) {
     this.listener = listener;
-    clock = network.getClock(); marketClock = config.marketClock();
+    clock = network.getClock();
+    marketClock = config.marketClock();
+    requiredFrameIntervalNs = config.settings().frameIntervalNs();
     random = config.random();
     incarnation = random.nextLong();
     silenceTimeoutNs = 2 * config.settings().silenceTimeoutNs();
@@ -142,9 +150,20 @@ void onGatewayDisplaced(int gatewayId, long nowNs);
   }
 
   /** Returns whether the leader hands over the gateways that leave this worker. */
-boolean mustEvacuate() { return mustEvacuate && getConnection() != null; }
+  boolean mustEvacuate() {
+    return mustEvacuate && getConnection() != null;
+  }
 
-/** Returns when the leader was last heard, if {@link #getConnection} is not null. */
+  /** Returns the market's frame interval, or this worker's own if that is longer. */
+  long getFrameIntervalNs() {
+    return Math.max(requiredFrameIntervalNs, marketFrameIntervalNs);
+  }
+
+  void setRequiredFrameIntervalNs(long intervalNs) {
+    requiredFrameIntervalNs = intervalNs;
+  }
+
+  /** Returns when the leader was last heard, if {@link #getConnection} is not null. */
   long getLastMessageTimeNs() {
     return Objects.requireNonNull(leader).lastMessageTimeNs;
   }
@@ -210,7 +229,9 @@ boolean mustEvacuate() { return mustEvacuate && getConnection() != null; }
     if (session.isPublisher()) {
       return HandoverCause.NONE;
     }
-    return session.handover.getState() == Handover.State.UNINVITED ? HandoverCause.PREVIOUS_SOURCE : HandoverCause.INVITATION;
+    return session.handover.getState() == Handover.State.UNINVITED
+        ? HandoverCause.PREVIOUS_SOURCE
+        : HandoverCause.INVITATION;
   }
 
   private void selectLeader() {
@@ -260,19 +281,29 @@ boolean mustEvacuate() { return mustEvacuate && getConnection() != null; }
     if (message.term() == leaderTerm) {
       var sessionIds = new LongHashSet();
       message.sessions().forEach(session -> sessionIds.add(session.sessionId()));
-      isAccepted = true; mustEvacuate = false;
+      isAccepted = true;
+      mustEvacuate = false;
       listener.onSourceAccepted(sessionIds);
     }
   }
 
   private void onSourceStatus(SourceStatusDecoder status, long nowNs) {
-SourceReportEncoder report = new SourceReportEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).echoNs(status.leaderTimeNs()).isClockDoubtful(marketClock.isSynchronized() && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
-Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
-mustEvacuate = status.mustEvacuate() == Flag.YES;
-for (var gateway : status.displacedGateways()) { listener.onGatewayDisplaced(gateway.gatewayId(), nowNs); }
-}
+    SourceReportEncoder report =
+        new SourceReportEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .echoNs(status.leaderTimeNs())
+            .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
+            .isClockDoubtful(
+                marketClock.isSynchronized() && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
+    Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
+    mustEvacuate = status.mustEvacuate() == Flag.YES;
+    marketFrameIntervalNs = status.frameIntervalNs();
+    for (var gateway : status.displacedGateways()) {
+      listener.onGatewayDisplaced(gateway.gatewayId(), nowNs);
+    }
+  }
 
-private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long nowNs) {
+  private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long nowNs) {
     switch (headerDecoder.templateId()) {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
@@ -285,8 +316,10 @@ private void onLeaderMessage(DirectBuffer buffer, int offset, int length, long n
             offset + length,
             nowNs);
       }
-      case SourceStatusDecoder.TEMPLATE_ID -> onSourceStatus(new SourceStatusDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
-case LogonAcceptedDecoder.TEMPLATE_ID ->
+      case SourceStatusDecoder.TEMPLATE_ID ->
+          onSourceStatus(
+              new SourceStatusDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
+      case LogonAcceptedDecoder.TEMPLATE_ID ->
           listener.onLogonAccepted(
               new LogonAcceptedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder), nowNs);
       case SessionClosedDecoder.TEMPLATE_ID -> {

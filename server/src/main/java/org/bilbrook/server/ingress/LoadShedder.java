@@ -9,43 +9,50 @@ import java.util.List;
  * Decides how many bytes each gateway may add in one period while the backlog is too large. The
  * limit is max-min fair, so the heaviest senders are refused first.
  *
- * <p>Load is shed while memory is short, or while the part of the backlog that load has caused exceeds the target delay. That part is what was admitted above the highest rate that the leader has recently resolved. The rest is a fault's, and is never a reason to refuse. See journal/overload.md.
+ * <p>Load is shed while memory is short, or while the part of the backlog that load has caused
+ * exceeds the target delay. That part is what was admitted above the highest rate that the leader
+ * has recently resolved. The rest is a fault's, and is never a reason to refuse. See
+ * journal/overload.md.
  */
 final class LoadShedder {
-private static final long MIN_TARGET_DELAY_NS = MILLISECONDS.toNanos(250);
+  private static final long MIN_TARGET_DELAY_NS = MILLISECONDS.toNanos(250);
 
-/** A shorter backlog may be a burst in a quiet market, whose rate is not the leader's limit. */
-private static final long BURST_LENGTH = 2 << 20;
+  /** A shorter backlog may be a burst in a quiet market, whose rate is not the leader's limit. */
+  private static final long BURST_LENGTH = 2 << 20;
 
-/** A younger backlog is orders in flight, however large it is. */
-private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
+  /** A younger backlog is orders in flight, however large it is. */
+  private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
-/** A lasting loss of capacity counts as overload after about 3 s, when no failover has cured it. */
-private static final long PEAK_TIME_CONSTANT_NS = MILLISECONDS.toNanos(20_000);
+  /**
+   * A lasting loss of capacity counts as overload after about 3 s, when no failover has cured it.
+   */
+  private static final long PEAK_TIME_CONSTANT_NS = MILLISECONDS.toNanos(20_000);
 
-private final FragmentQueue fragments;
-private final long maxRetainedBytes;
-private final long targetDelayNs;
-private long byteLimit = Long.MAX_VALUE;
-private boolean isOverloaded;
-private double resolvedBytesPerNs;
-private double peakBytesPerNs;
-private double excessLength;
-private long periodStartNs;
-private long progressTimeNs;
-private long previousResolvedLength;
-private long previousBacklogLength;
+  private final FragmentQueue fragments;
+  private final long maxRetainedBytes;
+  private final long targetDelayNs;
+  private long byteLimit = Long.MAX_VALUE;
+  private boolean isOverloaded;
+  private double resolvedBytesPerNs;
+  private double peakBytesPerNs;
+  private double excessLength;
+  private long periodStartNs;
+  private long progressTimeNs;
+  private long previousResolvedLength;
+  private long previousBacklogLength;
 
-/** {@code maxWaitNs} is how long a slot can wait for one gateway, which is no sign of overload. */
-LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long maxWaitNs, long nowNs) {
-targetDelayNs = Math.max(MIN_TARGET_DELAY_NS, 2 * maxWaitNs);
-this.fragments = fragments;
-this.maxRetainedBytes = maxRetainedBytes;
-periodStartNs = nowNs;
-progressTimeNs = nowNs;
-}
+  /**
+   * {@code maxWaitNs} is how long a slot can wait for one gateway, which is no sign of overload.
+   */
+  LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long maxWaitNs, long nowNs) {
+    targetDelayNs = Math.max(MIN_TARGET_DELAY_NS, 2 * maxWaitNs);
+    this.fragments = fragments;
+    this.maxRetainedBytes = maxRetainedBytes;
+    periodStartNs = nowNs;
+    progressTimeNs = nowNs;
+  }
 
-/** Returns whether nothing more may be retained, not even refusals. */
+  /** Returns whether nothing more may be retained, not even refusals. */
   boolean isFull() {
     return fragments.getRetainedBytes() >= maxRetainedBytes;
   }
@@ -62,13 +69,15 @@ progressTimeNs = nowNs;
   /** Starts a period, whose limit follows from what the sessions offered in the last one. */
   void startPeriod(List<GatewaySession> sessions, long nowNs) {
     long elapsedNs = nowNs - periodStartNs;
-periodStartNs = nowNs;
-detectOverload(elapsedNs, nowNs);
-double admittedShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
-if (isOverloaded) {
-long offeredBytes = sessions.stream().mapToLong(session -> session.offeredBytes).sum();
-admittedShare = Math.min(admittedShare, computeAdmittedBytesPerNs() * elapsedNs / Math.max(1, offeredBytes));
-}
+    periodStartNs = nowNs;
+    detectOverload(elapsedNs, nowNs);
+    double admittedShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+    if (isOverloaded) {
+      long offeredBytes = sessions.stream().mapToLong(session -> session.offeredBytes).sum();
+      admittedShare =
+          Math.min(
+              admittedShare, computeAdmittedBytesPerNs() * elapsedNs / Math.max(1, offeredBytes));
+    }
     long previousLimit = byteLimit;
     byteLimit =
         admittedShare >= 1
@@ -98,28 +107,40 @@ admittedShare = Math.min(admittedShare, computeAdmittedBytesPerNs() * elapsedNs 
   }
 
   private void detectOverload(long elapsedNs, long nowNs) {
-long backlogLength = fragments.getBacklogLength();
-long resolvedLength = fragments.getResolvedLength() - previousResolvedLength;
-long admittedLength = resolvedLength + backlogLength - previousBacklogLength;
-previousResolvedLength += resolvedLength;
-previousBacklogLength = backlogLength;
-progressTimeNs = resolvedLength > 0 ? nowNs : progressTimeNs;
-if (nowNs - progressTimeNs > MIN_TARGET_DELAY_NS / 2) {
-// No leader is committing, so the rates say nothing about its capacity.
-return;
-}
-resolvedBytesPerNs = (resolvedBytesPerNs * MIN_TARGET_DELAY_NS + resolvedLength) / (MIN_TARGET_DELAY_NS + elapsedNs);
-peakBytesPerNs = Math.max(resolvedBytesPerNs, peakBytesPerNs * PEAK_TIME_CONSTANT_NS / (PEAK_TIME_CONSTANT_NS + elapsedNs));
-excessLength = Math.clamp(excessLength + admittedLength - peakBytesPerNs * elapsedNs, 0, (double) backlogLength);
-boolean isAboveTarget = isOverloaded
- ? backlogLength > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
- : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs;
-isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
-}
+    long backlogLength = fragments.getBacklogLength();
+    long resolvedLength = fragments.getResolvedLength() - previousResolvedLength;
+    long admittedLength = resolvedLength + backlogLength - previousBacklogLength;
+    previousResolvedLength += resolvedLength;
+    previousBacklogLength = backlogLength;
+    progressTimeNs = resolvedLength > 0 ? nowNs : progressTimeNs;
+    if (nowNs - progressTimeNs > MIN_TARGET_DELAY_NS / 2) {
+      // No leader is committing, so the rates say nothing about its capacity.
+      return;
+    }
+    resolvedBytesPerNs =
+        (resolvedBytesPerNs * MIN_TARGET_DELAY_NS + resolvedLength)
+            / (MIN_TARGET_DELAY_NS + elapsedNs);
+    peakBytesPerNs =
+        Math.max(
+            resolvedBytesPerNs,
+            peakBytesPerNs * PEAK_TIME_CONSTANT_NS / (PEAK_TIME_CONSTANT_NS + elapsedNs));
+    excessLength =
+        Math.clamp(
+            excessLength + admittedLength - peakBytesPerNs * elapsedNs, 0, (double) backlogLength);
+    boolean isAboveTarget =
+        isOverloaded
+            ? backlogLength
+                > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
+            : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs;
+    isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
+  }
 
-/** Returns the rate that brings the backlog to the target delay, and leaves room for light senders. */
-private double computeAdmittedBytesPerNs() {
-double targetLength = resolvedBytesPerNs * targetDelayNs;
-return resolvedBytesPerNs * Math.max(0.5, targetLength / fragments.getBacklogLength());
-}
+  /**
+   * Returns the rate that brings the backlog to the target delay, and leaves room for light
+   * senders.
+   */
+  private double computeAdmittedBytesPerNs() {
+    double targetLength = resolvedBytesPerNs * targetDelayNs;
+    return resolvedBytesPerNs * Math.max(0.5, targetLength / fragments.getBacklogLength());
+  }
 }

@@ -84,7 +84,8 @@ final class OrderAdmission {
     }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
-    handoverBoundNs = session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
+    handoverBoundNs =
+        session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
     if (session.hasWatermark && session.window.watermarkNs >= earliestTimeNs) {
       // A correction that has grown since the watermark does not make the orders after it late.
       // They are raised to the watermark, which is still open. See journal/window-closing.md.
@@ -143,8 +144,12 @@ final class OrderAdmission {
    */
   private long updateResendFloor(GatewaySession session, Frame frame) {
     long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
-    if (baseTimeNs + frame.minTimeOffsetNs < floorNs) { session.handover.recordLateOrder(); }
-return session.handover.getState() == Handover.State.RESENDING_LATE ? session.closedThroughNs : floorNs;
+    if (baseTimeNs + frame.minTimeOffsetNs < floorNs) {
+      session.handover.recordLateOrder();
+    }
+    return session.handover.getState() == Handover.State.RESENDING_LATE
+        ? session.closedThroughNs
+        : floorNs;
   }
 
   private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {

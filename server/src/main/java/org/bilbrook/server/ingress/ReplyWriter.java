@@ -122,10 +122,10 @@ final class ReplyWriter {
   private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {
     SessionPace pace = session.pace;
     if (session.isPublisher()) {
-      pace.announcedIntervalNs = FrameIntervalSelector.IDLE_FRAME_INTERVAL_NS;
+      pace.announcedIntervalNs = FramePacer.MAX_HEARTBEAT_INTERVAL_NS;
       pace.announcedLingerNs = FramePacer.PUBLISHER_LINGER_NS;
     } else {
-      pace.announcedIntervalNs = pacer.selectFrameIntervalNs(pace);
+      pace.announcedIntervalNs = pacer.selectHeartbeatIntervalNs(pace);
       pace.announcedLingerNs = pacer.selectLingerNs(pace);
       session.window.extendAllowance(pacer.computeAllowanceNs(pace));
     }

@@ -7,22 +7,17 @@ final class SessionPace {
   /** Counts frames from an arbitrary start, which gives the session's replies their phase. */
   long frameCount;
 
-  /** Orders with distinct stamps since the pacer's last update. */
-  int arrivalCount;
-
-  double arrivalsPerSecond;
+  /** The age of the watermarks on arrival, which follows a longer path within a few frames. */
+  final RecentMinimum watermarkAgeNs = new RecentMinimum();
 
   /** The learned uplink delay plus the clock's uncertainty: the age of a watermark on arrival. */
   long transitNs;
 
-  /** Until this monotonic time the session sends periodically, so that its clock is learned. */
-  long learningEndNs;
+  /** A leaky bucket: each order moves this monotonic time further ahead. */
+  long busyEndNs;
 
   /** True if the gateway is to send when it has orders, and only rarely otherwise. */
   boolean isOnDemand;
-
-  /** The mode from the next frame on, which is when the gateway's window can follow it. */
-  boolean isNextOnDemand;
 
   long announcedIntervalNs;
   long announcedLingerNs;

@@ -104,11 +104,11 @@ final class SessionTable {
             config.random().nextLong(1, Long.MAX_VALUE),
             limits,
             clocks.createEstimator(logon.gatewayId(), firm.id()),
-            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)), invitation);
+            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)),
+            invitation);
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
-    
-    session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
+
     limits.applyFirmLimit(firm);
     closePendingSession(session.gatewayId, nowNs);
     sessions.add(session);
@@ -196,10 +196,12 @@ final class SessionTable {
     session.closedThroughNs = message.closedThroughNs();
     if (message.isHandover() == Flag.YES) {
       startHandover(session, nowNs);
-    } else { session.handover.markSettled(); }
+    } else {
+      session.handover.markSettled();
+    }
     session.lastFrameTimeNs = nowNs;
     session.confirmationDueTimeNs = nowNs;
-    session.pace.learningEndNs = nowNs + FrameIntervalSelector.LEARNING_PERIOD_NS;
+    session.pace.busyEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
     session.summaryDueTimeNs = nowNs + config.random().nextLong(FrameProcessor.SUMMARY_INTERVAL_NS);
     var summary = new UnsafeBuffer();
     message.wrapSummary(summary);
@@ -225,7 +227,9 @@ final class SessionTable {
         requestLogon(session, nowNs);
       } else if (!loggedSessionIds.contains(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
-      } else { session.handover.markSettled(); }
+      } else {
+        session.handover.markSettled();
+      }
     }
   }
 
@@ -260,7 +264,10 @@ final class SessionTable {
   void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
-      if (session.handover.checkExpiry(checkIntervalNs)) { monitor.recordExpiredHandover(session, drainTimeNs); endHandover(session, drainTimeNs); }
+      if (session.handover.checkExpiry(checkIntervalNs)) {
+        monitor.recordExpiredHandover(session, drainTimeNs);
+        endHandover(session, drainTimeNs);
+      }
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {
         session.lastFrameTimeNs = drainTimeNs;
@@ -278,9 +285,14 @@ final class SessionTable {
   }
 
   /** Asks each gateway, once, to move to another ingress. */
-  void requestMoves(long nowNs) { for (GatewaySession session : List.copyOf(sessions)) {
-if (session.handover.tryStartLeaving()) { replies.sendMove(session.connection); }
-else if (!session.isEstablished && nowNs - session.lastFrameTimeNs > config.settings().silenceTimeoutNs()) { disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", nowNs); }
+  void requestMoves(long nowNs) {
+    for (GatewaySession session : List.copyOf(sessions)) {
+      if (session.handover.tryStartLeaving()) {
+        replies.sendMove(session.connection);
+      } else if (!session.isEstablished
+          && nowNs - session.lastFrameTimeNs > config.settings().silenceTimeoutNs()) {
+        disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", nowNs);
+      }
     }
   }
 
@@ -334,11 +346,13 @@ else if (!session.isEstablished && nowNs - session.lastFrameTimeNs > config.sett
       long backlogNs = config.marketClock().toMarketTimeNs(nowNs) - session.closedThroughNs;
       timeoutNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);
       catchUp.recordOutage(nowNs);
-    } session.handover.startResending(timeoutNs);
+    }
+    session.handover.startResending(timeoutNs);
   }
 
   private void endHandover(GatewaySession session, long nowNs) {
-    if (session.handover.isResending()) { session.handover.markSettled();
+    if (session.handover.isResending()) {
+      session.handover.markSettled();
       admission.releaseHorizon(session.gatewayId, session.sessionId, nowNs);
     }
   }

@@ -37,7 +37,8 @@ final class StandbyTable {
     final Firm firm;
 
     long heartbeatDueNs;
-    long invitationEndNs; Handover.State invitation = Handover.State.UNINVITED;
+    long invitationEndNs;
+    Handover.State invitation = Handover.State.UNINVITED;
 
     Standby(Connection connection, StandbyRequest request, Firm firm) {
       this.connection = connection;
@@ -83,29 +84,36 @@ final class StandbyTable {
   }
 
   /** Returns whether {@code connection} was a standby connection. */
-boolean remove(Connection connection) { return
-    standbys.removeIf(standby -> standby.connection.equals(connection));
+  boolean remove(Connection connection) {
+    return standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
   /** Returns the invitation that a logon of {@code gatewayId} on {@code connection} answers. */
-Handover.State getInvitation(Connection connection, int gatewayId, long nowNs) {
-for (Standby standby : standbys) {
-if (standby.connection.equals(connection) && standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs < 0) { return standby.invitation; }
-}
-return Handover.State.UNINVITED; }
+  Handover.State getInvitation(Connection connection, int gatewayId, long nowNs) {
+    for (Standby standby : standbys) {
+      if (standby.connection.equals(connection)
+          && standby.request.gatewayId() == gatewayId
+          && nowNs - standby.invitationEndNs < 0) {
+        return standby.invitation;
+      }
+    }
+    return Handover.State.UNINVITED;
+  }
 
-/** Invites a gateway away from its worker, unless it has an invitation already. */
-void inviteDisplacedGateway(int gatewayId, long nowNs) {
-for (Standby standby : standbys) {
-if (standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs >= 0) { sendInvitation(standby, Handover.State.EVACUATING, nowNs); }
-}
-}
+  /** Invites a gateway away from its worker, unless it has an invitation already. */
+  void inviteDisplacedGateway(int gatewayId, long nowNs) {
+    for (Standby standby : standbys) {
+      if (standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs >= 0) {
+        sendInvitation(standby, Handover.State.EVACUATING, nowNs);
+      }
+    }
+  }
 
-private void sendInvitation(Standby standby, Handover.State invitation, long nowNs) {
-standby.invitation = invitation;
-standby.invitationEndNs = ROUND_NS + nowNs;
-replies.sendMove(standby.connection);
-}
+  private void sendInvitation(Standby standby, Handover.State invitation, long nowNs) {
+    standby.invitation = invitation;
+    standby.invitationEndNs = ROUND_NS + nowNs;
+    replies.sendMove(standby.connection);
+  }
 
   void sendHeartbeats(long nowNs) {
     for (int index = 0; index < standbys.size(); index++) {

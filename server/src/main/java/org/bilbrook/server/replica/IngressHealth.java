@@ -41,16 +41,18 @@ final class IngressHealth {
   private final List<Ingress> ingresses = new ArrayList<>();
   private final long windowNs;
   private double usualBytesPerNs;
-  
 
   IngressHealth(long evictionTimeoutNs) {
     windowNs = evictionTimeoutNs;
-    health = new PeerHealth(evictionTimeoutNs / TOLERANCES_PER_EVICTION_TIMEOUT, windowNs, MIN_HOLD_DOWN_NS);
+    health =
+        new PeerHealth(
+            evictionTimeoutNs / TOLERANCES_PER_EVICTION_TIMEOUT, windowNs, MIN_HOLD_DOWN_NS);
   }
 
   /** Adds a source that has resumed. Its earlier connection's lag no longer counts. */
   void addSource(Source source, String ingressName) {
-    Ingress ingress = ingresses.stream().filter(it -> it.name.equals(ingressName)).findAny().orElse(null);
+    Ingress ingress =
+        ingresses.stream().filter(it -> it.name.equals(ingressName)).findAny().orElse(null);
     if (ingress == null) {
       ingress = new Ingress(ingressName, health.addNode());
       ingresses.add(ingress);
@@ -67,14 +69,15 @@ final class IngressHealth {
    *     lag is the leader's own
    */
   void updateSources(long elapsedNs, boolean wasLeaderIdle) {
-    double totalBytesPerNs = 0; boolean isAnyLagging = false;
+    double totalBytesPerNs = 0;
+    boolean isAnyLagging = false;
     for (int index = 0; index < ingresses.size(); index++) {
       isAnyLagging |= measureIngress(ingresses.get(index), elapsedNs) > windowNs / 8;
       totalBytesPerNs += ingresses.get(index).bytesPerNs;
     }
     // A load that arrived together with the lag may be its cause, so it becomes usual only slowly.
-long periodNs = isAnyLagging ? USUAL_LOAD_PERIOD_NS : windowNs;
-usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs + elapsedNs);
+    long periodNs = isAnyLagging ? USUAL_LOAD_PERIOD_NS : windowNs;
+    usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs + elapsedNs);
     health.updateNodes(wasLeaderIdle ? elapsedNs : 0);
     for (int index = 0; index < ingresses.size(); index++) {
       applyVerdict(ingresses.get(index));
@@ -82,14 +85,15 @@ usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs +
   }
 
   /** Returns the ingress's delay, or -1 if it is not connected. */
-private long measureIngress(Ingress ingress, long elapsedNs) {
+  private long measureIngress(Ingress ingress, long elapsedNs) {
     long delayNs = -1;
     long receivedLength = 0;
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
       SourceLink link = source.getOpenLink();
       if (link != null) {
-        delayNs = Math.max(delayNs, link.isClockDoubtful() ? DOUBTFUL_CLOCK_DELAY_NS : source.getLagNs());
+        delayNs =
+            Math.max(delayNs, link.isClockDoubtful() ? DOUBTFUL_CLOCK_DELAY_NS : source.getLagNs());
       }
       receivedLength += source.receivedLength;
       source.receivedLength = 0;
@@ -102,7 +106,8 @@ private long measureIngress(Ingress ingress, long elapsedNs) {
     ingress.bytesPerNs = (ingress.bytesPerNs * windowNs + receivedLength) / (windowNs + elapsedNs);
     ingress.node.setLoad(
         ingress.bytesPerNs,
-        MIN_CAPACITY_BYTES_PER_NS + CAPACITY_IN_USUAL_SHARES * usualBytesPerNs / ingresses.size()); return delayNs;
+        MIN_CAPACITY_BYTES_PER_NS + CAPACITY_IN_USUAL_SHARES * usualBytesPerNs / ingresses.size());
+    return delayNs;
   }
 
   private static void applyVerdict(Ingress ingress) {
@@ -110,8 +115,12 @@ private long measureIngress(Ingress ingress, long elapsedNs) {
       Source source = ingress.sources.get(index);
       if (source.isExcluded != ingress.node.isExcluded()) {
         source.isExcluded = ingress.node.isExcluded();
-        LOG.warn("{} worker {} of ingress {}; its lag is {} us",
-            source.isExcluded ? "Moving the gateways off" : "Readmitting", source.sourceId, ingress.name, source.getLagNs() / 1000);
+        LOG.warn(
+            "{} worker {} of ingress {}; its lag is {} us",
+            source.isExcluded ? "Moving the gateways off" : "Readmitting",
+            source.sourceId,
+            ingress.name,
+            source.getLagNs() / 1000);
       }
     }
   }

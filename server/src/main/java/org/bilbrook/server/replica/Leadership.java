@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.transport.TimeoutClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -11,6 +10,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.TimeoutClock;
 
 /**
  * One term of leadership: decides when to propose an entry, and connects the parts that merge,
@@ -51,7 +51,9 @@ final class Leadership {
   private long dispatchedBatchNumber = -1;
   private long lastClosedThroughNs;
   private long lastProposalNs = Long.MIN_VALUE / 2;
-  private final TimeoutClock timeoutClock; private long lastTickNs; private long lastStatusNs;
+  private final TimeoutClock timeoutClock;
+  private long lastTickNs;
+  private long lastStatusNs;
   private long lastModelNs;
   private boolean isMergeDue = true;
   private boolean wasBatchFull;
@@ -88,9 +90,17 @@ final class Leadership {
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
         new SourceManager(
-            sessions, merger, dispatcher, models, proposals::addReleaseAction, counters, services.settings().evictionTimeoutNs());
+            sessions,
+            merger,
+            dispatcher,
+            models,
+            proposals::addReleaseAction,
+            counters,
+            services.settings().evictionTimeoutNs());
     writer = new EntryWriter(entryBuffer, state, log.getEpoch(), merger, sessions);
-    timeoutClock = new TimeoutClock(nowNs); lastStatusNs = nowNs; lastTickNs = nowNs;
+    timeoutClock = new TimeoutClock(nowNs);
+    lastStatusNs = nowNs;
+    lastTickNs = nowNs;
     lastModelNs = nowNs;
   }
 
@@ -178,16 +188,23 @@ final class Leadership {
 
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
   void runTimers(long nowNs, IntPredicate hasConnected) {
-    if (proposals.hasCapacity()) { sources.recordReadyCycle(); }
-if (nowNs - lastTickNs < TICK_INTERVAL_NS) {
+    if (proposals.hasCapacity()) {
+      sources.recordReadyCycle();
+    }
+    if (nowNs - lastTickNs < TICK_INTERVAL_NS) {
       return;
     }
     lastTickNs = nowNs;
     // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
     isMergeDue = true;
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);
-if (canPropose()) { sources.evictStalledSources(elapsedNs, hasConnected); }
-if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) { lastStatusNs = nowNs; sources.sendStatuses(nowNs); }
+    if (canPropose()) {
+      sources.evictStalledSources(elapsedNs, hasConnected);
+    }
+    if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
+      lastStatusNs = nowNs;
+      sources.sendStatuses(nowNs);
+    }
     byte[] fit = fits.pollFit(nowNs);
     if (fit != null) {
       sendFit(fit);

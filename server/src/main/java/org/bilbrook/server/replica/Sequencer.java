@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -27,6 +26,7 @@ import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.release.BatchDistributor;
@@ -249,7 +249,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
-    
+
     counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
   }
 
@@ -327,8 +327,10 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
         case LogonRequestDecoder.TEMPLATE_ID ->
             sources.onLogonRequest(
                 link, new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
-        case SourceReportDecoder.TEMPLATE_ID -> link.onReport(new SourceReportDecoder().wrapAndApplyHeader(buffer, offset, header), getNowNs());
-case ConfirmationsDecoder.TEMPLATE_ID ->
+        case SourceReportDecoder.TEMPLATE_ID ->
+            link.onReport(
+                new SourceReportDecoder().wrapAndApplyHeader(buffer, offset, header), getNowNs());
+        case ConfirmationsDecoder.TEMPLATE_ID ->
             sources.onConfirmations(
                 new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
         case ClockSummaryReportDecoder.TEMPLATE_ID -> {

@@ -11,6 +11,6 @@ final class SequencerCounters {
   final AtomicLong evictionCount = new AtomicLong();
   final AtomicLong leadershipCount = new AtomicLong();
   final AtomicLong modelCount = new AtomicLong();
-  
+
   final AtomicReference<@Nullable HaltCause> haltCause = new AtomicReference<>();
 }

@@ -24,15 +24,16 @@ final class Source {
   boolean isPaused;
 
   /** Whether {@link IngressHealth} has found the source's ingress to be slow. */
-boolean isExcluded;
+  boolean isExcluded;
 
-/** The length of the fragments since {@link IngressHealth} last reset it. */
-long receivedLength;
+  /** The length of the fragments since {@link IngressHealth} last reset it. */
+  long receivedLength;
 
-private long unpausedNs;
-private long excludedNs;
+  private long sinceProgressNs = Long.MAX_VALUE / 2;
+  private long unpausedNs;
+  private long excludedNs;
 
-/** For how long the leader has waited without {@link #closedThroughNs} advancing. */
+  /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
   private long stalledNs;
 
   /** The part of {@link #stalledNs} since a gateway last left. */
@@ -62,14 +63,25 @@ private long excludedNs;
   }
 
   /** Returns the link's round trip, as far as the leader's flow control cannot explain it. */
-long getLagNs() { return link == null ? 0 : Math.min(unpausedNs, link.getRoundTripNs()); }
+  long getLagNs() {
+    return link == null ? 0 : Math.min(unpausedNs, link.getRoundTripNs());
+  }
 
-/** Returns whether the source is failing, slow or stopping, so that its gateways must move. */
-boolean isLeaving() { return isSuspected || isLinkClosed() || mustEvacuate(); }
+  /** Returns whether the source is failing, slow or stopping, so that its gateways must move. */
+  boolean isLeaving() {
+    return isSuspected || isLinkClosed() || mustEvacuate();
+  }
 
-boolean mustEvacuate() { return isExcluded || isDraining(); }
+  boolean mustEvacuate() {
+    return isExcluded || isDraining();
+  }
+
+  boolean hasRecentProgress(long timeoutNs) {
+    return isPaused || sinceProgressNs <= timeoutNs / 2;
+  }
 
   void recordProgress() {
+    sinceProgressNs = 0;
     stalledNs = 0;
   }
 
@@ -78,11 +90,18 @@ boolean mustEvacuate() { return isExcluded || isDraining(); }
     sinceDepartureNs = 0;
   }
 
-  /** Adds time during which the leader was ready for this source's fragments. */
-  void recordWait(long waitedNs, long timeoutNs) {
-unpausedNs = isPaused ? 0 : unpausedNs + waitedNs;
-excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
+  /**
+   * Adds time during which the leader was ready for this source's fragments.
+   *
+   * @param isAnyProgressing false if no source has recent progress. The leader may then be the one
+   *     that is cut off, and an eviction would only refuse orders
+   */
+  void recordWait(long waitedNs, long timeoutNs, boolean isAnyProgressing) {
+    sinceProgressNs += waitedNs;
+    unpausedNs = isPaused ? 0 : unpausedNs + waitedNs;
+    excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
     stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
+    stalledNs = isAnyProgressing ? stalledNs : Math.min(stalledNs, timeoutNs / 2 + 1);
     sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
     disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
     isSuspected = disconnectedNs > 0 || stalledNs > timeoutNs / 2;
@@ -99,13 +118,15 @@ excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
     long stallTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
     long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
     return stalledNs > stallTimeoutNs + extensionNs
-        || excludedNs > 2 * timeoutNs || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
+        || excludedNs > 2 * timeoutNs
+        || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
   }
 
   void setPaused(boolean shouldPause) {
     if (isPaused != shouldPause && link != null) {
       link.getConnection().setReadEnabled(!shouldPause);
-      isPaused = shouldPause; unpausedNs = 0;
+      isPaused = shouldPause;
+      unpausedNs = 0;
     }
   }
 

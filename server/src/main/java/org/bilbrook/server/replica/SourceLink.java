@@ -1,11 +1,9 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
-import org.bilbrook.protocol.sbe.sequencer.SourceStatusEncoder;
-import org.agrona.collections.IntArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -16,11 +14,14 @@ import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SessionClosedEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceStatusEncoder;
 import org.bilbrook.transport.Connection;
 
 /** Encodes a replica's messages to one source. A source that stops reading is disconnected. */
 final class SourceLink {
-  static final int UNKNOWN_SOURCE_ID = -1; static final long STATUS_INTERVAL_NS = 10_000_000;
+  static final int UNKNOWN_SOURCE_ID = -1;
+  static final long STATUS_INTERVAL_NS = 10_000_000;
 
   private static final int OUTCOMES_HEADER_LENGTH =
       MessageHeaderEncoder.ENCODED_LENGTH + OutcomesEncoder.BLOCK_LENGTH;
@@ -32,12 +33,17 @@ final class SourceLink {
   private final ExpandableArrayBuffer outcomes = new ExpandableArrayBuffer();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final OutcomesEncoder outcomesEncoder = new OutcomesEncoder();
-  private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder(); private int sourceId = UNKNOWN_SOURCE_ID;
+  private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
+  private int sourceId = UNKNOWN_SOURCE_ID;
   private int outcomesLength = OUTCOMES_HEADER_LENGTH;
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
-  private boolean isDraining; private boolean isClockDoubtful; private int unansweredStatusCount; private long roundTripNs;
+  private boolean isDraining;
+  private boolean isClockDoubtful;
+  private int unansweredStatusCount;
+  private long roundTripNs;
+  private int requiredFrameIntervalNs;
 
   SourceLink(Connection connection) {
     this.connection = connection;
@@ -64,25 +70,43 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
-  boolean isClockDoubtful() { return isClockDoubtful; }
+  boolean isClockDoubtful() {
+    return isClockDoubtful;
+  }
 
-/** Returns the last round trip, or the age of the oldest unanswered status if that is longer. */
-long getRoundTripNs() { return Math.max(roundTripNs, (unansweredStatusCount - 1) * STATUS_INTERVAL_NS); }
+  /** Returns the last round trip, or the age of the oldest unanswered status if that is longer. */
+  long getRoundTripNs() {
+    return Math.max(roundTripNs, (unansweredStatusCount - 1) * STATUS_INTERVAL_NS);
+  }
 
-void sendStatus(long nowNs, boolean mustEvacuate, IntArrayList displacedGatewayIds) {
-var gateways = statusEncoder.wrapAndApplyHeader(message, 0, header).leaderTimeNs(nowNs).mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO).displacedGatewaysCount(displacedGatewayIds.size());
-for (int index = 0; index < displacedGatewayIds.size(); index++) { gateways.next().gatewayId(displacedGatewayIds.getInt(index)); }
-sendMessage(message, statusEncoder.limit());
-unansweredStatusCount++;
-}
+  int getRequiredFrameIntervalNs() {
+    return requiredFrameIntervalNs;
+  }
 
-void onReport(SourceReportDecoder report, long nowNs) {
-unansweredStatusCount--;
-roundTripNs = nowNs - report.echoNs();
-isClockDoubtful = report.isClockDoubtful() == Flag.YES;
-}
+  void sendStatus(
+      long nowNs, int frameIntervalNs, boolean mustEvacuate, IntArrayList displacedGatewayIds) {
+    var gateways =
+        statusEncoder
+            .wrapAndApplyHeader(message, 0, header)
+            .leaderTimeNs(nowNs)
+            .frameIntervalNs(frameIntervalNs)
+            .mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO)
+            .displacedGatewaysCount(displacedGatewayIds.size());
+    for (int index = 0; index < displacedGatewayIds.size(); index++) {
+      gateways.next().gatewayId(displacedGatewayIds.getInt(index));
+    }
+    sendMessage(message, statusEncoder.limit());
+    unansweredStatusCount++;
+  }
 
-void sendHeartbeat(long leaderTerm, long epoch) {
+  void onReport(SourceReportDecoder report, long nowNs) {
+    unansweredStatusCount--;
+    requiredFrameIntervalNs = report.requiredFrameIntervalNs();
+    roundTripNs = nowNs - report.echoNs();
+    isClockDoubtful = report.isClockDoubtful() == Flag.YES;
+  }
+
+  void sendHeartbeat(long leaderTerm, long epoch) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
     sendMessage(message, encoder.leaderTerm(leaderTerm).epoch(epoch).limit());
   }
@@ -95,7 +119,8 @@ void sendHeartbeat(long leaderTerm, long epoch) {
     }
     sendMessage(message, encoder.limit());
     resolvedFragmentNumber = 0;
-    sentFragmentNumber = 0; unansweredStatusCount = 0;
+    sentFragmentNumber = 0;
+    unansweredStatusCount = 0;
   }
 
   void sendLogonAccepted(

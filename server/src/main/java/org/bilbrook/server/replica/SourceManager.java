@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.agrona.collections.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -40,7 +40,7 @@ final class SourceManager {
 
   private static final IntArrayList NO_GATEWAY_IDS = new IntArrayList();
 
-private final LeaderSessions sessions;
+  private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
   private final ModelUpdater models;
@@ -50,9 +50,11 @@ private final LeaderSessions sessions;
   private final Handovers handovers = new Handovers();
   private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
   private final IntArrayList displacedGatewayIds = new IntArrayList();
-private final IngressHealth health;
-private final long evictionTimeoutNs;
-private boolean isAnySourceSuspected; private boolean hasNewFragment; private boolean wasIdle;
+  private final IngressHealth health;
+  private final long evictionTimeoutNs;
+  private boolean isAnySourceSuspected;
+  private boolean hasNewFragment;
+  private boolean wasIdle;
 
   /**
    * Creates a manager.
@@ -65,7 +67,10 @@ private boolean isAnySourceSuspected; private boolean hasNewFragment; private bo
       OutcomeDispatcher dispatcher,
       ModelUpdater models,
       Consumer<Runnable> releaseActions,
-      SequencerCounters counters, long evictionTimeoutNs) { this.evictionTimeoutNs = evictionTimeoutNs; health = new IngressHealth(evictionTimeoutNs);
+      SequencerCounters counters,
+      long evictionTimeoutNs) {
+    this.evictionTimeoutNs = evictionTimeoutNs;
+    health = new IngressHealth(evictionTimeoutNs);
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
@@ -86,7 +91,8 @@ private boolean isAnySourceSuspected; private boolean hasNewFragment; private bo
       source.progress = new FragmentProgress();
       source.closedThroughNs = Long.MIN_VALUE;
     }
-    source.link = link; health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
+    source.link = link;
+    health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
     source.recordProgress();
     for (int gatewayId : sessions.findGatewayIds(source)) {
       handovers.remove(gatewayId);
@@ -189,7 +195,9 @@ private boolean isAnySourceSuspected; private boolean hasNewFragment; private bo
     if (source == null) {
       return;
     }
-    hasNewFragment = true; source.receivedLength += limit - fragment.limit(); DirectBuffer buffer = fragment.buffer();
+    hasNewFragment = true;
+    source.receivedLength += limit - fragment.limit();
+    DirectBuffer buffer = fragment.buffer();
     long fragmentNumber = fragment.fragmentNumber();
     for (int offset = fragment.limit(); offset < limit; ) {
       int recordsOffset = offset + FragmentWriter.RUN_HEADER_LENGTH;
@@ -238,24 +246,38 @@ private boolean isAnySourceSuspected; private boolean hasNewFragment; private bo
   }
 
   /** Notes the end of a duty cycle in which the leader could have taken more fragments. */
-void recordReadyCycle() { wasIdle |= !hasNewFragment; hasNewFragment = false; }
+  void recordReadyCycle() {
+    wasIdle |= !hasNewFragment;
+    hasNewFragment = false;
+  }
 
-/** Measures each source's lag, and tells the healthy sources which gateways to invite. */
-void sendStatuses(long nowNs) {
-List<Source> sources = sessions.getSources();
-displacedGatewayIds.clear();
-for (int i = 0; i < sources.size(); i++) {
-Source source = sources.get(i);
-if (source.sessionCount > 0 && source.isLeaving()) { displacedGatewayIds.addAll(sessions.findGatewayIds(source)); }
-}
-for (int i = 0; i < sources.size(); i++) {
-Source source = sources.get(i);
-SourceLink link = source.getOpenLink();
-if (link != null) { link.sendStatus(nowNs, source.mustEvacuate(), source.isLeaving() ? NO_GATEWAY_IDS : displacedGatewayIds); }
-}
-}
+  /** Measures each source's lag, and tells the healthy sources which gateways to invite. */
+  void sendStatuses(long nowNs) {
+    List<Source> sources = sessions.getSources();
+    displacedGatewayIds.clear();
+    int frameIntervalNs = 0;
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      if (source.sessionCount > 0 && source.isLeaving()) {
+        displacedGatewayIds.addAll(sessions.findGatewayIds(source));
+      } else if (source.sessionCount > 0 && source.link != null) {
+        frameIntervalNs = Math.max(frameIntervalNs, source.link.getRequiredFrameIntervalNs());
+      }
+    }
+    for (int i = 0; i < sources.size(); i++) {
+      Source source = sources.get(i);
+      SourceLink link = source.getOpenLink();
+      if (link != null) {
+        link.sendStatus(
+            nowNs,
+            frameIntervalNs,
+            source.mustEvacuate(),
+            source.isLeaving() ? NO_GATEWAY_IDS : displacedGatewayIds);
+      }
+    }
+  }
 
-boolean isAnyPaused() {
+  boolean isAnyPaused() {
     List<Source> sources = sessions.getSources();
     for (int i = 0; i < sources.size(); i++) {
       if (sources.get(i).isPaused) {
@@ -280,14 +302,20 @@ boolean isAnyPaused() {
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica
    */
-  void evictStalledSources(long waitedNs, IntPredicate hasConnected) { health.updateSources(waitedNs, wasIdle); wasIdle = false;
+  void evictStalledSources(long waitedNs, IntPredicate hasConnected) {
+    health.updateSources(waitedNs, wasIdle);
+    wasIdle = false;
     for (int gatewayId : handovers.findExpired(waitedNs, evictionTimeoutNs)) {
       LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
       closeSession(gatewayId, CloseReason.EVICTED);
     }
+    boolean isAnyProgressing = false;
+    for (Source source : sessions.getSources()) {
+      isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
+    }
     isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
-      source.recordWait(waitedNs, evictionTimeoutNs);
+      source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing);
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
@@ -299,7 +327,9 @@ boolean isAnyPaused() {
             "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,
             source.sessionCount,
-            source.isExcluded ? "its ingress is excluded" : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
+            source.isExcluded
+                ? "its ingress is excluded"
+                : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
         counters.evictionCount.incrementAndGet();
         sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
       }

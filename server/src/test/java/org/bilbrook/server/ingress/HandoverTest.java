@@ -182,7 +182,9 @@ class HandoverTest {
     startTrading(fixture, 2);
     long pauseTimeNs = fixture.marketClock.getTimeNs();
     fixture.workerNetworks[0].setPaused(true);
-    fixture.runMilliseconds(300);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    long ageNs = fixture.marketClock.getTimeNs() - pauseTimeNs;
+    fixture.simulation.runFor(300 * MILLISECOND_NS - ageNs);
     // Two gateways yield no prior, so a new session's bounds include max_window for 3 s.
     long earlyBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
     assertTrue(earlyBoundNs - ClockSettings.DEFAULTS.maxWindowNs() < MILLISECOND_NS);
@@ -197,7 +199,7 @@ class HandoverTest {
             .filter(it -> it.gatewayId() == 0)
             .toList();
     assertEquals(200, paused.size(), 1);
-    paused.forEach(it -> assertTrue(it.declaredBoundNs() > 150 * MILLISECOND_NS, it.toString()));
+    paused.forEach(it -> assertTrue(it.declaredBoundNs() > ageNs, it.toString()));
     assertTrue(fixture.leader.readFeed().getLast().declaredBoundNs() < MILLISECOND_NS);
   }
 

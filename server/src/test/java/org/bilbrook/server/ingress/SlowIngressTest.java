@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Slow and partly connected ingresses. All durations are virtual. */
 class SlowIngressTest {
-  private static final List<String> PREFERRED_NAMES = List.of("ingress0", "ingress1", "ingress0", "ingress1");
+  private static final List<String> PREFERRED_NAMES =
+      List.of("ingress0", "ingress1", "ingress0", "ingress1");
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
 
@@ -70,6 +71,17 @@ class SlowIngressTest {
 
     assertEquals(DisconnectCode.EVICTED, staying.disconnectCode);
     assertEquals(DisconnectCode.UNAVAILABLE, new RawGateway(fixture).logOn(10).disconnectCode);
+  }
+
+  @Test
+  void evictsNothingWhenLeaderHearsNoIngress() {
+    fixture.simulation.partitionOneWay("*", "replica0");
+    fixture.runMilliseconds(600);
+    fixture.leader.crash();
+    fixture.startNextLeader();
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
   }
 
   @Test

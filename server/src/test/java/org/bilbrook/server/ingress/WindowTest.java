@@ -245,12 +245,36 @@ class WindowTest {
     assertEquals(0, fixture.countRefusals());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForPathThatBecomesLonger(boolean isSymmetric) {
+    fixture.startTrading(3, 2000);
+    fixture.runMilliseconds(1000);
+    fixture.simulation.setDelay("gateway1", "ingress0", 3 * MILLISECOND_NS, 50_000);
+    fixture.simulation.setDelay(
+        "ingress0", "gateway1", isSymmetric ? 3 * MILLISECOND_NS : 50_000, 20_000);
+    fixture.runMilliseconds(2000);
+
+    assertEquals("firm1", fixture.workers[0].getStatus().slowestGateway().firm());
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void givesAllWorkersTheIntervalOfTheBusiest() {
+    var market = new OrderEntryFixture(1, 2, OrderEntryFixture.createSettings(2000, 1 << 24));
+    List.of(0, 2, 4, 1).forEach(market::logOn);
+    market.runMilliseconds(3000);
+
+    assertEquals(1.5e6, (double) market.workers[1].getStatus().frameIntervalNs(), 5e4);
+  }
+
   /** A stall is detected from overdue idle frames, so it takes the gateways of a crowded worker. */
   @Test
   void acceptsOrdersOfIdleGatewaysAcrossSharedStall() {
-    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(20_000, 1 << 24));
+    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(3100, 1 << 24));
     crowded.startTrading(60, 0);
-    crowded.runMilliseconds(1300);
+    crowded.runMilliseconds(3000);
     long previousFrameCount = crowded.workers[0].getStatus().frameCount();
     crowded.runMilliseconds(1000);
     long frameCount = crowded.workers[0].getStatus().frameCount() - previousFrameCount;

@@ -1,0 +1,90 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * A worker's part of the market's frame interval controller. It scales the interval in force by the
+ * worker's load, and the leader makes the largest result the next interval. See
+ * journal/frame-interval.md.
+ */
+final class FrameIntervalController {
+  /** Above this, frames queue behind each other for longer than a shorter interval saves. */
+  static final double TARGET_UTILIZATION = 0.65;
+
+  /** The share of the time for which several firms may be late together. */
+  private static final double TARGET_LATENESS_SHARE = 0.1;
+
+  /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
+  private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+
+  /** Below this share of {@code max_frames_per_second}, frames are not the cause of any load. */
+  private static final double MIN_FRAME_RATE_SHARE = 0.15;
+
+  private static final double MAX_LOAD = 3;
+  private static final double GAIN = 0.06;
+
+  /** The poll and the read that precede the receive time of a duty cycle's first message. */
+  private static final long READ_COST_NS = MICROSECONDS.toNanos(5);
+
+  private final IngressSettings settings;
+  private long requiredIntervalNs;
+  private boolean isBusy;
+  private long busyStartNs;
+  private long cycleEndNs;
+  private long busyNs;
+  private long periodStartNs;
+
+  FrameIntervalController(IngressSettings settings, long nowNs) {
+    this.settings = settings;
+    requiredIntervalNs = settings.frameIntervalNs();
+    cycleEndNs = nowNs;
+    periodStartNs = nowNs;
+  }
+
+  /** Counts the rest of the duty cycle, from the read of its first message, as busy. */
+  void recordMessage(long receiveTimeNs) {
+    if (!isBusy) {
+      isBusy = true;
+      busyStartNs = receiveTimeNs - Math.clamp(receiveTimeNs - cycleEndNs, 0, READ_COST_NS);
+    }
+  }
+
+  void recordCycleEnd(long nowNs) {
+    busyNs += isBusy ? nowNs - busyStartNs : 0;
+    isBusy = false;
+    cycleEndNs = nowNs;
+  }
+
+  long getRequiredIntervalNs() {
+    return requiredIntervalNs;
+  }
+
+  /**
+   * Derives the required interval from the period since the last call.
+   *
+   * @param framesPerSecond what the worker's gateways are asked for at {@code intervalNs}
+   * @param sharedLatenessNs time in the period during which several firms were late together
+   */
+  void endPeriod(
+      long intervalNs,
+      double framesPerSecond,
+      long backlogAgeNs,
+      long sharedLatenessNs,
+      long nowNs) {
+    double periodNs = (double) Math.max(1, nowNs - periodStartNs);
+    double load = framesPerSecond / settings.maxFramesPerSecond();
+    if (load > MIN_FRAME_RATE_SHARE) {
+      load = Math.max(load, busyNs / periodNs / TARGET_UTILIZATION);
+      load = Math.max(load, sharedLatenessNs / periodNs / TARGET_LATENESS_SHARE);
+      load = Math.max(load, (double) backlogAgeNs / TARGET_BACKLOG_AGE_NS);
+    }
+    requiredIntervalNs =
+        Math.clamp(
+            (long) (intervalNs * (1 + GAIN * (Math.min(load, MAX_LOAD) - 1))),
+            settings.frameIntervalNs(),
+            FramePacer.MAX_HEARTBEAT_INTERVAL_NS);
+    busyNs = 0;
+    periodStartNs = nowNs;
+  }
+}
