@@ -127,3 +127,96 @@ discarded, which still count against the limit (seed 245191276). After `4efa5f7`
 return to an ingress, but the promise is one burst for each worker in use, and a gateway spent both within
 about a second (seed 441104504). It now allows one burst for each ingress process in an interval. A burst
 for each move would be simpler, but passes the defect that `4efa5f7` fixed.
+
+## Results of release 0.1.0
+
+All 71 runs are of commit `65d591e`, on virtual machines with AMD EPYC vCPUs. Of 753,389,488 orders,
+440,450,516 were acknowledged and all others refused. There were 1,151 faults of nodes, disks and
+networks, 4,322 of clients and 4,493 of ciphertexts, and **no violation in any record**. Unless faults come
+one at a time, they overlap, and the cluster is down or recovering for much of a run.
+
+| Cluster | Runs | Seeds | Offered a second | Submitted | Acknowledged | Late deliveries |
+|---|---|---|---|---|---|---|
+| 32 cores, 3 replicas | 2 | 441149013, 429941123 | 2,000,000 | 201,168,874 | 80,859,733 | 30%, 20% |
+| 32 cores, 5 replicas | 1 | 426857917 | 2,000,000 | 82,237,661 | 17,748,639 | 36% |
+| 32 cores, `--one-at-a-time` | 1 | 345615799 | 2,000,000 | 207,223,278 | 195,574,718 | 15% |
+| Separate hosts, 3 replicas | 2 | 220789867, 834417702 | 50,000 | 22,640,777 | 20,607,451 | 69%, 80% |
+| Separate hosts, 5 replicas | 2 | 110162056, twice | 50,000 | 21,530,894 | 18,878,065 | 67%, 76% |
+| 8 cores; 13 runs with 5 replicas, 14 with a common offset | 53 | Random | 20,000 to 200,000 | 191,430,688 | 80,861,290 | 46% |
+| 8 cores, `--one-at-a-time` | 10 | Random | 20,000 | 27,157,316 | 25,920,620 | 13% |
+
+The 32-core runs have `--gateways 600 --gateway-threads 7 --workers 3`, and 55 to 105 s of load. On
+separate hosts, one 8-core host drove 120 gateways for about three to five minutes, and each replica had
+its own, some shared with an ingress or a relay. Steal time was at most 4% in the runs on one host.
+
+| Fault | One host | Separate hosts, counting each node |
+|---|---|---|
+| Kill: a minority of replicas; an ingress; a relay | 57; 68; 72 | 4; 10; 8 |
+| SIGTERM: the same | 91; 80; 56 | 15; 10; 10 |
+| Pause: the same | 59; 74; 63 | 16; 12; 12 |
+| Kill: all replicas; the same with a minority wiped; every node | 49; 37; 49 | 8 times all replicas |
+| Wiped disk: replicas; a relay | 32; 54 | 8; 32 |
+| Old disk; full disk | 34; 9 | 6; 15 |
+| Power loss, which drops unsynced writes | | 18, three times of all replicas |
+| Partition: a host; one link; one direction | | 14; 17; 30 |
+| A replica host's clock steps by 2 s, and back | | 22 |
+
+Gateways and the publisher restarted 1,636 times and were fenced 1,592 times. Participants paused 527 times
+and restarted 567 times. There were 59 revocations and 2,236 forged batches.
+
+### Refusals after single faults
+
+Each count covers the fault and the node's restart on the same host. The number of faults is in brackets.
+
+| Fault | 2,000,000 a second, 32 cores | 20,000 a second, 8 cores |
+|---|---|---|
+| Leader killed | 2,433,075 (1) | 1 (5) |
+| Leader paused | 815,305 (1) | 0 (5) |
+| Leader stopped with SIGTERM | 809 (1) | 18 (18) |
+| One of two ingresses killed | 7,325,049 (1) | 88 (5) |
+| The same, paused | 127,070 (1) | 29 (5) |
+| The same, stopped with SIGTERM | 0 (1) | 414 (19) |
+| Any fault of a follower or a relay | 8 (6) | 38 (52) |
+| The start of the load | 849,172 (1) | 987 (10) |
+| No fault | 0 (1) | 403 (23) |
+
+At the peak rate nearly all were `OVERLOADED`, and at the low rate all were `WINDOW_CLOSED`. The tool's peak load leaves that host
+little capacity for a catch-up. [The benchmark's](../docs/performance.md) failovers at the same rate refuse almost nothing.
+
+### Limits of these runs
+
+- **The peak rate does not hold under overlapping faults.** The median second with orders had 0.8 to
+  1.0 million with 3 replicas, and 88,000 with 5. All replicas share one disk.
+- **A restarted ingress can be slow to return when its host is short of cores.** With 600 gateways
+  reconnecting on the same 8 cores, the slowest outcome of a run took 36 to 97 s. The ingress's own TLS
+  handshakes with the replicas can time out. On 32 cores it took at most 23 s.
+- **Two disks failed `verify`,** after the first run with five hosts; all others passed. `run-with-faults` had
+  restored both from a copy that it had not synced, 55 s before a power loss. It now syncs the copy.
+- **They do not show that the spread target holds across hosts,** or for more than 13 participants; see
+  [late marks](../docs/multi-host.md).
+- In 161 of 2,580,469 batches, deliveries marked on time were more than 2 ms apart, at most 2,684 µs. The
+  late mark counts from the release time, and path compensation can deliver before it.
+- In the most uneven pair of any run, one participant was ahead in 77% of the batches.
+- Flagging a degraded clock took up to 1.5 s of trading, and clearing it up to 4.7 s. No order was refused as
+  `CLOCK_OUT_OF_RANGE` in the 11 runs without clock faults.
+
+## One harness
+
+The tool had its own clients, clocks, launcher, fault injector, record format and checker: 4,900 lines beside the
+benchmark's. Each checker missed what the other caught, and both passed six planted bugs ([checker](checker.md)). It
+now draws a load and faults for the benchmark's load generator and fault injector, and stores the benchmark's recordings.
+
+| Option | Why not |
+|---|---|
+| Faults as a scenario's static list | A disk fault must wait until every replica is ready, or it destroys a majority. Restarts took 3 to 15 s, depending on the host's load |
+| Every exact check in `bench` too | Its definitions have tolerances, and its scenarios may contain false bounds and unequal paths |
+
+What changed with it:
+
+- An order's true time is its scheduled time, not that of its submission. A stall of the load process therefore gives
+  late orders, which the service must refuse.
+- Four gateways and one participant use the threaded clients.
+- An old disk ends at the commit position of its image. The earlier copy of a paused process also had the uncommitted tail,
+  which only the simulations now cover.
+- Ciphertexts are altered between the socket and the client, not in a proxy, so the message framing stays intact as before.
+- An acknowledgement may precede the release time by the relay's clock bound, as in the benchmark. That bound is 0 on one host.

@@ -85,3 +85,45 @@ both of two runs, until a full queue blocked a gateway thread for 4 to 6 s. Six 
 law, with queues twice as long, followed that rate in the next run. The benchmark leaves the checker up
 to four further cores above the peak rate: with 15 threads of order entry instead of 10, commit p99 was
 11 ms instead of 4.7 (one run each).
+
+## Six bugs that passed
+
+`bench` and `acceptance run` exited with 0 on each of these.
+
+| Planted bug | Why it passed | Now |
+|---|---|---|
+| Acknowledge without a majority | A partition held bytes and delivered them later | A partition drops them. The simulation compares each acknowledgement with the commits |
+| Accept an order after its window, with a wider bound | Any declared bound satisfied the true-time check | `late_accepted` and `declared_bound` |
+| Replay a batch before its release | No client asked early | A probe subscribes within three batches of the last key |
+| Send keys early and claim a clock bound of 1 s | Any clock bound was accepted | It counts for a quarter of `spread_target` |
+| Never replay | Only healthy participants had to reach the end | All do |
+| No fsync | A kill keeps the page cache | The simulated disk drops unsynced writes |
+
+Each of the first four trusted a figure that the service supplies, or never gave the bug an input.
+
+**Promise 4 from outside.** A client cannot see a window close. It can see that an order follows one that is much later
+in true time. The service refuses any clock that is off by more than `max_window`, so that plus the reported bound and the
+penalty limits a correct displacement, whatever the order's declared bound. An order that is late by less is missed,
+unless it is typical of its gateway.
+
+A limit on every single declared bound was rejected after reading the ingress: a handover adds its whole wait of up to
+800 ms, also for a healthy gateway that moves, and so does a wide causal bracket in a session's first second. The limit
+therefore applies to the majority of a gateway's orders.
+
+**Planting without a switch.** Decorators around the log and the disk reach two of the bugs. The other four are single
+conditions inside the ingress and the relay, so `PlantedBugTest` rewrites those classes with the JDK's class-file API and puts
+them first on the class path. It fails if the method is gone. By default a relay holds a key for under 1 ms, which a busy test
+machine would hide, so its scenario uses `spread_target` = 100 ms and distant participants. Without the bugs that scenario
+has no violation.
+
+**Orders that reach a fault window.** An order was left out if any part of its wait overlapped a window, so a 2 s stall
+before a fault vanished. Counting such an order whole would charge the fault's outage to the few milliseconds of orders in
+flight, and set `max` and `p999` of every run with faults. It now counts with the part of its wait outside the windows, and as
+infinite if it is refused.
+
+## One checker
+
+The system simulation had a third checker. Moving the simulation above the tools would have made every change to the server wait for
+them to compile. The checker became a module that depends only on the protocol instead. The simulation keeps the comparisons with the log's
+commits, which no client can make, and replays its events into the checker at the end of each seed. It gained the exact
+checks of ordering, bounds and late marks; its 300 seeds passed them at once.
