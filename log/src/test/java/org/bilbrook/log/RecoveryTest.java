@@ -256,9 +256,13 @@ class RecoveryTest {
     long previousEpoch = leader.getLog().getEpoch();
 
     cluster.restoreCluster(backup);
+    cluster.wipeDisk(first);
+    cluster.startReplica(first);
+    first.getLog().reportObservedCommit(observedIndex);
     second.getLog().reportObservedCommit(observedIndex);
 
     cluster.verifyCompleteHistory();
+    assertEquals(0, cluster.getStatus(first).observedIndex());
     assertNotEquals(previousEpoch, leader.getLog().getEpoch());
   }
 
@@ -297,6 +301,29 @@ class RecoveryTest {
     cluster.replicas.forEach(cluster::startReplica);
 
     cluster.assertNoLeader();
+  }
+
+  @Test
+  void leaderOnOldDisksStopsWhenAnIngressReportsLaterCommit() {
+    cluster.awaitConvergence();
+    MemoryDisk oldDisk = first.getDisk().createCopy();
+    cluster.awaitCommits(100);
+    long observedIndex = cluster.history.getCommit(cluster.history.getCommitCount() - 1).index();
+    cluster.setProposalIntervalMs(0);
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.crash();
+      replica.setDisk(oldDisk.createCopy());
+    }
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.runUntil(() -> cluster.history.getLeadershipCount() == 2);
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.getLog().reportObservedCommit(observedIndex);
+      assertFalse(cluster.getApplication(replica).proposeEntry(10));
+    }
+
+    cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
   }
 
   @Test

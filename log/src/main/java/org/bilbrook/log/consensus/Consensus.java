@@ -73,6 +73,7 @@ public final class Consensus implements Agent {
   private final AtomicReference<String> requestedTargetName = new AtomicReference<>("");
 
   private volatile Summary summary;
+  private long observedEpochId;
   private long nextStatusNs;
   private long signalledCommitPosition;
   private long signalledWritableTerm;
@@ -119,6 +120,7 @@ public final class Consensus implements Agent {
     election = new Election(context, leader, follower);
     recovery = new Recovery(context, follower, this::createReport);
     peerNetwork = new PeerNetwork(network, context, new Receiver());
+    observedEpochId = context.state().getEpoch().id();
     summary = createSummary();
   }
 
@@ -130,6 +132,14 @@ public final class Consensus implements Agent {
   /** Returns the position up to which other nodes have seen the log committed. Thread-safe. */
   public long getObservedPosition() {
     return observedPosition.get();
+  }
+
+  /**
+   * Returns whether a commit is known beyond the end of this log, which then must not lead.
+   * Thread-safe.
+   */
+  public boolean lacksObservedCommit() {
+    return observedPosition.get() > tail.getEndPosition();
   }
 
   /** Records that another node has seen the record at {@code position} committed. Thread-safe. */
@@ -178,7 +188,6 @@ public final class Consensus implements Agent {
    */
   public void forceRecovery(long epochId) {
     recovery.forceRecovery(epochId);
-    observedPosition.set(0);
   }
 
   /**
@@ -198,15 +207,11 @@ public final class Consensus implements Agent {
     int workCount = peerNetwork.doWork();
     tail.releaseSegments();
     workCount += leader.doWork() + follower.doWork();
-    Epoch epoch = context.state().getEpoch();
-    if (!epoch.isCommitted()
-        && epoch.id() != 0
-        && tail.getCommittedTerm() > epoch.inheritedTerm()) {
-      context.state().setEpoch(epoch.asCommitted());
-    }
+    updateEpoch();
     signalDelivery();
     stalls.updateProgress(nowNs);
-    boolean isHealthy = stalls.hasProgressWithin(clock.getBaseTimeoutNs() / 2);
+    boolean isHealthy =
+        stalls.hasProgressWithin(clock.getBaseTimeoutNs() / 2) && !lacksObservedCommit();
     workCount += recovery.doWork() + election.doWork(isHealthy);
     if (nowNs >= nextStatusNs) {
       nextStatusNs = nowNs + clock.getHeartbeatIntervalNs();
@@ -232,6 +237,19 @@ public final class Consensus implements Agent {
     return context.gate();
   }
 
+  private void updateEpoch() {
+    Epoch epoch = context.state().getEpoch();
+    if (!epoch.isCommitted()
+        && epoch.id() != 0
+        && tail.getCommittedTerm() > epoch.inheritedTerm()) {
+      context.state().setEpoch(epoch.asCommitted());
+    }
+    if (epoch.id() != observedEpochId) {
+      observedEpochId = epoch.id();
+      observedPosition.set(0);
+    }
+  }
+
   private void signalDelivery() {
     if (tail.getCommitPosition() != signalledCommitPosition
         || tail.getWritableTerm() != signalledWritableTerm) {
@@ -242,6 +260,10 @@ public final class Consensus implements Agent {
   }
 
   private void superviseLeadership() {
+    if (lacksObservedCommit()) {
+      leader.resignLeadership("another node has seen a commit beyond this log");
+      return;
+    }
     StorageHealth health = storage.health().get();
     leader.sealSegment(health.damagedSegmentNumber());
     for (ReplicaReport report : context.listPeerReports()) {
@@ -351,6 +373,11 @@ public final class Consensus implements Agent {
     }
     if (!context.gate().isOpen()) {
       return recovery.describeWait();
+    }
+    if (!hasLeader && lacksObservedCommit()) {
+      return "an ingress or relay has seen a commit at position "
+          + (observedPosition.get() - 1)
+          + ", beyond this log; see 'bilbrook log recover' if no replica leads";
     }
     int suspendedSet = hasLeader ? 0 : Suspensions.getExcludedSet(context.getSuspensions());
     for (Peer peer : context.peers()) {

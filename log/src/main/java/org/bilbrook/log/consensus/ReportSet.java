@@ -62,7 +62,7 @@ final class ReportSet {
     }
     long observedPosition =
         members.stream().mapToLong(ReplicaReport::observedPosition).max().orElseThrow();
-    if (observedPosition > floor.endPosition()) {
+    if (observedPosition > floor.endPosition() && !reference.epoch().isRestoring()) {
       return "an ingress or a stored record has seen a commit beyond position "
           + (observedPosition - 1);
     }

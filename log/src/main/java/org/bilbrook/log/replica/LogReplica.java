@@ -149,7 +149,7 @@ public final class LogReplica implements ReplicatedLog {
       throw new IllegalArgumentException(
           "entry length " + length + " is not between 1 and " + maxEntryLength);
     }
-    if (!tail.appendEntry(term, buffer, offset, length)) {
+    if (consensus.lacksObservedCommit() || !tail.appendEntry(term, buffer, offset, length)) {
       return false;
     }
     environment.consensusNetwork().wakeup();
