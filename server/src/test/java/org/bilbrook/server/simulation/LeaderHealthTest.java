@@ -109,6 +109,31 @@ class LeaderHealthTest {
     assertEquals(term, run.getTerm());
   }
 
+  @Test
+  void keepsLeaderWhoseOwnTrafficQueuesOnItsLinks() {
+    long term = run.getTerm();
+    for (int step = 0; step < 250; step++) {
+      long delayNs = run.simulation.getRandom().nextLong(2 * MILLISECOND_NS, 80 * MILLISECOND_NS);
+      cluster.services.forEach(it -> run.simulation.setDelay(leader.name, it.name, delayNs, 0));
+      run.runForMs(20);
+    }
+
+    assertEquals(term, run.getTerm());
+    cluster.services.forEach(it -> run.simulation.setDelay(leader.name, it.name, 50_000, 0));
+  }
+
+  @Test
+  void replacesLeaderOnlyOnceIfLeadingMakesAnyReplicaSlow() {
+    long term = run.getTerm();
+    for (int step = 0; step < 80; step++) {
+      cluster.replicas.forEach(it -> run.simulation.setCpuShare(it.name, it.isLeader() ? 0.3 : 1));
+      run.runForMs(100);
+    }
+    run.simulation.endImpairments();
+
+    assertEquals(term + 1, run.getTerm());
+  }
+
   private void assertLeaderIsReplaced() {
     run.runForMs(1000);
     assertNotEquals(leader, run.findLeader(), cluster::describeState);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Exchanges probes with one peer. Both ends send periodically and echo the other's last probe. */
 final class PeerLink implements ConnectionHandler {
   static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
-  static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(40);
+  static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
   private static final int MIN_PROBE_LENGTH =
       MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH + HealthReportEncoder.HEADER_SIZE;
@@ -146,18 +146,23 @@ final class PeerLink implements ConnectionHandler {
     receiveTimeNs = newReceiveTimeNs;
     isKernelShared &= probe.kernelId() == host.kernelId();
     if (probe.hasEcho() != 0) {
+      boolean isNewEcho = echoSendTimeNs != probe.echoSendTimeNs();
       echoSendTimeNs = probe.echoSendTimeNs();
       addExchange(probe.echoReceiveTimeNs());
       hasEcho = true;
-      long heldNs = remoteSendTimeNs - probe.echoReceiveTimeNs();
-      List<Long> delaysNs = new ArrayList<>();
-      probe.healthReport().forEach(entry -> delaysNs.add(entry.delayNs()));
-      var report = new PeerTable.Report(delaysNs, probe.isSlow() != 0);
-      // The peer holds an echo for up to one interval, and sends the next one interval later.
-      long dueTimeNs = echoSendTimeNs + 3 * getProbeIntervalNs();
-      peerTable.recordExchange(
-          peerName, receiveTimeNs - echoSendTimeNs - heldNs, dueTimeNs, report);
+      if (isNewEcho) {
+        recordHealth(probe);
+      }
     }
+  }
+
+  private void recordHealth(TimeProbeDecoder probe) {
+    long heldNs = remoteSendTimeNs - probe.echoReceiveTimeNs();
+    List<Long> delaysNs = new ArrayList<>();
+    probe.healthReport().forEach(entry -> delaysNs.add(entry.delayNs()));
+    var report = new PeerTable.Report(delaysNs, probe.isSlow() != 0);
+    peerTable.recordExchange(
+        peerName, receiveTimeNs - echoSendTimeNs - heldNs, report, receiveTimeNs);
   }
 
   private void addExchange(long echoReceiveTimeNs) {

@@ -1,8 +1,13 @@
 package org.bilbrook.server.node.time;
 
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /**
  * What the time probes show about the other nodes. They run between each replica and every node,
@@ -17,26 +22,39 @@ public final class PeerTable {
     public static final Report NONE = new Report(List.of(), false);
   }
 
-  /** The latest exchange with a peer, which should be followed by another by {@code dueTimeNs}. */
-  private record Exchange(long roundTripNs, long dueTimeNs, Report report) {}
+  /** Longer than the gaps between probes on a busy network, or between nodes on one kernel. */
+  private static final long MAX_PROBE_GAP_NS = 60_000_000;
 
-  private final Map<String, Exchange> exchangeByName = new ConcurrentHashMap<>();
+  private static final long ROUND_TRIP_WINDOW_NS = 200_000_000;
+
+  private record Exchange(long timeNs, long roundTripNs) {}
+
+  private record Peer(
+      long lastExchangeTimeNs, long roundTripNs, long steadyRoundTripNs, Report report) {}
+
+  private final Map<String, Peer> peerByName = new ConcurrentHashMap<>();
+
+  /** Belongs to the time thread. */
+  private final Map<String, Queue<Exchange>> recentExchangesByName = new HashMap<>();
+
   private volatile Report ownReport = Report.NONE;
 
   /**
-   * Returns the latest round trip to a peer, or by how much the next is overdue if that is more.
+   * Returns the round trip to a peer without transient queueing, or its silence if that is more.
    */
+  public long getSteadyDelayNs(String peerName, long nowNs) {
+    return computeDelayNs(peerName, nowNs, Peer::steadyRoundTripNs);
+  }
+
+  /** Returns the latest round trip to a peer, or its silence if that is more. */
   public long getDelayNs(String peerName, long nowNs) {
-    Exchange exchange = exchangeByName.get(peerName);
-    return exchange == null
-        ? MAX_DELAY_NS
-        : Math.min(MAX_DELAY_NS, Math.max(exchange.roundTripNs, nowNs - exchange.dueTimeNs));
+    return computeDelayNs(peerName, nowNs, Peer::roundTripNs);
   }
 
   /** Returns the last value that a peer passed to {@link #publishReport}, or {@code NONE}. */
   public Report getReport(String peerName) {
-    Exchange exchange = exchangeByName.get(peerName);
-    return exchange == null ? Report.NONE : exchange.report;
+    Peer peer = peerByName.get(peerName);
+    return peer == null ? Report.NONE : peer.report;
   }
 
   /** Sends {@code report} with this node's probes from now on. */
@@ -48,7 +66,28 @@ public final class PeerTable {
     return ownReport;
   }
 
-  void recordExchange(String peerName, long roundTripNs, long dueTimeNs, Report report) {
-    exchangeByName.put(peerName, new Exchange(roundTripNs, dueTimeNs, report));
+  void recordExchange(String peerName, long roundTripNs, Report report, long nowNs) {
+    Queue<Exchange> exchanges =
+        recentExchangesByName.computeIfAbsent(peerName, _ -> new ArrayDeque<>());
+    exchanges.add(new Exchange(nowNs, roundTripNs));
+    while (nowNs - exchanges.element().timeNs > ROUND_TRIP_WINDOW_NS) {
+      exchanges.remove();
+    }
+    // A leader's probes queue behind its own traffic. That delay varies, so the minimum is
+    // extrapolated downward by the scatter above it.
+    LongSummaryStatistics statistics =
+        exchanges.stream().mapToLong(Exchange::roundTripNs).summaryStatistics();
+    long scatterNs = (long) statistics.getAverage() - statistics.getMin();
+    peerByName.put(
+        peerName, new Peer(nowNs, roundTripNs, statistics.getMin() - 2 * scatterNs, report));
+  }
+
+  private long computeDelayNs(String peerName, long nowNs, ToLongFunction<Peer> roundTripNs) {
+    Peer peer = peerByName.get(peerName);
+    if (peer == null) {
+      return MAX_DELAY_NS;
+    }
+    long silenceNs = nowNs - peer.lastExchangeTimeNs - MAX_PROBE_GAP_NS;
+    return Math.clamp(Math.max(roundTripNs.applyAsLong(peer), silenceNs), 0, MAX_DELAY_NS);
   }
 }

@@ -66,7 +66,7 @@ final class HealthSampler {
   /** Returns the delay of the link that has {@code rank} faster ones. */
   private long selectLinkDelayNs(List<NodeConfig> nodes, int rank, long nowNs) {
     return nodes.stream()
-        .mapToLong(node -> peers.getDelayNs(node.name(), nowNs))
+        .mapToLong(node -> peers.getSteadyDelayNs(node.name(), nowNs))
         .sorted()
         .skip(Math.max(0, rank))
         .findFirst()

@@ -38,6 +38,9 @@ public final class LeaderMonitor implements ScheduledAgent {
   /** A leader whose probes are this late may be unable to hand over, or even to report. */
   private static final long CONGESTED_DELAY_NS = MILLISECONDS.toNanos(100);
 
+  /** A follower that is further behind could not catch up before the transfer times out. */
+  private static final long MAX_TARGET_LAG_BYTES = 4 << 20;
+
   /** A round trip can meet a stall at each end, and a stall is several times the mean wait. */
   private static final int NOISE_PER_PROCESSOR_WAIT = 8;
 
@@ -47,6 +50,7 @@ public final class LeaderMonitor implements ScheduledAgent {
   private final HealthSampler sampler;
   private final Map<HealthMeasure, PeerHealth> comparisons = new EnumMap<>(HealthMeasure.class);
   private final TimeoutClock slowLeaderClock;
+  private final TransferHoldDown holdDown = new TransferHoldDown();
   private final ReplicaHealth ownHealth;
   private final Map<String, ReplicaHealth> healthByPeerName = new HashMap<>();
   private long sampleTimeNs;
@@ -100,10 +104,14 @@ public final class LeaderMonitor implements ScheduledAgent {
     slowMeasures = ownHealth.describeExclusions();
     exchangeReports(sampler.sampleDelaysNs(status, nowNs, elapsedNs), nowNs);
 
-    updateSuspicion(status, nowNs);
-    if (status.role() == LogStatus.Role.LEADER && !ownHealth.isFit()) {
+    boolean isLeader = status.role() == LogStatus.Role.LEADER;
+    boolean isReplacementDue = checkLeader(status, nowNs, elapsedNs);
+    updateSuspicion(isReplacementDue && !isLeader && ownHealth.isFit(), status, nowNs);
+    if (isReplacementDue && isLeader) {
       status.followers().stream()
-          .filter(this::isFitToLead)
+          .filter(
+              it ->
+                  isFitToLead(it) && it.matchIndex() >= status.commitIndex() - MAX_TARGET_LAG_BYTES)
           .max(Comparator.comparingLong(LogStatus.Follower::matchIndex))
           .ifPresent(follower -> transferLeadership(follower.name(), status.term()));
     }
@@ -139,23 +147,31 @@ public final class LeaderMonitor implements ScheduledAgent {
     healthByPeerName.values().forEach(health -> health.updateDelays(noiseNs));
   }
 
-  /** Suspects a leader that has been slow or congested for a whole window without handing over. */
-  private void updateSuspicion(LogStatus status, long nowNs) {
+  /** Returns whether the present leader should be replaced. */
+  private boolean checkLeader(LogStatus status, long nowNs, long elapsedNs) {
     String leaderName = status.leaderName();
-    boolean isLeaderSlow =
-        leaderName != null
-            && healthByPeerName.containsKey(leaderName)
-            && (peers.getReport(leaderName).isSlow()
-                || peers.getDelayNs(leaderName, nowNs)
-                    > 2 * ownHealth.getReportedDelayNs(HealthMeasure.REPLICAS)
-                        + CONGESTED_DELAY_NS);
-    if (!isLeaderSlow || !ownHealth.isFit()) {
+    if (leaderName == null) {
+      return false;
+    }
+    boolean isLeader = status.role() == LogStatus.Role.LEADER;
+    PeerTable.Report report = isLeader ? ownHealth.report : peers.getReport(leaderName);
+    long linkDelayNs = isLeader ? 0 : peers.getDelayNs(leaderName, nowNs);
+    long ownDelayNs = ownHealth.getReportedDelayNs(HealthMeasure.REPLICAS);
+    boolean isSlow = report.isSlow() || linkDelayNs > 2 * ownDelayNs + CONGESTED_DELAY_NS;
+    boolean hasFailed = isLeader ? ownHealth.hasFailed() : linkDelayNs >= PeerTable.MAX_DELAY_NS;
+    holdDown.recordLeader(status.term(), isSlow, elapsedNs);
+    return isSlow && (hasFailed || !holdDown.isActive());
+  }
+
+  /** Suspects a leader that has been slow or congested for a whole window without handing over. */
+  private void updateSuspicion(boolean isLeaderSlow, LogStatus status, long nowNs) {
+    if (!isLeaderSlow) {
       slowLeaderClock.restartAt(nowNs);
     }
     long term = slowLeaderClock.checkExpiry(nowNs, LAG_WINDOW_NS) ? status.term() : 0;
     if (term != 0 && term != warnedTerm) {
       warnedTerm = term;
-      LOG.warn("Seeking another leader: {} is slow and has not handed over", leaderName);
+      LOG.warn("Seeking another leader: {} is slow and has not handed over", status.leaderName());
     }
     log.setSuspectedTerm(term);
   }
@@ -209,6 +225,15 @@ public final class LeaderMonitor implements ScheduledAgent {
     /** A replica that finds itself slow would hand the leadership on at once. */
     boolean isFit() {
       return !report.isSlow() && nodes.values().stream().noneMatch(PeerHealth.Node::isExcluded);
+    }
+
+    /** Returns whether it is excluded for a delay that no load explains. */
+    boolean hasFailed() {
+      return nodes.entrySet().stream()
+          .anyMatch(
+              it ->
+                  it.getValue().isExcluded()
+                      && getReportedDelayNs(it.getKey()) >= PeerTable.MAX_DELAY_NS);
     }
 
     String describeExclusions() {
