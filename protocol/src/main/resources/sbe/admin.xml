@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.admin" id="6" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.admin" id="6" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="CommandRequest" id="1" description="Operator to node">
@@ -15,12 +15,12 @@
     <data name="body" id="3" type="bytes" description="JSON result, or UTF-8 error message"/>
   </sbe:message>
 
-  <sbe:message name="RegistrySubscription" id="3" description="Ingress or relay to replica">
-    <field name="knownVersion" id="1" type="int64"/>
-  </sbe:message>
+  <sbe:message name="RegistrySubscription" id="3" description="Ingress or relay to replica"/>
 
   <sbe:message name="RegistryUpdate" id="4" description="Leader to subscriber">
     <field name="registryVersion" id="1" type="int64"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="isConfirmed" id="4" type="uint8" description="0 from a restore until the operator halts or resumes"/>
     <data name="content" id="2" type="bytes" description="RegistryDocument; empty at version 0"/>
   </sbe:message>
 

@@ -183,6 +183,9 @@ record ClusterStatus(
     } else if (details.has("relay")) {
       return sumField(details.path("relay"), "participant_count") + " participants";
     }
+    if (!log.path("detail").asText().isEmpty()) {
+      return log.path("detail").asText();
+    }
     return "term %d, commit index %d, %d GiB free"
         .formatted(
             log.path("term").asLong(),

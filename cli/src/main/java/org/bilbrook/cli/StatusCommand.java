@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +39,9 @@ final class StatusCommand implements Callable<Integer> {
       description = "Wait up to this long, such as 60s, for the cluster to be ready.")
   private Duration timeout = Duration.ZERO;
 
+  @Option(names = "--except", paramLabel = "NODE", split = ",", description = "Leave out nodes that are not expected to run yet.")
+  private List<String> excludedNames = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminClient client = clusterOptions.openAdminClient()) {
@@ -66,10 +70,12 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static ClusterStatus fetchStatus(AdminClient client) throws IOException {
+  private ClusterStatus fetchStatus(AdminClient client) throws IOException {
     ClusterConfig cluster = client.getCluster();
+    List<NodeConfig> nodes = new ArrayList<>(cluster.getNodes());
+    excludedNames.forEach(name -> nodes.remove(cluster.getNode(name)));
     var statuses =
-        client.callNodes(cluster.getNodes(), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+        client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
     ClusterComparison.addReachabilityConditions(statuses);
     return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
   }

@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import org.bilbrook.server.node.admin.FirmRegistry;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -105,6 +106,8 @@ class OperationsTest {
         result.output().matches("(?s).*" + oldLeader.getName() + " +replica +\\S+ +unreachable.*"),
         result.output());
 
+    runSuccessfully("status", configOption, "--except=" + oldLeader.getName(), "--wait=90s");
+
     int port = oldLeader.getConfig().ports().getLogPort();
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       oldLeader.start();
@@ -201,6 +204,9 @@ class OperationsTest {
       node.start();
     }
     runSuccessfully("status", configOption, "--wait=90s");
+    CommandResult early = runCommand("tail", "--credentials", directory.resolve("acme.credentials"), "--from=1", "--to=1", "--timeout=2s");
+    assertTrue(early.output().contains(FirmRegistry.UNCONFIRMED_REASON), early.output());
+    runSuccessfully("resume", configOption);
 
     try (var sender = new OrderSender(credentials, 1);
         var feed = new FeedRecorder(credentials)) {

@@ -73,6 +73,7 @@ class StoredLogTest {
       runSuccessfully("log", "restore", configOption, replica.getName(), fixture);
     }
     startNodes();
+    runSuccessfully("halt", configOption);
 
     assertFeedEquals(Files.readAllLines(fixture.resolve(PAYLOADS_NAME)));
   }

@@ -158,6 +158,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, unavailableReason);
       return null;
     }
+    if (identity.isPublisher() && !registry.get().isConfirmed()) {
+      rejectConnection(connection, DisconnectCode.UNAVAILABLE, FirmRegistry.UNCONFIRMED_REASON);
+      return null;
+    }
     Firm firm = registry.get().authenticateFirm(identity.firmName(), identity.token());
     if (firm == null) {
       String reason =

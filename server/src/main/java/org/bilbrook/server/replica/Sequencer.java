@@ -81,6 +81,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   private @Nullable Leadership leadership;
   private long nextHeartbeatNs;
   private volatile Document document = Document.EMPTY;
+  private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
 
   public Sequencer(Services services) {
@@ -187,6 +188,11 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   }
 
   @Override
+  public History getHistory() {
+    return history;
+  }
+
+  @Override
   public boolean isOnStandby() {
     return !isLeader;
   }
@@ -249,6 +255,11 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
+    long epoch = services.log().getEpoch();
+    boolean isConfirmed = cause != HaltCause.RESTORE;
+    if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {
+      history = new History(epoch, isConfirmed);
+    }
 
     counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
   }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node;
 
+import org.bilbrook.server.node.admin.ConfigurationStore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -124,6 +125,24 @@ class ControlServiceTest {
     assertNull(registry.authenticateFirm("acme", original.token()));
     assertNotNull(registry.authenticateFirm("acme", rotated.token()));
     assertEquals(original.gatewayIds(), rotated.gatewayIds());
+  }
+
+  @Test
+  void runningNodeAppliesRevocationAfterRestoreOfOlderRegistry() throws Exception {
+    Credentials credentials = addFirm("acme");
+    ConfigurationStore.Document backup = store.document;
+    addFirm("second");
+    addFirm("third");
+    awaitIngressRegistry();
+
+    store.document = backup;
+    store.history = new ConfigurationStore.History(2, false);
+    assertTrue(Poller.waitUntil(() -> !ingress.getFirmRegistry().get().isConfirmed(), TIMEOUT));
+    firms.revokeFirm("acme");
+
+    assertNull(awaitIngressRegistry().authenticateFirm("acme", credentials.token()));
+    store.history = new ConfigurationStore.History(2, true);
+    assertTrue(Poller.waitUntil(() -> ingress.getFirmRegistry().get().isConfirmed(), TIMEOUT));
   }
 
   @Test

@@ -6,12 +6,18 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 /** A store whose leadership and lost replies a test controls. */
 final class InMemoryConfigurationStore implements ConfigurationStore {
   volatile Document document = Document.EMPTY;
+  volatile History history = new History(1, true);
   volatile boolean isLeader;
   volatile boolean isNextResultUnknown;
 
   @Override
   public Document getDocument() {
     return document;
+  }
+
+  @Override
+  public History getHistory() {
+    return history;
   }
 
   @Override

@@ -71,14 +71,14 @@ final class AdminCodec {
     return connection.send(output, 0, encoder.limit());
   }
 
-  boolean sendSubscription(Connection connection, long knownVersion) {
+  boolean sendSubscription(Connection connection) {
     var encoder = new RegistrySubscriptionEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    return connection.send(output, 0, encoder.knownVersion(knownVersion).limit());
+    return connection.send(output, 0, encoder.limit());
   }
 
-  boolean sendUpdate(Connection connection, ConfigurationStore.Document document) {
+  boolean sendUpdate(Connection connection, ConfigurationStore.Document document, ConfigurationStore.History history) {
     var encoder = new RegistryUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    encoder.registryVersion(document.version());
+    encoder.registryVersion(document.version()).epoch(history.epoch()).isConfirmed((short) (history.isConfirmed() ? 1 : 0));
     encoder.putContent(document.content(), 0, document.content().length);
     return connection.send(output, 0, encoder.limit());
   }

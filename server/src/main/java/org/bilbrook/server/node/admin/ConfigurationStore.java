@@ -18,6 +18,19 @@ public interface ConfigurationStore {
     public static final Document EMPTY = new Document(0, new byte[0]);
   }
 
+  /**
+   * The history to which the document belongs. Versions of different epochs are not comparable.
+   *
+   * @param isConfirmed false from a restore until the operator halts or resumes the market, because
+   *     the restore may have undone a revocation
+   */
+  record History(long epoch, boolean isConfirmed) {
+    public static final History UNKNOWN = new History(0, true);
+  }
+
+  /** Returns the history of {@link #getDocument}. Cheap enough to poll. */
+  History getHistory();
+
   /** Returns the latest version that this replica has applied. Cheap enough to poll. */
   Document getDocument();
 

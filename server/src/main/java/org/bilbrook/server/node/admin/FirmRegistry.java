@@ -20,7 +20,11 @@ public final class FirmRegistry {
   /** The registry of a node that has not yet heard from the leader. */
   public static final FirmRegistry NOT_LOADED = new FirmRegistry(-1, List.of());
 
+  /** What a firm is told while {@link #isConfirmed} is false. */
+  public static final String UNCONFIRMED_REASON = "the operator has not confirmed the list of firms since a restore";
+
   private final long version;
+  private final boolean isConfirmed;
   private final List<Firm> firms;
   private final Map<String, Firm> firmsByName = new HashMap<>();
 
@@ -31,7 +35,12 @@ public final class FirmRegistry {
    * @param firms the firms, each at the index of its id
    */
   public FirmRegistry(long version, List<Firm> firms) {
+    this(version, firms, true);
+  }
+
+  FirmRegistry(long version, List<Firm> firms, boolean isConfirmed) {
     this.version = version;
+    this.isConfirmed = isConfirmed;
     this.firms = List.copyOf(firms);
     for (Firm firm : firms) {
       firmsByName.put(firm.name(), firm);
@@ -51,6 +60,11 @@ public final class FirmRegistry {
   /** Returns false while a logon must be answered with "retry", not "wrong credentials". */
   public boolean isLoaded() {
     return version >= 0;
+  }
+
+  /** Returns false while a restored registry may admit a revoked firm to the feed or as a publisher. */
+  public boolean isConfirmed() {
+    return isConfirmed;
   }
 
   public long getVersion() {

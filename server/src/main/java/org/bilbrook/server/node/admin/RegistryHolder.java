@@ -13,6 +13,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
 
   private FirmRegistry committedRegistry = FirmRegistry.NOT_LOADED;
   private List<Firm> firmsWithPreviousToken = List.of();
+  private ConfigurationStore.History history = ConfigurationStore.History.UNKNOWN;
   private long overlapCount;
   private volatile FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
@@ -22,12 +23,20 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
     return registry;
   }
 
-  /** Adopts {@code document} if it is newer, so that a deposed leader cannot undo a revocation. */
-  void updateRegistry(ConfigurationStore.Document document) {
+  /**
+   * Adopts {@code document} and returns true, unless it is stale: a deposed leader must not undo a
+   * revocation. A restore lowers the version, but changes the epoch.
+   */
+  boolean updateRegistry(ConfigurationStore.Document document, ConfigurationStore.History newHistory) {
     FirmRegistry previous = committedRegistry;
-    if (document.version() <= previous.getVersion()) {
-      return;
+    boolean isNewer =
+        document.version() == previous.getVersion()
+            ? newHistory.isConfirmed() && !history.isConfirmed()
+            : document.version() > previous.getVersion();
+    if (!isNewer && newHistory.epoch() == history.epoch()) {
+      return false;
     }
+    history = newHistory;
     committedRegistry = RegistryCodec.decodeRegistry(document);
     List<Firm> firms = committedRegistry.getFirms();
     firmsWithPreviousToken =
@@ -43,6 +52,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
         document.version(),
         firms.size(),
         changes.size() > MAX_LOGGED_FIRM_COUNT ? changes.size() + " firms" : changes);
+    return true;
   }
 
   /**
@@ -70,6 +80,6 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
         firms.set(firm.id(), firm.withAccess(access.withSingleToken(access.tokenHash())));
       }
     }
-    registry = new FirmRegistry(committedRegistry.getVersion(), firms);
+    registry = new FirmRegistry(committedRegistry.getVersion(), firms, history.isConfirmed());
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,8 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   private final RegistryHolder holder;
   private final NanoClock clock;
   private final AdminCodec codec = new AdminCodec();
-  private final Map<Connection, Long> subscriberVersions = new LinkedHashMap<>();
+  private final Set<Connection> subscribers = new LinkedHashSet<>();
+  private final Set<Connection> outdatedSubscribers = new LinkedHashSet<>();
   private long lastHeartbeatTimeNs;
 
   /** Creates a publisher that also keeps this replica's own {@code holder} current. */
@@ -38,37 +41,34 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   public int doWork() {
     // Leadership is read first: from then on the document includes every earlier commit.
     boolean isLeader = store.isLeader();
+    // The history is read before the document, so that a confirmation never precedes a revocation.
+    ConfigurationStore.History history = store.getHistory();
     ConfigurationStore.Document document = store.getDocument();
-    int workCount = 0;
-    if (isLeader) {
-      for (Map.Entry<Connection, Long> subscriber : subscriberVersions.entrySet()) {
-        if (subscriber.getValue() < document.version()
-            && codec.sendUpdate(subscriber.getKey(), document)) {
-          subscriber.setValue(document.version());
-          workCount++;
-        }
-      }
+    if (holder.updateRegistry(document, history)) {
+      outdatedSubscribers.addAll(subscribers);
     }
-    holder.updateRegistry(document);
+    boolean hasSent = isLeader && outdatedSubscribers.removeIf(connection -> codec.sendUpdate(connection, document, history));
     long nowNs = clock.nanoTime();
     if (nowNs - lastHeartbeatTimeNs >= HEARTBEAT_INTERVAL_NS) {
       lastHeartbeatTimeNs = nowNs;
-      subscriberVersions.keySet().forEach(codec::sendHeartbeat);
+      subscribers.forEach(codec::sendHeartbeat);
     }
-    return workCount;
+    return hasSent ? 1 : 0;
   }
 
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     codec.readHeader(buffer, offset, length);
-    subscriberVersions.put(
-        connection, codec.readBody(new RegistrySubscriptionDecoder()).knownVersion());
+    codec.readBody(new RegistrySubscriptionDecoder());
+    subscribers.add(connection);
+    outdatedSubscribers.add(connection);
   }
 
   @Override
   public void onClosed(Connection connection, String reason) {
-    subscriberVersions.remove(connection);
+    subscribers.remove(connection);
+    outdatedSubscribers.remove(connection);
   }
 
   @Override

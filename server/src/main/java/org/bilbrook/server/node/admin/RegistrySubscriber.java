@@ -86,7 +86,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   @Override
   public void onConnected(Connection connection) {
     connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
-    codec.sendSubscription(connection, holder.get().getVersion());
+    codec.sendSubscription(connection);
   }
 
   @Override
@@ -96,7 +96,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
       RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
       holder.updateRegistry(
           new ConfigurationStore.Document(
-              update.registryVersion(), AdminCodec.readBytes(update::wrapContent)));
+              update.registryVersion(), AdminCodec.readBytes(update::wrapContent)), new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
     }
   }
 

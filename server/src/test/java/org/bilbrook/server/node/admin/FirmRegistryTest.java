@@ -54,7 +54,7 @@ class FirmRegistryTest {
   void endsOnlySessionsOfPreviousTokenAfterOverlap() {
     var holder = new RegistryHolder();
     holder.updateRegistry(
-        new Document(1, RegistryCodec.encodeFirms(rotateToken(FIRM, "new", OVERLAPPING))));
+        new Document(1, RegistryCodec.encodeFirms(rotateToken(FIRM, "new", OVERLAPPING))), ConfigurationStore.History.UNKNOWN);
     Firm oldSession = holder.get().authenticateFirm("acme", "old");
     Firm newSession = holder.get().authenticateFirm("acme", "new");
     long overlapEndMs = nowMs + OVERLAPPING.overlap().toMillis();
