@@ -28,6 +28,11 @@ class Record(NamedTuple):
     declared_bound_ns: int
     payload: bytes
 
+    @property
+    def is_session_end(self) -> bool:
+        """Whether this is the service's own result for the end of the gateway's session."""
+        return self.declared_bound_ns == -1
+
 
 @dataclass(frozen=True)
 class Batch:

@@ -16,6 +16,7 @@
     <field name="sessionId" id="4" type="int64"/>
     <field name="clientInstanceId" id="5" type="int64"/>
     <field name="attempt" id="6" type="int64"/>
+    <field name="endState" id="7" type="uint8" sinceVersion="2" description="0 no end is published, 1 connected, 2 disconnected"/>
   </sbe:message>
   <sbe:message name="HaltRecord" id="41">
     <field name="isHalted" id="1" type="uint8"/>

@@ -18,6 +18,7 @@
       <field name="isSuspended" id="8" type="uint8" sinceVersion="2"/>
       <field name="maxUplinkDelayNs" id="9" type="int64" sinceVersion="2"/>
       <field name="overlapEndMs" id="10" type="int64" sinceVersion="2" description="Unix time at which previousTokenHash expires"/>
+      <field name="cancelsOnDisconnect" id="13" type="uint8" sinceVersion="2"/>
       <group name="gateways" id="5">
         <field name="gatewayId" id="1" type="uint16"/>
       </group>

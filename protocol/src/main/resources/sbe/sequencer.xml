@@ -16,6 +16,8 @@
       <validValue name="REFUSALS">1</validValue>
       <validValue name="RESULTS">2</validValue>
       <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
+      <validValue name="SESSION_START" description="No orders. The session's firm has asked that its end be published">4</validValue>
+      <validValue name="DISCONNECT" description="No orders. The connection of a session that sent SESSION_START has closed">5</validValue>
     </enum>
     <enum name="CloseReason" encodingType="uint8">
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>

@@ -31,6 +31,7 @@ final class FeedPrinter {
     final byte[] batch;
     final byte[] orderGateway;
     final byte[] resultGateway;
+    final byte[] sessionEndGateway;
     final byte[] correctedTime;
     final byte[] declaredBound;
     final byte[] absentTimes;
@@ -45,6 +46,8 @@ final class FeedPrinter {
       sequence = encodeAscii(isCsv ? "" : "{\"sequence\":");
       batch = encodeAscii(isCsv ? "," : ",\"batch\":");
       orderGateway = encodeAscii(isCsv ? ",order," : ",\"kind\":\"order\",\"gateway_id\":");
+      sessionEndGateway =
+          encodeAscii(isCsv ? ",session_end," : ",\"kind\":\"session_end\",\"gateway_id\":");
       resultGateway = encodeAscii(isCsv ? ",result," : ",\"kind\":\"result\",\"gateway_id\":");
       correctedTime = encodeAscii(isCsv ? "," : ",\"corrected_ns\":");
       declaredBound = encodeAscii(isCsv ? "," : ",\"declared_bound_ns\":");
@@ -116,7 +119,9 @@ final class FeedPrinter {
       appendNumber(syntax.correctedTime, batch.getCorrectedTimeNs(index));
       appendNumber(syntax.declaredBound, batch.getDeclaredBoundNs(index));
     } else {
-      appendNumber(syntax.resultGateway, batch.getGatewayId(index));
+      appendNumber(
+          batch.isSessionEnd(index) ? syntax.sessionEndGateway : syntax.resultGateway,
+          batch.getGatewayId(index));
       appendBytes(syntax.absentTimes);
     }
     appendBytes(isLate ? syntax.late : syntax.onTime);

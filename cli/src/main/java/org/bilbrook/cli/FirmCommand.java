@@ -110,7 +110,8 @@ final class FirmCommand {
       name = "import",
       description = {
         "Add every firm of a CSV file, or none, and write their credentials files.",
-        "Columns: name, and optionally zone, roles, gateways, rate, pinned_delay, max_uplink_delay."
+        "Columns: name, and optionally zone, roles, gateways, rate, pinned_delay,",
+        "max_uplink_delay and cancel_on_disconnect."
       })
   void importFirms(
       @Mixin ClusterOptions cluster,
@@ -206,18 +207,20 @@ final class FirmCommand {
       @Mixin FirmLimitOptions options)
       throws IOException {
     if (options.isEmpty()) {
-      throw new IllegalArgumentException("give --rate, --pinned-delay or --max-uplink-delay");
+      throw new IllegalArgumentException(
+          "give --rate, --pinned-delay, --max-uplink-delay or --cancel-on-disconnect");
     }
     applyChange(
         cluster,
         manager -> {
           FirmLimits limits = manager.updateLimits(name, options::applyOptions);
           System.out.printf(
-              "Limits of %s: rate %s, pinned delay %s, uplink delay %s%n",
+              "Limits of %s: rate %s, pinned delay %s, uplink delay %s, cancel on disconnect %s%n",
               name,
               FirmLimitOptions.formatRate(limits),
               FirmLimitOptions.formatPinnedDelay(limits),
-              FirmLimitOptions.formatMaxUplinkDelay(limits));
+              FirmLimitOptions.formatMaxUplinkDelay(limits),
+              FirmLimitOptions.formatCancelOnDisconnect(limits));
         });
   }
 

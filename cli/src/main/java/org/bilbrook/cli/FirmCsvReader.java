@@ -26,7 +26,15 @@ final class FirmCsvReader {
   static final String DEFAULT_ROLES = "gateway,participant";
 
   private static final List<String> COLUMNS =
-      List.of("name", "zone", "roles", "gateways", "rate", "pinned_delay", "max_uplink_delay");
+      List.of(
+          "name",
+          "zone",
+          "roles",
+          "gateways",
+          "rate",
+          "pinned_delay",
+          "max_uplink_delay",
+          "cancel_on_disconnect");
   private static final Pattern SEPARATOR = Pattern.compile("[,;\t]");
 
   /** The header is the first line with a cell "name"; any lines above it are a title. */
@@ -142,7 +150,10 @@ final class FirmCsvReader {
     Set<FirmRole> roles = parseRoles(values.getOrDefault("roles", DEFAULT_ROLES));
     var limits =
         new FirmLimitOptions(
-            values.get("rate"), values.get("pinned_delay"), values.get("max_uplink_delay"));
+            values.get("rate"),
+            values.get("pinned_delay"),
+            values.get("max_uplink_delay"),
+            values.get("cancel_on_disconnect"));
     firms.add(
         new FirmSpec(
             name,

@@ -31,17 +31,30 @@ final class FirmLimitOptions {
       description = "Largest one-way delay from its gateways that is credited, or 'none'.")
   private @Nullable String maxUplinkDelay;
 
+  @Option(
+      names = "--cancel-on-disconnect",
+      paramLabel = "yes|no",
+      description = "Whether the feed reports the end of each session, from its next logon on.")
+  private @Nullable String cancelOnDisconnect;
+
   FirmLimitOptions() {}
 
   FirmLimitOptions(
-      @Nullable String rate, @Nullable String pinnedDelay, @Nullable String maxUplinkDelay) {
+      @Nullable String rate,
+      @Nullable String pinnedDelay,
+      @Nullable String maxUplinkDelay,
+      @Nullable String cancelOnDisconnect) {
+    this.cancelOnDisconnect = cancelOnDisconnect;
     this.rate = rate;
     this.pinnedDelay = pinnedDelay;
     this.maxUplinkDelay = maxUplinkDelay;
   }
 
   boolean isEmpty() {
-    return rate == null && pinnedDelay == null && maxUplinkDelay == null;
+    return rate == null
+        && pinnedDelay == null
+        && maxUplinkDelay == null
+        && cancelOnDisconnect == null;
   }
 
   /** Returns {@code limits} with the given values replaced. */
@@ -53,7 +66,8 @@ final class FirmLimitOptions {
             : parseDelayNs(pinnedDelay, MEASURED, Firm.MEASURED_DELAY),
         maxUplinkDelay == null
             ? limits.maxUplinkDelayNs()
-            : parseDelayNs(maxUplinkDelay, NO_LIMIT, Firm.NO_UPLINK_LIMIT));
+            : parseDelayNs(maxUplinkDelay, NO_LIMIT, Firm.NO_UPLINK_LIMIT),
+        cancelOnDisconnect == null ? limits.cancelsOnDisconnect() : parseFlag(cancelOnDisconnect));
   }
 
   static String formatRate(FirmLimits limits) {
@@ -69,6 +83,18 @@ final class FirmLimitOptions {
   static String formatMaxUplinkDelay(FirmLimits limits) {
     long delayNs = limits.maxUplinkDelayNs();
     return delayNs == Firm.NO_UPLINK_LIMIT ? NO_LIMIT : Units.formatDuration(delayNs);
+  }
+
+  static String formatCancelOnDisconnect(FirmLimits limits) {
+    return limits.cancelsOnDisconnect() ? "yes" : "no";
+  }
+
+  private static boolean parseFlag(String text) {
+    if (!text.matches("(?i)yes|true|no|false")) {
+      throw new IllegalArgumentException(
+          "cancel on disconnect must be yes or no, but is \"" + text + "\"");
+    }
+    return text.matches("(?i)yes|true");
   }
 
   private static long parseRate(String text) {

@@ -28,6 +28,7 @@ final class FirmPrinter {
             "RATE LIMIT",
             "DELAY",
             "UPLINK LIMIT",
+            "CANCEL ON DISCONNECT",
             "OLD TOKEN UNTIL");
     for (Firm firm : firms) {
       boolean hasOverlap = firm.access().hasOverlap(System.currentTimeMillis());
@@ -41,6 +42,7 @@ final class FirmPrinter {
           FirmLimitOptions.formatRate(firm.limits()),
           FirmLimitOptions.formatPinnedDelay(firm.limits()),
           FirmLimitOptions.formatMaxUplinkDelay(firm.limits()),
+          FirmLimitOptions.formatCancelOnDisconnect(firm.limits()),
           hasOverlap ? Instant.ofEpochMilli(firm.access().overlapEndMs()).toString() : "-");
     }
     return table.toString();
@@ -49,7 +51,14 @@ final class FirmPrinter {
   static String formatSpecs(List<FirmSpec> specs) {
     var table =
         new TextTable(
-            "FIRM", "ROLES", "GATEWAY COUNT", "ZONE", "RATE LIMIT", "DELAY", "UPLINK LIMIT");
+            "FIRM",
+            "ROLES",
+            "GATEWAY COUNT",
+            "ZONE",
+            "RATE LIMIT",
+            "DELAY",
+            "UPLINK LIMIT",
+            "CANCEL ON DISCONNECT");
     for (FirmSpec spec : specs) {
       table.addRow(
           spec.name(),
@@ -58,7 +67,8 @@ final class FirmPrinter {
           formatZone(spec.zone()),
           FirmLimitOptions.formatRate(spec.limits()),
           FirmLimitOptions.formatPinnedDelay(spec.limits()),
-          FirmLimitOptions.formatMaxUplinkDelay(spec.limits()));
+          FirmLimitOptions.formatMaxUplinkDelay(spec.limits()),
+          FirmLimitOptions.formatCancelOnDisconnect(spec.limits()));
     }
     return table.toString();
   }

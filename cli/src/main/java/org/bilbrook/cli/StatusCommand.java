@@ -1,9 +1,9 @@
 package org.bilbrook.cli;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -39,7 +39,11 @@ final class StatusCommand implements Callable<Integer> {
       description = "Wait up to this long, such as 60s, for the cluster to be ready.")
   private Duration timeout = Duration.ZERO;
 
-  @Option(names = "--except", paramLabel = "NODE", split = ",", description = "Leave out nodes that are not expected to run yet.")
+  @Option(
+      names = "--except",
+      paramLabel = "NODE",
+      split = ",",
+      description = "Leave out nodes that are not expected to run yet.")
   private List<String> excludedNames = new ArrayList<>();
 
   @Override
@@ -74,8 +78,7 @@ final class StatusCommand implements Callable<Integer> {
     ClusterConfig cluster = client.getCluster();
     List<NodeConfig> nodes = new ArrayList<>(cluster.getNodes());
     excludedNames.forEach(name -> nodes.remove(cluster.getNode(name)));
-    var statuses =
-        client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+    var statuses = client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
     ClusterComparison.addReachabilityConditions(statuses);
     return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
   }

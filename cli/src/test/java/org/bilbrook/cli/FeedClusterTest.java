@@ -209,7 +209,7 @@ class FeedClusterTest {
         String text = batch.getBuffer().getStringWithoutLengthUtf8(offset, length);
         offset += length;
         if (index < batch.getOrderCount()) {
-          expected.addAll(book.matchOrder(batch.getFirstSequence() + index, text));
+          expected.addAll(book.matchOrder(batch.getFirstSequence() + index, 0, text));
           hasLastOrder = text.equals("SELL 1 -999");
         } else {
           published.add(text);

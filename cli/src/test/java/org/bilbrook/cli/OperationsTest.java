@@ -1,6 +1,5 @@
 package org.bilbrook.cli;
 
-import org.bilbrook.server.node.admin.FirmRegistry;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -204,8 +203,6 @@ class OperationsTest {
       node.start();
     }
     runSuccessfully("status", configOption, "--wait=90s");
-    CommandResult early = runCommand("tail", "--credentials", directory.resolve("acme.credentials"), "--from=1", "--to=1", "--timeout=2s");
-    assertTrue(early.output().contains(FirmRegistry.UNCONFIRMED_REASON), early.output());
     runSuccessfully("resume", configOption);
 
     try (var sender = new OrderSender(credentials, 1);

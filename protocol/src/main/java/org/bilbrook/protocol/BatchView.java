@@ -34,6 +34,7 @@ public final class BatchView {
   public static final int HEADER_LENGTH = 72;
   public static final int RECORD_LENGTH = 12;
 
+  static final int SESSION_END_BOUND = -1;
   static final int FORMAT_VERSION = 2;
   static final int ORDER_COUNT_OFFSET = 4;
   static final int RESULT_COUNT_OFFSET = 8;
@@ -195,9 +196,17 @@ public final class BatchView {
     return baseTimeNs + buffer.getInt(getRecordOffset(index) + RECORD_TIME_OFFSET, LITTLE_ENDIAN);
   }
 
-  /** Returns an order's declared bound, or 0 for a result. */
+  /** Returns an order's declared bound, 0 for a publisher's result, or -1 for a session end. */
   public int getDeclaredBoundNs(int index) {
     return buffer.getInt(getRecordOffset(index) + RECORD_BOUND_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /**
+   * Returns whether the record is the service's own result for the end of its gateway's session. It
+   * has no payload, follows all of that session's orders, and precedes the next session's.
+   */
+  public boolean isSessionEnd(int index) {
+    return getDeclaredBoundNs(index) == SESSION_END_BOUND;
   }
 
   /** Returns the offset in {@link #getBuffer} of the payload of record 0. */

@@ -83,6 +83,11 @@ public final class BatchWriter {
     payloadOffset += payloadLength;
   }
 
+  /** Adds the next record as the end of the session of {@code gatewayId}; it counts as a result. */
+  public void addSessionEnd(int gatewayId) {
+    addRecordHeader(gatewayId, baseTimeNs, BatchView.SESSION_END_BOUND, 0);
+  }
+
   /** Returns the offset of the next record's payload. */
   public int getPayloadOffset() {
     return payloadOffset;

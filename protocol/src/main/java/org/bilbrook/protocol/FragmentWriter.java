@@ -85,6 +85,12 @@ public final class FragmentWriter {
     finishRun(RunKind.HANDOVER_END, 0, 0, 0);
   }
 
+  /** Completes the started run as the start, or else the disconnection, of a monitored session. */
+  public void addConnectionChange(boolean isConnected) {
+    run.baseStampNs(0).correctionNs(0).boundNs(0);
+    finishRun(isConnected ? RunKind.SESSION_START : RunKind.DISCONNECT, 0, 0, 0);
+  }
+
   public boolean hasRuns() {
     return getLength() > HEADER_LENGTH;
   }

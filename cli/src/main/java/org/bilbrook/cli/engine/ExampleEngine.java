@@ -69,10 +69,16 @@ public final class ExampleEngine implements FeedListener {
       int length = batch.getPayloadLength(index);
       String text = batch.getBuffer().getStringWithoutLengthAscii(payloadOffset, length);
       payloadOffset += length;
-      for (String trade : book.matchOrder(batch.getFirstSequence() + index, text)) {
+      for (String trade :
+          book.matchOrder(batch.getFirstSequence() + index, batch.getGatewayId(index), text)) {
         if (++tradeCount >= firstUnpublishedNumber) {
           publishTrade(trade.getBytes(US_ASCII));
         }
+      }
+    }
+    for (int index = batch.getOrderCount(); index < batch.getRecordCount(); index++) {
+      if (batch.isSessionEnd(index)) {
+        book.cancelOrders(batch.getGatewayId(index));
       }
     }
   }

@@ -12,7 +12,7 @@ public final class OrderBook {
   /** Electricity prices can be negative. */
   private static final Pattern ORDER = Pattern.compile("(BUY|SELL) ([1-9]\\d{0,8}) (-?\\d{1,9})");
 
-  private record Order(long sequence, int quantity, int price) {}
+  private record Order(long sequence, int gatewayId, int quantity, int price) {}
 
   private final PriorityQueue<Order> bids =
       new PriorityQueue<>(
@@ -26,14 +26,18 @@ public final class OrderBook {
    *
    * @return its trades, such as {@code TRADE buy=7 sell=3 quantity=10 price=4200}
    */
-  public List<String> matchOrder(long sequence, String text) {
+  public List<String> matchOrder(long sequence, int gatewayId, String text) {
     List<String> trades = new ArrayList<>();
     Matcher fields = ORDER.matcher(text);
     if (!fields.matches()) {
       return trades;
     }
     var order =
-        new Order(sequence, Integer.parseInt(fields.group(2)), Integer.parseInt(fields.group(3)));
+        new Order(
+            sequence,
+            gatewayId,
+            Integer.parseInt(fields.group(2)),
+            Integer.parseInt(fields.group(3)));
     (fields.group(1).equals("BUY") ? bids : asks).add(order);
     while (!bids.isEmpty() && !asks.isEmpty() && bids.element().price() >= asks.element().price()) {
       Order bid = bids.remove();
@@ -55,9 +59,20 @@ public final class OrderBook {
     return trades;
   }
 
+  /** Removes the resting orders of {@code gatewayId}. */
+  public void cancelOrders(int gatewayId) {
+    bids.removeIf(order -> order.gatewayId() == gatewayId);
+    asks.removeIf(order -> order.gatewayId() == gatewayId);
+  }
+
   private static void restoreRemainder(PriorityQueue<Order> side, Order order, int tradedQuantity) {
     if (order.quantity() > tradedQuantity) {
-      side.add(new Order(order.sequence(), order.quantity() - tradedQuantity, order.price()));
+      side.add(
+          new Order(
+              order.sequence(),
+              order.gatewayId(),
+              order.quantity() - tradedQuantity,
+              order.price()));
     }
   }
 }

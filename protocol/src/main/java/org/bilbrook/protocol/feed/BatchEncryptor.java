@@ -102,7 +102,7 @@ public final class BatchEncryptor {
       writer.addRecord(
           batch.getGatewayId(index),
           batch.getBaseTimeNs(),
-          0,
+          batch.getDeclaredBoundNs(index),
           batch.getBuffer(),
           payloadOffset,
           payloadLength);

@@ -132,6 +132,10 @@ final class LeaderLink {
     return isAccepted && leader != null ? leader.link.getConnection() : null;
   }
 
+  long getNowNs() {
+    return clock.nanoTime();
+  }
+
   /** Returns the epoch of the last leader, or 0 before the first. */
   long getEpoch() {
     return epoch;

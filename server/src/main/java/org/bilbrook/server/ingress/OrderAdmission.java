@@ -126,6 +126,14 @@ final class OrderAdmission {
     fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addHandoverEnd();
   }
 
+  /** Tells the leader that a session whose end is published has started or lost its connection. */
+  void reportConnection(GatewaySession session, boolean isConnected, long timeNs) {
+    fragments
+        .prepareWriter(timeNs)
+        .startRun(session.gatewayId, session.sessionId, 0, 0)
+        .addConnectionChange(isConnected);
+  }
+
   /** Appends the refusals for overload that were only counted so far. */
   void flushDeferredRefusals(GatewaySession session, long timeNs) {
     int count = session.deferredRefusalCount;

@@ -188,6 +188,9 @@ final class SessionTable {
     }
     establishedByGatewayId[session.gatewayId] = session;
     session.isEstablished = true;
+    if (session.firm.limits().cancelsOnDisconnect()) {
+      admission.reportConnection(session, true, nowNs);
+    }
     session.nextGatewaySequence = message.nextGatewaySequence();
     session.logonGatewaySequence = session.nextGatewaySequence;
     session.limits.startSession(session.nextGatewaySequence, nowNs);
@@ -322,6 +325,9 @@ final class SessionTable {
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
       session.limits.endSession(session.nextGatewaySequence);
+    }
+    if (session.isEstablished && session.firm.limits().cancelsOnDisconnect()) {
+      admission.reportConnection(session, false, leader.getNowNs());
     }
     return true;
   }

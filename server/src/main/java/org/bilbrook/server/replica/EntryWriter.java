@@ -62,6 +62,7 @@ final class EntryWriter {
 
   /** Writes the orders that {@code closedThroughNs} decides, and all outcomes that are due. */
   void writeOrders(long closedThroughNs) {
+    sessions.publishEnds(merger);
     batchLength =
         merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
     if (batchLength > 0) {

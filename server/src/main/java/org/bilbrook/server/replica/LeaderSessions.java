@@ -15,6 +15,7 @@ final class LeaderSessions {
   private final @Nullable Source[] sourcesByGateway;
   private final long[] sessionIds = new long[Limits.MAX_GATEWAY_COUNT];
   private final List<Source> sources = new ArrayList<>();
+  private final SessionEnds ends = new SessionEnds();
   private final BitSet changedGatewayIds = new BitSet();
 
   LeaderSessions(Session[] committedSessions) {
@@ -71,6 +72,21 @@ final class LeaderSessions {
     attachSource(gatewayId);
   }
 
+  SessionEnds getEnds() {
+    return ends;
+  }
+
+  /** Gives the due ends to the next batch. Its entry also logs that, so no leader repeats one. */
+  void publishEnds(OrderMerger merger) {
+    for (int gatewayId = ends.findDueGateway(0);
+        gatewayId >= 0;
+        gatewayId = ends.findDueGateway(gatewayId + 1)) {
+      if (merger.tryAddSessionEnd(gatewayId)) {
+        setSession(gatewayId, sessions[gatewayId].withEndState(Session.EndState.NONE));
+      }
+    }
+  }
+
   void writeChanges(ControlWriter control) {
     for (int gatewayId = changedGatewayIds.nextSetBit(0);
         gatewayId >= 0;
@@ -85,6 +101,7 @@ final class LeaderSessions {
     Source source = session.isOpen() ? getSource(session.sourceId()) : null;
     sourcesByGateway[gatewayId] = source;
     sessionIds[gatewayId] = session.sessionId();
+    ends.updateSession(gatewayId, session);
     if (source != null) {
       source.sessionCount++;
     }

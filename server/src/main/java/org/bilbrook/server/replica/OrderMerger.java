@@ -26,6 +26,7 @@ import org.bilbrook.protocol.sbe.sequencer.RunKind;
 final class OrderMerger {
   private static final byte[] NO_MODEL = new byte[0];
   private static final int MAX_RESULT_COUNT = 4096;
+  private static final int MAX_SESSION_END_COUNT = 256;
   private static final int MAX_RESULT_BYTES = 192 * 1024;
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
@@ -42,6 +43,7 @@ final class OrderMerger {
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
+  private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
   private final RunBuffer runs = new RunBuffer();
   private final RunScanner scanner = new RunScanner();
   private final ConcurrentOrderer orderer;
@@ -57,6 +59,7 @@ final class OrderMerger {
   private int listedCount;
   private int orderCount;
   private int recordCount;
+  private int sessionEndCount;
 
   /**
    * Creates a merger that continues the log.
@@ -138,6 +141,13 @@ final class OrderMerger {
     queues[gatewayId].clear();
   }
 
+  /** Adds a session end to the next batch, unless that is full or the gateway has queued orders. */
+  boolean tryAddSessionEnd(int gatewayId) {
+    return queues[gatewayId].isEmpty()
+        && endedGatewayIds.size() < MAX_SESSION_END_COUNT
+        && endedGatewayIds.addInt(gatewayId);
+  }
+
   /** Notes a confirmation, which the gateway's next outcome block logs. */
   void confirmOutcomes(int gatewayId, long gatewaySequence) {
     queues[gatewayId].confirmOutcomes(gatewaySequence);
@@ -217,7 +227,8 @@ final class OrderMerger {
     orderCount = times.getSelectedCount();
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;
-    if (recordCount == 0) {
+    sessionEndCount = endedGatewayIds.size();
+    if (recordCount + sessionEndCount == 0) {
       return 0;
     }
     if (unpublishedModel.length > 0) {
@@ -235,7 +246,7 @@ final class OrderMerger {
         baseTimeNs,
         tieSeed,
         orderCount,
-        resultCount);
+        resultCount + sessionEndCount);
     unpublishedModel = NO_MODEL;
     long[] keys = times.getSelectedKeys();
     countRecords(keys);
@@ -250,6 +261,9 @@ final class OrderMerger {
       queues[gatewayId].clearDeclaredBound();
       assembler.writeResultHeader(batch, index, gatewayId, baseTimeNs);
     }
+    while (!endedGatewayIds.isEmpty()) {
+      batch.addSessionEnd(endedGatewayIds.pollInt());
+    }
     assembler.copyPayloads(
         runs.getRecords().byteArray(), buffer.byteArray(), payloadsOffset, recordCount);
     return batch.getLength();
@@ -260,7 +274,7 @@ final class OrderMerger {
   }
 
   int getRecordCount() {
-    return recordCount;
+    return recordCount + sessionEndCount;
   }
 
   /**
@@ -343,7 +357,8 @@ final class OrderMerger {
     int byteCount = 0;
     for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
       byteCount += queues[iterator.nextValue()].getMaxPayloadLength();
-      if (resultCount == MAX_RESULT_COUNT || byteCount > MAX_RESULT_BYTES) {
+      if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
+          || byteCount > MAX_RESULT_BYTES) {
         break;
       }
     }

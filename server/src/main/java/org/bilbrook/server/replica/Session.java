@@ -8,8 +8,20 @@ import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
  * which decides whether a reconnection is accepted.
  */
 record Session(
-    int sourceId, long incarnation, long sessionId, long clientInstanceId, long attempt) {
-  static final Session NONE = new Session(0, 0, 0, 0, 0);
+    int sourceId,
+    long incarnation,
+    long sessionId,
+    long clientInstanceId,
+    long attempt,
+    EndState endState) {
+  /** Whether the feed must still get the end of this client's session. The ordinals are stored. */
+  enum EndState {
+    NONE,
+    CONNECTED,
+    DISCONNECTED
+  }
+
+  static final Session NONE = new Session(0, 0, 0, 0, 0, EndState.NONE);
 
   static Session decode(SessionRecordDecoder decoder) {
     return new Session(
@@ -17,9 +29,11 @@ record Session(
         decoder.incarnation(),
         decoder.sessionId(),
         decoder.clientInstanceId(),
-        decoder.attempt());
+        decoder.attempt(),
+        decoder.actingVersion() == 1 ? EndState.NONE : EndState.values()[decoder.endState()]);
   }
 
+  @SuppressWarnings("EnumOrdinal") // The schema defines the same order.
   void encode(int gatewayId, SessionRecordEncoder encoder) {
     encoder
         .gatewayId(gatewayId)
@@ -27,7 +41,8 @@ record Session(
         .incarnation(incarnation)
         .sessionId(sessionId)
         .clientInstanceId(clientInstanceId)
-        .attempt(attempt);
+        .attempt(attempt)
+        .endState((short) endState.ordinal());
   }
 
   boolean isOpen() {
@@ -39,6 +54,16 @@ record Session(
   }
 
   Session toClosed() {
-    return new Session(sourceId, incarnation, 0, clientInstanceId, attempt);
+    return new Session(sourceId, incarnation, 0, clientInstanceId, attempt, endState)
+        .toDisconnected();
+  }
+
+  /** Has no effect on a session whose end is not published. */
+  Session toDisconnected() {
+    return endState == EndState.NONE ? this : withEndState(EndState.DISCONNECTED);
+  }
+
+  Session withEndState(EndState newState) {
+    return new Session(sourceId, incarnation, sessionId, clientInstanceId, attempt, newState);
   }
 }

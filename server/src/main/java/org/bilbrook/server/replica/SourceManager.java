@@ -125,6 +125,13 @@ final class SourceManager {
       rejectLogon(request, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
       return;
     }
+    if (!isSameInstance && previous.endState() != Session.EndState.NONE) {
+      // The end of the previous client's session must precede the new client's orders.
+      closeSession(gatewayId, CloseReason.REPLACED);
+      sessions.getEnds().expireTimeout(gatewayId);
+      deferLogon(request);
+      return;
+    }
     Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
     if (previousSource != null && isCauseUnknown(request, previousSource)) {
       deferLogon(request);
@@ -145,7 +152,8 @@ final class SourceManager {
             source.incarnation,
             sessionId,
             request.clientInstanceId(),
-            request.attempt()));
+            request.attempt(),
+            previous.endState()));
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = merger.getMinOpenTimeNs();
@@ -210,6 +218,12 @@ final class SourceManager {
       boolean isCurrent = sessions.isCurrent(run.gatewayId(), source, run.sessionId());
       if (isCurrent && run.kind() == RunKind.HANDOVER_END) {
         handovers.remove(run.gatewayId());
+      } else if (isCurrent && run.kind() == RunKind.SESSION_START) {
+        Session session = sessions.getSession(run.gatewayId());
+        sessions.setSession(run.gatewayId(), session.withEndState(Session.EndState.CONNECTED));
+      } else if (isCurrent && run.kind() == RunKind.DISCONNECT) {
+        Session session = sessions.getSession(run.gatewayId());
+        sessions.setSession(run.gatewayId(), session.toDisconnected());
       } else if (isCurrent
           && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
         LOG.warn(
@@ -313,6 +327,7 @@ final class SourceManager {
     for (Source source : sessions.getSources()) {
       isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
     }
+    sessions.getEnds().recordWait(waitedNs);
     isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
       source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing);

@@ -116,6 +116,11 @@ final class OrderEntryFixture {
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 
+  void enableCancelOnDisconnect(int id) {
+    firms.set(id, firms.get(id).withLimits(FirmLimits.NONE.withCancelsOnDisconnect(true)));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
+  }
+
   /** Returns settings whose preferred worker is {@code gatewayId} modulo the worker count. */
   GatewaySettings createSettings(String firm, String token, int gatewayId) {
     List<Endpoint> endpoints = new ArrayList<>();

@@ -1,6 +1,5 @@
 package org.bilbrook.server.node;
 
-import org.bilbrook.server.node.admin.ConfigurationStore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -32,6 +31,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
+import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRegistry;

@@ -76,9 +76,15 @@ final class AdminCodec {
     return connection.send(output, 0, encoder.limit());
   }
 
-  boolean sendUpdate(Connection connection, ConfigurationStore.Document document, ConfigurationStore.History history) {
+  boolean sendUpdate(
+      Connection connection,
+      ConfigurationStore.Document document,
+      ConfigurationStore.History history) {
     var encoder = new RegistryUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    encoder.registryVersion(document.version()).epoch(history.epoch()).isConfirmed((short) (history.isConfirmed() ? 1 : 0));
+    encoder
+        .registryVersion(document.version())
+        .epoch(history.epoch())
+        .isConfirmed((short) (history.isConfirmed() ? 1 : 0));
     encoder.putContent(document.content(), 0, document.content().length);
     return connection.send(output, 0, encoder.limit());
   }

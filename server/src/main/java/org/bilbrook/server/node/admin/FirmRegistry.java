@@ -21,7 +21,8 @@ public final class FirmRegistry {
   public static final FirmRegistry NOT_LOADED = new FirmRegistry(-1, List.of());
 
   /** What a firm is told while {@link #isConfirmed} is false. */
-  public static final String UNCONFIRMED_REASON = "the operator has not confirmed the list of firms since a restore";
+  public static final String UNCONFIRMED_REASON =
+      "the operator has not confirmed the list of firms since a restore";
 
   private final long version;
   private final boolean isConfirmed;
@@ -62,7 +63,9 @@ public final class FirmRegistry {
     return version >= 0;
   }
 
-  /** Returns false while a restored registry may admit a revoked firm to the feed or as a publisher. */
+  /**
+   * Returns false while a restored registry may admit a revoked firm to the feed or as a publisher.
+   */
   public boolean isConfirmed() {
     return isConfirmed;
   }

@@ -35,6 +35,7 @@ public final class RegistryCodec {
           .roles((short) firm.roles().stream().mapToInt(role -> 1 << ROLE_BITS.indexOf(role)).sum())
           .isRevoked((short) (firm.isRevoked() ? 1 : 0))
           .isSuspended((short) (firm.isSuspended() ? 1 : 0))
+          .cancelsOnDisconnect((short) (firm.limits().cancelsOnDisconnect() ? 1 : 0))
           .maxUplinkDelayNs(firm.limits().maxUplinkDelayNs())
           .overlapEndMs(firm.access().overlapEndMs());
       var gateways = entries.gatewaysCount(firm.gatewayIds().size());
@@ -88,7 +89,8 @@ public final class RegistryCodec {
         new FirmLimits(
             entry.maxOrdersPerSecond(),
             entry.pinnedDelayNs(),
-            isVersion1 ? Firm.NO_UPLINK_LIMIT : entry.maxUplinkDelayNs());
+            isVersion1 ? Firm.NO_UPLINK_LIMIT : entry.maxUplinkDelayNs(),
+            !isVersion1 && entry.cancelsOnDisconnect() != 0);
     // Text fields are read in schema order. One that the document's version lacks is empty.
     String name = entry.name();
     var access =

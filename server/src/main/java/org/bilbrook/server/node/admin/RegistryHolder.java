@@ -27,7 +27,8 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
    * Adopts {@code document} and returns true, unless it is stale: a deposed leader must not undo a
    * revocation. A restore lowers the version, but changes the epoch.
    */
-  boolean updateRegistry(ConfigurationStore.Document document, ConfigurationStore.History newHistory) {
+  boolean updateRegistry(
+      ConfigurationStore.Document document, ConfigurationStore.History newHistory) {
     FirmRegistry previous = committedRegistry;
     boolean isNewer =
         document.version() == previous.getVersion()

@@ -2,8 +2,6 @@ package org.bilbrook.server.node.admin;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -47,7 +45,10 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     if (holder.updateRegistry(document, history)) {
       outdatedSubscribers.addAll(subscribers);
     }
-    boolean hasSent = isLeader && outdatedSubscribers.removeIf(connection -> codec.sendUpdate(connection, document, history));
+    boolean hasSent =
+        isLeader
+            && outdatedSubscribers.removeIf(
+                connection -> codec.sendUpdate(connection, document, history));
     long nowNs = clock.nanoTime();
     if (nowNs - lastHeartbeatTimeNs >= HEARTBEAT_INTERVAL_NS) {
       lastHeartbeatTimeNs = nowNs;

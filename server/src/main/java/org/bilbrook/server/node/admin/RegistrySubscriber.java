@@ -96,7 +96,8 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
       RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
       holder.updateRegistry(
           new ConfigurationStore.Document(
-              update.registryVersion(), AdminCodec.readBytes(update::wrapContent)), new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
+              update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),
+          new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
     }
   }
 

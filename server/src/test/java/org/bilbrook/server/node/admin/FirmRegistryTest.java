@@ -27,7 +27,7 @@ class FirmRegistryTest {
 
   @Test
   void encodesEveryField() {
-    Firm firm = FIRM.withZone("west").withLimits(new FirmLimits(1, 2, 3)).withSuspended(true);
+    Firm firm = FIRM.withZone("west").withLimits(new FirmLimits(1, 2, 3, true)).withSuspended(true);
     List<Firm> expected = rotateToken(firm, "new", OVERLAPPING);
 
     assertEquals(expected, decodeFirms(RegistryCodec.encodeFirms(expected)));
@@ -44,7 +44,7 @@ class FirmRegistryTest {
     var expected =
         List.of(
             new Firm(0, "a", "h", Set.of(FirmRole.GATEWAY), List.of(3))
-                .withLimits(new FirmLimits(5, 7, Firm.NO_UPLINK_LIMIT))
+                .withLimits(new FirmLimits(5, 7, Firm.NO_UPLINK_LIMIT, false))
                 .withRevoked(true),
             new Firm(1, "b", "i", Set.of(FirmRole.PARTICIPANT), List.of()));
     assertEquals(expected, decodeFirms(HexFormat.of().parseHex(header + first + second)));
@@ -54,7 +54,8 @@ class FirmRegistryTest {
   void endsOnlySessionsOfPreviousTokenAfterOverlap() {
     var holder = new RegistryHolder();
     holder.updateRegistry(
-        new Document(1, RegistryCodec.encodeFirms(rotateToken(FIRM, "new", OVERLAPPING))), ConfigurationStore.History.UNKNOWN);
+        new Document(1, RegistryCodec.encodeFirms(rotateToken(FIRM, "new", OVERLAPPING))),
+        ConfigurationStore.History.UNKNOWN);
     Firm oldSession = holder.get().authenticateFirm("acme", "old");
     Firm newSession = holder.get().authenticateFirm("acme", "new");
     long overlapEndMs = nowMs + OVERLAPPING.overlap().toMillis();
