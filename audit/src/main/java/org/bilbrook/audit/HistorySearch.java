@@ -155,7 +155,7 @@ public final class HistorySearch implements AutoCloseable {
                 utcNs,
                 firm,
                 batch.getGatewayId(index),
-                gatewaySequences[index],
+                batch.isSessionEnd(index) ? 0 : gatewaySequences[index],
                 batch.getFirstSequence() + index,
                 batch.getBatchNumber(),
                 isResult,
