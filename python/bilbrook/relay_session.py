@@ -109,8 +109,8 @@ class RelaySession:
             reply.unpack_fields("16s16sqiH?")
         )
         for line in reply.decode_text().splitlines():
-            node, zone, host, port = line.split()
-            self.endpoints.append(Endpoint(node, zone, host, int(port)))
+            node, _zone, host, port = line.split()
+            self.endpoints.append(Endpoint(node, host, int(port)))
         data = await Connection.open(SCHEMA_ID, endpoint.host, data_port, None)
         self._cleanup.callback(data.close)
         data.send(_encode_feed_message(_ATTACH, ticket))
@@ -171,9 +171,10 @@ class RelaySession:
 
     async def _receive_messages(self, connection: Connection, secret: AESGCM | None) -> None:
         """`secret` is None for the control connection, which is silent for long periods."""
+        timeout_s = _SILENCE_TIMEOUT_S if secret else None
         try:
             while True:
-                message = await connection.receive(secret and _SILENCE_TIMEOUT_S, VERSION)
+                message = await connection.receive(timeout_s, VERSION)
                 if secret and message.template_id != _CIPHERTEXT:
                     message = unseal_message(secret, message)
                 await self._messages.put(message)

@@ -118,7 +118,7 @@
     <data name="leader" id="6" type="text"/>
     <data name="excludedRelays" id="7" type="text" description="Names, separated by spaces"/>
   </sbe:message>
-  <sbe:message name="TreeKeepalive" id="22"/>
+  <sbe:message name="TreeKeepalive" id="22" description="From a parent"/>
   <sbe:message name="ZoneDelays" id="23" description="From the leader, forwarded unchanged: median path delays of the firms">
     <field name="term" id="1" type="int64"/>
     <field name="heartbeatIndex" id="2" type="int64"/>
@@ -165,6 +165,9 @@
     <field name="fullLength" id="5" type="int32"/>
     <field name="stripeIndex" id="6" type="uint8" description="dataStripeCount for the parity"/>
     <field name="dataStripeCount" id="7" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="StripePosition" id="30" description="To each parent, which drops earlier stripes that still wait">
+    <field name="firstNeededBatchNumber" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay">
     <field name="epoch" id="1" type="int64"/>

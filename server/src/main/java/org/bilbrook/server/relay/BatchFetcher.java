@@ -17,10 +17,12 @@ import org.bilbrook.server.node.release.TreeNode;
 
 /**
  * Fetches what an edge relay's participants need and its spool lacks. A gap is fetched once for all
- * readers, from another edge relay if possible. Followers come next, and the leader last.
+ * readers, in parallel from other edge relays and followers. The leader is the last resort.
  */
 final class BatchFetcher implements Agent {
-  private static final int SIBLING_COUNT = 2;
+  private static final int SIBLING_COUNT = 4;
+
+  private static final int READ_AHEAD_BATCH_COUNT = 2048;
 
   /** A gap is also requested from the next source when its request has taken this long. */
   private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -32,6 +34,9 @@ final class BatchFetcher implements Agent {
   private final Queue<Fetch> submitted = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Fetch> gapFetches = new ArrayDeque<>();
   private final ArrayDeque<Fetch> historyFetches = new ArrayDeque<>();
+
+  /** The first batch that a reader lacks, from which all gaps are filled ahead of it. */
+  private long readAheadBatchNumber = Long.MAX_VALUE;
 
   BatchFetcher(TreeNode node, RelayState state) {
     this.node = node;
@@ -63,9 +68,16 @@ final class BatchFetcher implements Agent {
     }
     for (Fetch fetch = submitted.poll(); fetch != null; fetch = submitted.poll()) {
       (fetch.isGap ? gapFetches : historyFetches).addLast(fetch);
+      if (fetch.isGap) {
+        readAheadBatchNumber = Math.min(readAheadBatchNumber, fetch.batchNumber);
+      }
     }
     long nowNs = node.getMonotonicTimeNs();
     gapFetches.removeIf(fetch -> advanceFetch(fetch, nowNs));
+    Spool spool = state.spool;
+    if (spool != null && readAheadBatchNumber != Long.MAX_VALUE) {
+      readAhead(spool, nowNs);
+    }
     historyFetches.removeIf(fetch -> advanceFetch(fetch, nowNs));
     return workCount;
   }
@@ -103,14 +115,40 @@ final class BatchFetcher implements Agent {
     return fetch.result != null;
   }
 
-  /** Any request for a gap counts for every gap, since its reply may also fill the others. */
+  /** Gives each idle source the next part of a gap that no request covers. */
+  private void readAhead(Spool spool, long nowNs) {
+    long endBatchNumber =
+        Math.min(spool.getReleasedBatchNumber(), readAheadBatchNumber + READ_AHEAD_BATCH_COUNT);
+    long batchNumber = readAheadBatchNumber;
+    for (FetchLink link : links) {
+      if (link.canReadAhead(nowNs) && !link.getSource().name().equals(state.leaderName)) {
+        while (batchNumber <= endBatchNumber
+            && (!spool.isMissing(batchNumber) || isRequested(batchNumber, nowNs))) {
+          batchNumber++;
+        }
+        if (batchNumber > endBatchNumber || !spool.isGap(batchNumber)) {
+          readAheadBatchNumber = Long.MAX_VALUE;
+          return;
+        }
+        link.startFetch(new Fetch(spool, batchNumber, 0), nowNs);
+      }
+    }
+  }
+
   private boolean isInFlight(Fetch fetch, long nowNs) {
+    return fetch.isGap
+        ? isRequested(fetch.batchNumber, nowNs)
+        : fetch.resultsBySource.containsValue(null);
+  }
+
+  private boolean isRequested(long batchNumber, long nowNs) {
     for (FetchLink link : links) {
       Fetch current = link.getFetch();
       if (current != null
-          && (fetch.isGap
-              ? current.isGap && link.getBusyDurationNs(nowNs) < HEDGE_DELAY_NS
-              : current.equals(fetch))) {
+          && current.isGap
+          && current.batchNumber <= batchNumber
+          && batchNumber <= current.lastBatchNumber
+          && link.getBusyDurationNs(nowNs) < HEDGE_DELAY_NS) {
         return true;
       }
     }

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds released batches for one participant: in the spool, or else through the fetch thread. */
 final class BatchReader {
-  /** How long a ciphertext whose key is here may take before it is fetched. */
-  private static final long CIPHERTEXT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** After failures for this long, the participant is sent to another relay. */
@@ -41,17 +38,15 @@ final class BatchReader {
       history.removeFirst();
     }
     SpoolEntry entry = history.isEmpty() ? spool.getCompleteEntry(batchNumber) : history.getFirst();
-    if (entry == null) {
-      boolean mayArrive =
-          spool.getKey(batchNumber) != null && spool.getLastCiphertextBatchNumber() < batchNumber;
-      pollFetch(batchNumber, 0, mayArrive ? CIPHERTEXT_TIMEOUT_NS : 0, nowNs);
+    if (entry == null && spool.isMissing(batchNumber)) {
+      pollFetch(batchNumber, 0, nowNs);
     }
     return entry;
   }
 
   /** Returns the batch that holds {@code sequence}, or 0 until it is known or after a failure. */
   long locateSequence(long sequence, long nowNs) {
-    return pollFetch(0, sequence, 0, nowNs);
+    return pollFetch(0, sequence, nowNs);
   }
 
   /** Returns why the last read cannot succeed here, or null, and clears it. */
@@ -81,7 +76,7 @@ final class BatchReader {
   }
 
   /** Returns the {@code nextBatchNumber} of a fetch that has just succeeded, and otherwise 0. */
-  private long pollFetch(long batchNumber, long sequence, long startDelayNs, long nowNs) {
+  private long pollFetch(long batchNumber, long sequence, long nowNs) {
     if (batchNumber != awaitedBatchNumber) {
       cancelFetch();
       awaitedBatchNumber = batchNumber;
@@ -90,7 +85,7 @@ final class BatchReader {
     }
     Fetch current = fetch;
     if (current == null) {
-      if (nowNs - retryTimeNs >= 0 && nowNs - waitStartNs >= startDelayNs) {
+      if (nowNs - retryTimeNs >= 0) {
         fetch = new Fetch(spool, batchNumber, sequence);
         fetcher.submitFetch(fetch);
       }

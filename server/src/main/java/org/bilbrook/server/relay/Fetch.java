@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,18 @@ import org.jspecify.annotations.Nullable;
  * A worker's request to the fetch thread, for missing batches or the batch of a sequence number.
  */
 final class Fetch {
+  /** A gap is divided into requests of about this length, so that several sources share it. */
+  private static final int GAP_REQUEST_LENGTH = 1 << 20;
+
+  /** Assumed for a batch whose key is missing too. */
+  private static final int DEFAULT_BATCH_LENGTH = 32 << 10;
+
   final Spool spool;
 
   /** The first batch to fetch, or 0 to locate {@link #sequence}. */
   final long batchNumber;
 
+  final long lastBatchNumber;
   final long sequence;
 
   /** The watermark at the time of the request; no later batch is fetched. */
@@ -42,13 +50,16 @@ final class Fetch {
     leaderTimeNs = spool.getLeaderTimeNs();
     releasedBatchNumber = spool.getReleasedBatchNumber();
     isGap = batchNumber > 0 && spool.isGap(batchNumber);
+    lastBatchNumber = isGap ? findRequestEnd() : releasedBatchNumber;
   }
 
-  /** Returns the last batch to request: the end of the gap, or else the watermark. */
-  long findLastBatchNumber() {
-    long last = isGap ? batchNumber : releasedBatchNumber;
-    while (last < releasedBatchNumber && spool.getCompleteEntry(last + 1) == null) {
-      last++;
+  private long findRequestEnd() {
+    long last = batchNumber;
+    for (int length = 0;
+        length < GAP_REQUEST_LENGTH && last < releasedBatchNumber && spool.isMissing(last + 1);
+        last++) {
+      TreeKeyDecoder key = spool.getKey(last + 1);
+      length += key == null ? DEFAULT_BATCH_LENGTH : key.fullLength();
     }
     return last;
   }

@@ -31,6 +31,7 @@ final class FetchLink implements ConnectionHandler {
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
   private @Nullable Fetch fetch;
   private long startTimeNs;
+  private boolean hasFailed;
 
   FetchLink(TreeNode node, NodeConfig source, int port) {
     this.source = source;
@@ -61,6 +62,13 @@ final class FetchLink implements ConnectionHandler {
     return fetch == null ? 0 : nowNs - startTimeNs;
   }
 
+  /** Returns whether the link is idle, and its source has not just lacked a batch. */
+  boolean canReadAhead(long nowNs) {
+    return fetch == null
+        && isConnected()
+        && (!hasFailed || nowNs - startTimeNs > MAX_RETRY_DELAY_NS);
+  }
+
   int maintainLink() {
     return link.doWork();
   }
@@ -73,7 +81,7 @@ final class FetchLink implements ConnectionHandler {
     message
         .epoch(request.spool.getEpoch())
         .fromBatchNumber(request.batchNumber)
-        .lastBatchNumber(request.findLastBatchNumber())
+        .lastBatchNumber(request.lastBatchNumber)
         .sequence(request.sequence)
         .isGap((short) (request.isGap ? 1 : 0));
     codec.sendMessage(link::send, message);
@@ -138,7 +146,8 @@ final class FetchLink implements ConnectionHandler {
   private void endFetch(FetchResult result) {
     if (fetch != null) {
       fetch.resultsBySource.put(source.name(), result);
-      if (result.status() == Status.OK) {
+      hasFailed = result.status() != Status.OK;
+      if (!hasFailed) {
         fetch.result = result;
       } else if (!fetch.isGap) {
         fetch.entries.clear();

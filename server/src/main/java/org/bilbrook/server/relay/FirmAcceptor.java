@@ -88,6 +88,8 @@ final class FirmAcceptor {
     if (!registry.isLoaded()) {
       rejectConnection(
           connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
+    } else if (!registry.isConfirmed()) {
+      rejectConnection(connection, Status.UNAVAILABLE, FirmRegistry.UNCONFIRMED_REASON);
     } else if (firm == null) {
       LOGGER.info(
           "refused the credentials of the participant at {}", connection.getRemoteAddress());

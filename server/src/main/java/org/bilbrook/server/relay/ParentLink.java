@@ -8,10 +8,10 @@ import org.bilbrook.protocol.feed.BatchEncryptor;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeDecoder;
+import org.bilbrook.protocol.sbe.feed.StripePositionEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
-import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ChildRelays;
@@ -79,8 +79,12 @@ final class ParentLink implements ConnectionHandler {
     link.doWork();
   }
 
-  void sendKeepalive() {
-    codec.sendMessage(link::send, codec.startMessage(new TreeKeepaliveEncoder()));
+  void sendPosition(long firstNeededBatchNumber) {
+    codec.sendMessage(
+        link::send,
+        codec
+            .startMessage(new StripePositionEncoder())
+            .firstNeededBatchNumber(firstNeededBatchNumber));
   }
 
   boolean sendMessage(DirectBuffer message, int length) {

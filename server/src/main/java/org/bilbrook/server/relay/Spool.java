@@ -54,6 +54,7 @@ final class Spool {
   private volatile long leaderTimeNs;
   private volatile long lastKeyBatchNumber;
   private volatile long lastCiphertextBatchNumber;
+  private volatile long lastAbandonedBatchNumber;
   private volatile long lastEvictedBatchNumber;
 
   Spool(long epoch, long capacityBytes, IntFunction<ByteBuffer> allocator, NanoClock clock) {
@@ -166,8 +167,21 @@ final class Spool {
     return lastKeyBatchNumber;
   }
 
+  /** Stops waiting for the stripes of batches up to {@code batchNumber}. */
+  void abandonCiphertexts(long batchNumber) {
+    lastAbandonedBatchNumber = batchNumber;
+  }
+
+  /** Returns the last batch whose ciphertext is not expected from the parents any more. */
   long getLastCiphertextBatchNumber() {
-    return lastCiphertextBatchNumber;
+    return Math.max(lastCiphertextBatchNumber, lastAbandonedBatchNumber);
+  }
+
+  /** Returns whether a released batch is incomplete, and will not be completed by the parents. */
+  boolean isMissing(long batchNumber) {
+    // In this order, so that a ciphertext that arrives meanwhile is not taken for missing.
+    boolean isPassed = batchNumber <= getLastCiphertextBatchNumber() || getKey(batchNumber) == null;
+    return isPassed && getCompleteEntry(batchNumber) == null;
   }
 
   /** Returns whether a missing batch is recent enough to be fetched into the spool. */

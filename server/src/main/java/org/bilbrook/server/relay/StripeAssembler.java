@@ -73,10 +73,13 @@ final class StripeAssembler {
     removeObsoleteAssemblies();
   }
 
-  /** Accepts any identifier again, after a change of epoch or a corrupt identifier. */
-  void resetOrder() {
+  void discardStripes() {
     lastCompletedId = Long.MAX_VALUE;
     removeObsoleteAssemblies();
+    acceptAnyIdentifier();
+  }
+
+  void acceptAnyIdentifier() {
     lastCompletedId = 0;
   }
 

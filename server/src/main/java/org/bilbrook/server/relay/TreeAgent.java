@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
@@ -51,6 +50,11 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** Longer than an election, during which no relay is better than another. */
   private static final long MAX_LEADER_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long MAX_STRIPE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** After this long without a ciphertext for keys that are due, their batches are fetched. */
+  private static final long STRIPE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(120);
+
   /** Each report takes this many paths, so that one slow parent does not delay it. */
   private static final int REPORT_PATH_COUNT = 2;
 
@@ -69,12 +73,11 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private final ReportWriter reports;
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
 
-  /** Direct memory, so that the writes to all children need no further copy. */
-  private final ExpandableDirectByteBuffer stripeBody = new ExpandableDirectByteBuffer();
-
   private long lastKeyBatchNumber;
   private long observedCommitIndex;
   private boolean isExcluded;
+  private long firstNeededBatchNumber;
+  private long lastCiphertextTimeNs;
   private long nextLinkTimerTimeNs;
   private long nextReportTimeNs;
   private volatile TreeStatus status = new TreeStatus(0, 0, false, false, 0, "");
@@ -127,7 +130,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
       runPeriodicTasks(nowNs);
     }
-    return 0;
+    return children == null ? 0 : children.sendBacklogs();
   }
 
   @Override
@@ -152,9 +155,14 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   @Override
   public void onStripe(StripeDecoder stripe, FeedCodec codec) {
     if (children != null) {
-      stripeBody.putBytes(0, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+
       children.sendStripe(
-          stripe.stripeIndex(), codec.getMessage(), stripeBody, 0, codec.getBodyLength());
+          stripe.stripeIndex(),
+          stripe.batchNumber(),
+          codec.getMessage(),
+          codec.getMessage(),
+          codec.getBodyOffset(),
+          codec.getBodyLength());
     } else if (stripe.epoch() == leader.getEpoch()) {
       assembler.addStripe(stripe, codec.getBodyOffset(), codec.getBodyLength());
     }
@@ -180,6 +188,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     Spool spool = state.spool;
     if (spool != null) {
       spool.putCiphertext(batchNumber, ciphertext);
+      lastCiphertextTimeNs = ciphertext.arrivalTimeNs();
       onStored(spool, batchNumber);
     }
   }
@@ -223,7 +232,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private void onEpochChanged(long epoch) {
     lastKeyBatchNumber = 0;
     observedCommitIndex = 0;
-    assembler.resetOrder();
+    firstNeededBatchNumber = 0;
+    assembler.discardStripes();
     if (children == null) {
       var spool =
           new Spool(epoch, node.settings().spoolBytes(), spoolAllocator, node.network().getClock());
@@ -248,10 +258,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     if (spool != null) {
       long marketTimeNs = node.marketClock().getTimeNs();
       arrivalLagNs = arrivals.takeLagNs(spool, marketTimeNs);
-      // Stripes are not authenticated, and one corrupt identifier would hide all later ones.
-      if (arrivals.getIncompleteDurationNs(spool, marketTimeNs) > ChildRelays.IDLE_TIMEOUT_NS) {
-        assembler.resetOrder();
-      }
+      skipOverdueStripes(spool, marketTimeNs);
     }
     String slowParent = spool == null ? "" : findSlowParent(spool);
     RelayReportEncoder report =
@@ -265,7 +272,38 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
             state.isDegraded,
             children == null ? 0 : children.getChildCount(),
             slowParent);
-    parents.forEach(ParentLink::sendKeepalive);
+    long position =
+        children == null ? firstNeededBatchNumber : children.getFirstNeededBatchNumber();
+    parents.forEach(parent -> parent.sendPosition(position));
+  }
+
+  /**
+   * Tells parents that cannot keep up to continue at the live end, all at the same batch. That
+   * leaves one gap, which is fetched from other nodes.
+   */
+  private void skipOverdueStripes(Spool spool, long marketTimeNs) {
+    firstNeededBatchNumber =
+        Math.max(
+            firstNeededBatchNumber,
+            Math.min(spool.getLastCiphertextBatchNumber(), lastKeyBatchNumber) + 1);
+    firstNeededBatchNumber =
+        Math.max(firstNeededBatchNumber, lastKeyBatchNumber - Spool.MAX_BATCH_COUNT);
+    TreeKeyDecoder key = spool.getKey(firstNeededBatchNumber);
+    while (firstNeededBatchNumber < lastKeyBatchNumber
+        && (key == null || key.releaseTimeNs() == 0)) {
+      key = spool.getKey(++firstNeededBatchNumber);
+    }
+    long overdueNs = key == null ? 0 : marketTimeNs - ArrivalMeasurements.getDueTimeNs(key);
+    boolean haveStripesStopped =
+        Math.min(overdueNs, marketTimeNs - lastCiphertextTimeNs) > STRIPE_SILENCE_NS;
+    if (haveStripesStopped || overdueNs > MAX_STRIPE_LAG_NS) {
+      firstNeededBatchNumber = lastKeyBatchNumber + 1;
+    }
+    if (haveStripesStopped) {
+      spool.abandonCiphertexts(lastKeyBatchNumber);
+      // Stripes are not authenticated, and one corrupt identifier would hide all later ones.
+      assembler.acceptAnyIdentifier();
+    }
   }
 
   private String findSlowParent(Spool spool) {

@@ -138,7 +138,7 @@ final class Leadership {
     proposals.onEntryCommitted(index);
     dispatcher.onEntryApplied(committed);
     if (committed.hasBatch()) {
-      distributor.onCommitted(committed.getBatchNumber());
+      distributor.onCommitted(committed.getBatchNumber(), index);
     }
   }
 

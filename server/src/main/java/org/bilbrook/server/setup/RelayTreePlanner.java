@@ -20,7 +20,7 @@ public final class RelayTreePlanner {
 
   private static final int STRIPE_COUNT = 5;
   private static final double FLOW_BYTES_PER_SECOND = 25e6;
-  private static final double PARENT_BYTES_PER_SECOND = 300e6;
+  private static final double PARENT_BYTES_PER_SECOND = 160e6;
   private static final double EDGE_BYTES_PER_SECOND = 900e6;
   private static final double WORKER_BYTES_PER_SECOND = 600e6;
 
@@ -112,12 +112,18 @@ public final class RelayTreePlanner {
     return STRIPE_COUNT * (groupCount == 1 ? 1 : 1 + groupCount);
   }
 
-  /** Returns how many sets of one parent for each stripe the edges need. */
+  /**
+   * Returns how many sets of one parent for each stripe the edges need. Beyond what three levels
+   * carry within the limit, roots and inner relays exceed it equally.
+   */
   private int computeGroupCount(int edgeCount) {
     double stripeBytesPerSecond = feedBytesPerSecond / (STRIPE_COUNT - 1);
     return Math.ceilDiv(
         edgeCount,
-        Math.clamp((long) (PARENT_BYTES_PER_SECOND / stripeBytesPerSecond), 2, MAX_CHILD_COUNT));
+        Math.max(
+            (int) Math.ceil(Math.sqrt(edgeCount)),
+            Math.clamp(
+                (long) (PARENT_BYTES_PER_SECOND / stripeBytesPerSecond), 2, MAX_CHILD_COUNT)));
   }
 
   private int computeWorkerCount(int edgeCount) {

@@ -39,7 +39,8 @@ class CatchUpTest {
   }
 
   @Test
-  void fillsGapFromSiblingWithoutReadingAnyLog() {
+  void fillsGapFromSiblingWhileNoLogHasIt() {
+    tree.logCopies.forEach(copy -> copy.maxIndex = 10);
     tree.simulation.partitionHosts("replica-1", "relay-1");
     tree.runBatches(300);
     tree.simulation.resetConnections("replica-1", "relay-1");
@@ -49,7 +50,6 @@ class CatchUpTest {
 
     tree.assertPromisesHold();
     assertEquals("relay-1", tree.participants.getFirst().client.getRelayName());
-    assertEquals(0, countLogReads());
   }
 
   @Test
@@ -68,6 +68,21 @@ class CatchUpTest {
     assertTrue(countLogReads() > 400);
     assertEquals(0, tree.logCopies.getFirst().readCount);
     tree.participants.subList(0, 8).forEach(it -> assertEquals(0, it.countLateAfter(0)));
+  }
+
+  @Test
+  void bringsBackReaderWhosePositionWasEvicted() {
+    RecordingParticipant paused = tree.participants.getFirst();
+    tree.payloadLength = 20_000;
+    paused.network.setPaused(true);
+    tree.runBatches(400);
+    paused.network.setPaused(false);
+
+    tree.runBatches(400);
+
+    tree.assertPromisesHold();
+    assertTrue(countLogReads() > 100);
+    assertEquals(0, paused.countLateAfter(750));
   }
 
   @Test

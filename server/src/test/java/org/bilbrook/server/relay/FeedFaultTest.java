@@ -356,6 +356,34 @@ class FeedFaultTest {
     tree.logCopies.forEach(copy -> assertEquals(0, copy.readCount));
   }
 
+  /** With 256 KiB in flight, the slow stripes get 13 of 20 MB/s, and each fetch 50 of 80. */
+  @Test
+  void staysWithinASecondWhileTwoParentsAreTooSlow() throws IOException {
+    tree =
+        new SimulatedTree(
+            1,
+            directory,
+            LocalTopology.createDefault().withRootRelays(5).withRelays(3, 1),
+            "64MiB");
+    tree.payloadLength = 20_000;
+    for (NodeConfig node : tree.cluster.getNodes()) {
+      boolean isSlow = node.name().matches("root-relay-[12]");
+      tree.simulation.setDelay(node.name(), "relay-1", (isSlow ? 20 : 5) * MILLISECOND_NS, 0);
+    }
+    tree.addLiveParticipants(1);
+    tree.simulation.partitionHosts("participant-0", "relay-2");
+    tree.simulation.partitionHosts("participant-0", "relay-3");
+
+    for (int period = 0; period < 20; period++) {
+      tree.runBatches(100);
+      long lagCount =
+          tree.log.getLastBatchNumber() - tree.participants.getFirst().getLastBatchNumber();
+      assertTrue(lagCount < 650, "lagCount " + lagCount);
+    }
+
+    tree.assertPromisesHold();
+  }
+
   @Test
   void fetchesBatchesWhileTwoParentsAreDown() throws IOException {
     startTree(1, LocalTopology.createDefault().withRootRelays(5), 2);

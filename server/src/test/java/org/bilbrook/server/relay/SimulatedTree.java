@@ -77,12 +77,17 @@ final class SimulatedTree {
   private long term;
 
   SimulatedTree(long seed, Path directory, LocalTopology topology) throws IOException {
+    this(seed, directory, topology, "16MiB");
+  }
+
+  SimulatedTree(long seed, Path directory, LocalTopology topology, String spoolSize)
+      throws IOException {
     simulation = new Simulation(seed);
     simulation.setTickNs(100_000);
     try (var ports = new PortAllocator()) {
       cluster =
           topology
-              .withSetting("release.spool_bytes", "\"16MiB\"")
+              .withSetting("release.spool_bytes", '"' + spoolSize + '"')
               .initializeCluster(directory, ports);
     }
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);

@@ -15,12 +15,12 @@ class RelayTreePlannerTest {
   }
 
   @Test
-  void keepsEveryParentWithinItsLinkAtFullScale() {
+  void loadsRootsAndInnerRelaysEquallyAtFullScale() {
     var planner = new RelayTreePlanner(2_000_000, 32, 1000);
 
     var relays = planner.planTree(planner.computeMinHostCount());
 
-    assertEquals(144, relays.size());
+    assertEquals(154, relays.size());
     assertEquals(99, relays.stream().filter(it -> it.isEdge() && it.parents().size() == 5).count());
     for (var parent : relays) {
       long stripeCount =
@@ -31,7 +31,7 @@ class RelayTreePlannerTest {
                           ? it.parents().contains(parent.name())
                           : it.parents().indexOf(parent.name()) == 0)
               .count();
-      assertTrue(stripeCount * 22e6 <= 300e6, parent.name());
+      assertTrue(stripeCount * 22e6 <= 220e6, parent.name());
     }
   }
 
@@ -41,6 +41,6 @@ class RelayTreePlannerTest {
 
     var error = assertThrows(IllegalArgumentException.class, () -> planner.planTree(3));
 
-    assertEquals("this load needs 16 relay hosts, but got 3", error.getMessage());
+    assertEquals("this load needs 26 relay hosts, but got 3", error.getMessage());
   }
 }

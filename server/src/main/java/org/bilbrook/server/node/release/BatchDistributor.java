@@ -26,11 +26,6 @@ public interface BatchDistributor extends Agent {
   /** Reports the commit of a batch that was proposed in the current leadership, in order. */
   void onCommitted(long batchNumber, long logIndex);
 
-  /** Reports a commit without its log index. */
-  default void onCommitted(long batchNumber) {
-    onCommitted(batchNumber, 0);
-  }
-
   /**
    * Returns the released watermark: nothing about a later batch may reach a firm. It never
    * decreases, and advances only while this replica leads or has just led.

@@ -7,10 +7,9 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
-import org.bilbrook.protocol.sbe.feed.StripeEncoder;
+import org.bilbrook.protocol.sbe.feed.StripePositionDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketEncoder;
-import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -27,26 +26,24 @@ public final class ChildRelays {
 
   private static final int MAX_QUEUED_KEY_BYTES = 1 << 20;
 
-  /** For all data stripes together; about 200 ms of the peak rate. */
-  private static final int MAX_QUEUED_STRIPE_BYTES = 16 << 20;
-
-  private record Subscriber(int stripeIndex, Connection owner, Connection connection) {}
+  /** Over a second of all stripes at the peak rate. */
+  private static final int MAX_RING_BYTES = 128 << 20;
 
   private final TreeNode node;
-  private final int dataStripeCount;
+  private final StripeRing ring;
   private final Consumer<RelayReportDecoder> onReport;
   private final TicketAcceptor tickets;
   private final FeedCodec codec = new FeedCodec();
   private final RelayReportDecoder reportDecoder = new RelayReportDecoder();
   private final List<Child> children = new ArrayList<>();
-  private final List<Subscriber> subscribers = new ArrayList<>();
+  private boolean hasBacklog;
 
   /** {@code onReport} gets the reports of the whole subtree, each in a buffer of its own length. */
   public ChildRelays(
       TreeNode node, int keyPort, int dataPort, Consumer<RelayReportDecoder> onReport) {
     this.node = node;
     this.onReport = onReport;
-    dataStripeCount = new StripeLayout(node.cluster()).getDataStripeCount();
+    ring = new StripeRing((int) Math.min(MAX_RING_BYTES, node.settings().spoolBytes() / 2));
     tickets = new TicketAcceptor(node, dataPort);
     node.listenForRelays(keyPort, Child::new);
   }
@@ -63,27 +60,50 @@ public final class ChildRelays {
     }
   }
 
-  /**
-   * Writes a {@code Stripe} message to its subscribers. A full queue drops it, and the edge relay
-   * then uses the parity or fetches the batch.
-   */
+  /** Writes a {@code Stripe} message to its subscribers, or keeps it while a socket is full. */
   public void sendStripe(
-      int stripeIndex, DirectBuffer header, DirectBuffer body, int bodyOffset, int bodyLength) {
-    for (int index = 0; index < subscribers.size(); index++) {
-      Subscriber subscriber = subscribers.get(index);
-      if (subscriber.stripeIndex() == stripeIndex) {
-        subscriber
-            .connection()
-            .send(
-                header,
-                0,
-                FeedCodec.HEADER_LENGTH + StripeEncoder.BLOCK_LENGTH,
-                body,
-                bodyOffset,
-                bodyLength);
-        subscriber.connection().flush();
+      int stripeIndex,
+      long batchNumber,
+      DirectBuffer header,
+      DirectBuffer body,
+      int bodyOffset,
+      int bodyLength) {
+    StripeRing.Message message =
+        ring.appendStripe(batchNumber, header, body, bodyOffset, bodyLength, hasBacklog);
+    for (Child child : children) {
+      for (StripeSubscriber subscriber : child.subscribers) {
+        if (subscriber.stripeIndex == stripeIndex) {
+          subscriber.addMessage(message);
+          subscriber.sendBacklog(ring, child.firstNeededBatchNumber);
+          hasBacklog |= subscriber.hasBacklog();
+        }
       }
     }
+  }
+
+  /** Gives each subscriber with waiting stripes one turn, and returns the work count. */
+  public int sendBacklogs() {
+    if (!hasBacklog) {
+      return 0;
+    }
+    hasBacklog = false;
+    int workCount = 0;
+    for (Child child : children) {
+      for (StripeSubscriber subscriber : child.subscribers) {
+        workCount += Math.min(1, subscriber.sendBacklog(ring, child.firstNeededBatchNumber));
+        hasBacklog |= subscriber.hasBacklog();
+      }
+    }
+    return workCount;
+  }
+
+  /** Returns the first batch whose stripes any child still needs. */
+  public long getFirstNeededBatchNumber() {
+    return children.stream()
+        .filter(child -> !child.subscribers.isEmpty())
+        .mapToLong(child -> child.firstNeededBatchNumber)
+        .min()
+        .orElse(0);
   }
 
   /** Sends a keepalive and applies the timeouts. Call it every {@link #HEARTBEAT_INTERVAL_NS}. */
@@ -103,6 +123,8 @@ public final class ChildRelays {
 
   private final class Child implements ConnectionHandler {
     private final Connection connection;
+    private final List<StripeSubscriber> subscribers = new ArrayList<>();
+    private long firstNeededBatchNumber;
     private long lastMessageTimeNs = node.getMonotonicTimeNs();
 
     Child(Connection connection) {
@@ -121,13 +143,17 @@ public final class ChildRelays {
       lastMessageTimeNs = receiveTimeNs;
       switch (codec.readHeader(buffer, offset, length)) {
         case RelayReportDecoder.TEMPLATE_ID -> onReport.accept(codec.wrapDecoder(reportDecoder));
-        case TreeKeepaliveDecoder.TEMPLATE_ID -> {}
+        case StripePositionDecoder.TEMPLATE_ID ->
+            firstNeededBatchNumber =
+                codec.wrapDecoder(new StripePositionDecoder()).firstNeededBatchNumber();
         default -> sendTicket(codec.wrapDecoder(new StripeRequestDecoder()).stripeIndex());
       }
     }
 
     private void sendTicket(int stripeIndex) {
-      byte[] ticket = tickets.issueTicket(connection, data -> addSubscriber(stripeIndex, data));
+      byte[] ticket =
+          tickets.issueTicket(
+              connection, data -> subscribers.add(new StripeSubscriber(stripeIndex, data)));
       var reply = codec.startMessage(new StripeTicketEncoder());
       codec.sendMessage(
           connection::send, reply.putTicket(ticket, 0, ticket.length).dataPort(tickets.getPort()));
@@ -136,17 +162,7 @@ public final class ChildRelays {
     @Override
     public void onClosed(Connection closed, String reason) {
       children.remove(this);
-      for (Subscriber subscriber : subscribers) {
-        if (subscriber.owner().equals(connection)) {
-          subscriber.connection().close("key connection closed");
-        }
-      }
-      subscribers.removeIf(subscriber -> subscriber.connection().isClosed());
-    }
-
-    private void addSubscriber(int stripeIndex, Connection data) {
-      data.setMaxQueuedBytes(MAX_QUEUED_STRIPE_BYTES / dataStripeCount);
-      subscribers.add(new Subscriber(stripeIndex, connection, data));
+      subscribers.forEach(subscriber -> subscriber.connection.close("key connection closed"));
     }
   }
 }

@@ -34,17 +34,18 @@ final class StripeWriter {
         .dataStripeCount((short) dataStripeCount);
     ciphertexts.checkLimit((dataStripeCount + 1) * stripeLength);
     for (int index = 0; index < dataStripeCount; index++) {
-      sendStripe(index, ciphertexts, stripeLength);
+      sendStripe(index, key.batchNumber(), ciphertexts, stripeLength);
     }
     // The parity of a single stripe is that stripe, so every parent carries stripe 0 instead.
     if (dataStripeCount > 1) {
       layout.restoreStripe(ciphertexts.byteArray(), stripeLength, dataStripeCount);
-      sendStripe(dataStripeCount, ciphertexts, stripeLength);
+      sendStripe(dataStripeCount, key.batchNumber(), ciphertexts, stripeLength);
     }
   }
 
-  private void sendStripe(int index, DirectBuffer stripes, int stripeLength) {
+  private void sendStripe(int index, long batchNumber, DirectBuffer stripes, int stripeLength) {
     header.stripeIndex((short) index);
-    children.sendStripe(index, header.buffer(), stripes, index * stripeLength, stripeLength);
+    children.sendStripe(
+        index, batchNumber, header.buffer(), stripes, index * stripeLength, stripeLength);
   }
 }
