@@ -128,6 +128,16 @@ the worker was nearly idle. The interval now also grows while four or more firms
 15% of the time. A gateway sends more often only by its distance beyond the worker's mean; before, distant
 gateways all doubled their rate, which shortened nothing.
 
+## One controller
+
+The rules above had become a budget with three stretch factors, a bisection over a cost model, a rate estimate for each
+gateway and a compensation for distance, all separate for each worker. Only the slowest worker counts, so there is now one
+interval. Each worker scales it by its load, and the leader takes the largest result.
+
+A hard switch to frames on demand would make such a feedback loop oscillate, so the heartbeat interval of light gateways
+rises continuously once the interval exceeds the margin. The first version counted the 20 ms heartbeats as load. No interval
+can lower that part, so after a burst of logons the interval stayed at 14 ms where 3 ms was enough.
+
 ## A cold start
 
 A new session held every open slot until its first frame. While 600 gateways logged on to cold

@@ -47,6 +47,13 @@ stalls. Rare waits cost nothing at p99.
 - Lateness is judged at the time of the previous duty cycle, since a poll has drained everything that
   arrived before it. A stall of the ingress itself therefore refuses nobody.
 
+## A path that becomes longer
+
+The expected transit time came from the clock estimator, whose minima follow a longer path only after many seconds. A gateway
+whose path grew by 3 ms used up its credit, and 69% of its orders were refused. The transit time is now also at least the
+smallest age of the last 4 to 8 watermarks on arrival. That adapts within the firm's credit, and the simulated case refuses
+nothing. A gateway that stalls gains nothing from it, because its frames are fresh when they do arrive.
+
 ## Gateways on demand
 
 A light gateway on a crowded worker sends a frame soon after an order, and otherwise every 20 ms

@@ -5,6 +5,7 @@
   <xi:include href="common-types.xml"/>
   <types>
     <type name="probe" primitiveType="uint8" length="44" description="The encoding of core.clock.Probe"/>
+  <type name="datagramKey" primitiveType="uint8" length="16"/>
   </types>
 
   <!-- Gateway to ingress -->
@@ -43,6 +44,8 @@
     <field name="nextGatewaySequence" id="1" type="int64" description="The log has no order from this number on"/>
     <field name="firstUnconfirmedGatewaySequence" id="2" type="int64" description="Outcomes are sent from this number on"/>
     <field name="epoch" id="3" type="int64" description="Identifies the history that sequence numbers refer to; never 0"/>
+    <field name="datagramToken" id="4" type="int32" description="0 if the worker receives no datagrams"/>
+    <field name="datagramKey" id="5" type="datagramKey" description="For protocol.DatagramCipher"/>
   </sbe:message>
 
   <sbe:message name="Status" id="11" description="A timestamp to echo, and the current sending parameters">
@@ -51,6 +54,9 @@
     <field name="lingerNs" id="3" type="int32" description="Longest time for which an order may wait for a frame"/>
     <field name="silenceTimeoutMs" id="4" type="int32" description="Silence after which the ingress counts as failed"/>
     <field name="clockStatus" id="5" type="uint8" description="Code of core.clock.ClockStatus"/>
+    <field name="nextGatewaySequence" id="20" type="int64" description="The first order that this session has not received"/>
+    <field name="datagramNumber" id="21" type="int64" description="The highest one received, or 0"/>
+    <field name="lostDatagramCount" id="22" type="int32" description="Lower numbers that were skipped"/>
   </sbe:message>
 
   <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>
@@ -63,4 +69,5 @@
   <sbe:message name="StandbyAccepted" id="14" description="Answers Standby, and is repeated every second until the Logon"/>
 
   <sbe:message name="Move" id="15" description="On either connection: send Logon on the standby connection, and use the session until it is accepted"/>
+<sbe:message name="UseStream" id="16" description="A datagram is lost or overdue: resend on the stream from the last Status's nextGatewaySequence"/>
 </sbe:messageSchema>

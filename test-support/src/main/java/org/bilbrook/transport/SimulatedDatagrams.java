@@ -47,12 +47,18 @@ public final class SimulatedDatagrams {
       return;
     }
     for (byte[] bytes : filter.apply(sourceHost, sentBytes)) {
-      if (queue.size() < MAX_QUEUED_COUNT && !simulation.drawDatagramLoss(sourceHost)) {
+      if (!isSocketFull() && !simulation.drawDatagramLoss(sourceHost)) {
         long arrivalTimeNs =
             simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host, bytes.length);
         queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
       }
     }
+  }
+
+  private boolean isSocketFull() {
+    return queue.size() >= MAX_QUEUED_COUNT
+        && queue.stream().filter(it -> it.arrivalTimeNs() <= simulation.getTimeNs()).count()
+            >= MAX_QUEUED_COUNT;
   }
 
   int deliverDatagrams() {

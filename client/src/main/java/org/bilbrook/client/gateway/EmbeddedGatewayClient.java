@@ -8,6 +8,7 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
@@ -16,6 +17,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway client that runs on the thread that polls its {@link Network}; many can share one. It
@@ -192,6 +194,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   public void close() {
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
+      sender.switchToStream(0, clock.nanoTime());
       sender.sendFrames(connection, nextOutcomeSequence - 1, clock.nanoTime());
     }
     stopClient(GatewayState.CLOSED, "closed by the application");
@@ -246,7 +249,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
     orders.rewindTo(nextSequence);
 
-    sender.startSession(receiveTimeNs);
+    sender.startSession(nextSequence, createCipher(message), receiveTimeNs);
     state = GatewayState.LOGGED_ON;
     if (isFirstLogon) {
       listener.onLoggedOn(nextSequence);
@@ -254,7 +257,16 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     listener.onStateChanged(state, connector.describeIngress());
   }
 
+  private @Nullable DatagramCipher createCipher(LogonAcceptedDecoder message) {
+    byte[] key = new byte[DatagramCipher.KEY_LENGTH];
+    message.getDatagramKey(key, 0, key.length);
+    return message.datagramToken() == 0
+        ? null
+        : new DatagramCipher(settings.gatewayId(), message.datagramToken(), key);
+  }
+
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
+    sender.applyReceipt(message);
     sampler.recordServiceTime(message.marketTimeNs(), receiveTimeNs);
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);
 
@@ -280,6 +292,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       }
       deliverOutcomes(block, firstSequence, endSequence);
     }
+    sender.recordReceivedBelow(nextOutcomeSequence);
     orders.releaseBelow(nextOutcomeSequence);
   }
 
@@ -309,6 +322,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     @Override
     public void onOutcomes(DirectBuffer buffer, int offset, int limit) {
       processOutcomes(buffer, offset, limit);
+    }
+
+    @Override
+    public void onStreamRequested(long receiveTimeNs) {
+      sender.switchToStream(0, receiveTimeNs);
     }
 
     @Override

@@ -6,10 +6,13 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.FrameEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a gateway's next frame is due, and sends it. Periodic frames keep a random, fixed
@@ -28,12 +31,16 @@ final class FrameSender {
    */
   private static final int MAX_UNBIASED_LENGTH = 1024;
 
+  /** After a frame that needs the stream, so many intervals pass before datagrams are tried. */
+  private static final int STREAM_INTERVAL_COUNT = 8;
+
   private static final long FOLLOW_UP_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(40);
   private static final long BACKLOG_RETRY_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final FrameEncoder frameEncoder = new FrameEncoder();
   private final BoundHistory bounds = new BoundHistory();
+  private final DatagramPath datagrams = new DatagramPath();
   private final OrderBuffer orders;
   private final ProbeSampler sampler;
   private final NanoClock clock;
@@ -45,6 +52,7 @@ final class FrameSender {
   private long periodicDueNs;
   private long dueNs;
   private long lastSendTimeNs;
+  private long firstUnreceivedSequence;
   private boolean isPhaseStale;
 
   /** False while unsent orders may be older than the previous frame. */
@@ -71,11 +79,34 @@ final class FrameSender {
   }
 
   /** Makes a frame due now, for a new session. */
-  void startSession(long nowNs) {
+  void startSession(long nextSequence, @Nullable DatagramCipher cipher, long nowNs) {
+    firstUnreceivedSequence = nextSequence;
+    datagrams.startSession(cipher, nowNs);
     isCaughtUp = false;
     lastSendTimeNs = nowNs;
     periodicDueNs = nowNs + random.nextLong(intervalNs);
     dueNs = nowNs;
+  }
+
+  /** Notes which orders and datagrams the ingress has received. */
+  void applyReceipt(StatusDecoder status) {
+    recordReceivedBelow(status.nextGatewaySequence());
+    datagrams.applyStatus(status);
+  }
+
+  void recordReceivedBelow(long sequence) {
+    firstUnreceivedSequence =
+        Math.max(firstUnreceivedSequence, Math.min(sequence, orders.getNextSequence()));
+  }
+
+  /** Suspends datagrams, and makes a frame due with the orders that they may not have delivered. */
+  void switchToStream(long minDurationNs, long nowNs) {
+    if (datagrams.isActive()) {
+      orders.rewindTo(firstUnreceivedSequence);
+      isCaughtUp = false;
+      limitDueTime(nowNs);
+    }
+    datagrams.suspendPath(minDurationNs, nowNs);
   }
 
   /** Applies the parameters that the ingress announces. */
@@ -119,10 +150,44 @@ final class FrameSender {
       bounds.recordStep();
     }
     bounds.recordBound(probe.getReportedBoundNs());
+    if (!canUseDatagram()) {
+      switchToStream(STREAM_INTERVAL_COUNT * intervalNs, nowNs);
+    }
     if (!isCaughtUp && orders.hasUnsentOrders()) {
       probe.setReportedBoundNs(bounds.getMaxBoundNs());
     }
     bounds.discardConfirmed(confirmedSequence, orders.getNextSequence());
+    if (datagrams.isActive()) {
+      sendAsDatagram(connection, probe, confirmedSequence, nowNs);
+    } else {
+      sendOnStream(connection, probe, confirmedSequence, nowNs);
+      datagrams.testPath(connection, nowNs);
+    }
+  }
+
+  /**
+   * Long frames need the stream's congestion control, and only the loss of a periodic frame is
+   * noticed in time.
+   */
+  private boolean canUseDatagram() {
+    orders.selectRun();
+    return isPeriodicOnly()
+        && orders.isLastRun()
+        && GatewayMessages.FRAME_HEADER_LENGTH + orders.getRunLength()
+            <= DatagramPath.MAX_FRAME_LENGTH;
+  }
+
+  private void sendAsDatagram(
+      Connection connection, Probe probe, long confirmedSequence, long nowNs) {
+    encodeFrame(datagrams.getFrameBuffer(), probe, confirmedSequence, true);
+    datagrams.sendFrame(connection, GatewayMessages.FRAME_HEADER_LENGTH + orders.getRunLength());
+    orders.markRunSent();
+    isCaughtUp = true;
+    scheduleNextFrame(nowNs, 0, true);
+  }
+
+  private void sendOnStream(
+      Connection connection, Probe probe, long confirmedSequence, long nowNs) {
     int sentLength = 0;
     boolean isComplete = false;
     while (!isComplete && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {

@@ -45,6 +45,8 @@ final class IngressConnector {
     /** Outcome blocks are in {@code buffer} from {@code offset} to {@code limit}. */
     void onOutcomes(DirectBuffer buffer, int offset, int limit);
 
+    void onStreamRequested(long receiveTimeNs);
+
     void onSessionLost(String reason);
 
     /** The service refused a logon or ended the session, and another attempt cannot succeed. */
@@ -259,6 +261,13 @@ final class IngressConnector {
     public void onStandbyAccepted(IngressLink link) {
       if (state == State.MOVING) {
         startMove();
+      }
+    }
+
+    @Override
+    public void onStreamRequested(IngressLink link, long receiveTimeNs) {
+      if (link.equals(active)) {
+        listener.onStreamRequested(receiveTimeNs);
       }
     }
 

@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
+import org.bilbrook.protocol.sbe.gateway.UseStreamDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -44,6 +45,8 @@ final class IngressLink implements ConnectionHandler {
     void onStandbyAccepted(IngressLink link);
 
     void onMove(IngressLink link);
+
+    void onStreamRequested(IngressLink link, long receiveTimeNs);
 
     /** The message is in {@link IngressLink#getStatus}. */
     void onStatus(IngressLink link);
@@ -213,6 +216,7 @@ final class IngressLink implements ConnectionHandler {
         isStandbyAccepted = true;
         listener.onStandbyAccepted(this);
       }
+      case UseStreamDecoder.TEMPLATE_ID -> listener.onStreamRequested(this, receiveTimeNs);
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
       case DisconnectDecoder.TEMPLATE_ID ->
           readDisconnect(

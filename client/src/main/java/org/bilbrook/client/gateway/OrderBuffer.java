@@ -57,9 +57,12 @@ final class OrderBuffer {
   /** Appends an order; returns false if the buffer is full. */
   boolean appendOrder(long stampNs, DirectBuffer payload, int offset, int length) {
     long timeOffsetNs = stampNs - tail.baseTimeNs;
+    // A frame that fits one datagram must not straddle two chunks.
+    int requiredLength =
+        hasUnsentOrders() ? OrderRecord.HEADER_LENGTH + length : DatagramPath.MAX_FRAME_LENGTH;
     if (tail.count == 0
         || timeOffsetNs != (int) timeOffsetNs
-        || tail.length + OrderRecord.HEADER_LENGTH + length > CHUNK_LENGTH) {
+        || tail.length + requiredLength > CHUNK_LENGTH) {
       if (tail.count > 0 && !appendChunk()) {
         return false;
       }

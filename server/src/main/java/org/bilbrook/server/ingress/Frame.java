@@ -53,6 +53,21 @@ final class Frame {
     scanRecords();
   }
 
+  /** Removes the first {@code count} orders, which arrived before. */
+  void skipOrders(int count) {
+    if (count == 0) {
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      int recordLength = OrderRecord.getRecordLength(buffer, recordsOffset);
+      recordsOffset += recordLength;
+      recordsLength -= recordLength;
+    }
+    firstGatewaySequence += count;
+    orderCount -= count;
+    scanRecords();
+  }
+
   private void scanRecords() {
     int limit = recordsOffset + recordsLength;
     int position = recordsOffset;

@@ -116,6 +116,13 @@ final class FramePacer {
     return pace.isOnDemand ? gapNs : gapNs + gapNs / 4;
   }
 
+  /** Returns the time without a frame after which a datagram may have been lost. */
+  long computeDatagramTimeoutNs(SessionPace pace) {
+    // Only periodic frames are datagrams, also just after a change of mode.
+    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, Math.max(intervalNs, pace.announcedLingerNs));
+    return gapNs + gapNs / 4;
+  }
+
   /** Counts the distinct stamps of a frame, and decides whether the gateway sends on demand. */
   void recordArrivals(SessionPace pace, int arrivalCount, long nowNs) {
     long costNs = INTERVALS_PER_LIGHT_ARRIVAL * intervalNs;

@@ -57,6 +57,9 @@ final class FrameProcessor {
 
   /** Throws {@link FormatException}, before any effect, if the frame is out of sequence. */
   void processFrame(GatewaySession session, Frame frame, long receiveTimeNs) {
+    if (!removeKnownOrders(session, frame)) {
+      return;
+    }
     checkSequences(session, frame);
     session.confirmedGatewaySequence =
         Math.max(session.confirmedGatewaySequence, frame.confirmedGatewaySequence);
@@ -81,6 +84,20 @@ final class FrameProcessor {
     boolean hasOutcomes = session.unsentOutcomesLength > 0;
     return pacer.countFrame(session.pace, hasOutcomes, nowNs - session.lastReplyTimeNs)
         || (!session.isPublisher() && pacer.isAnnouncementUrgent(session.pace));
+  }
+
+  /** Removes what has arrived on the other channel; returns false if the frame has nothing new. */
+  private static boolean removeKnownOrders(GatewaySession session, Frame frame) {
+    long knownCount = session.nextGatewaySequence - frame.firstGatewaySequence;
+    if (session.datagrams == null || session.datagrams.lastNumber == 0 || knownCount < 0) {
+      return true;
+    }
+    boolean isOvertaken = frame.probe.getMonotonicNs() - session.lastProbeMonotonicNs < 0;
+    if (knownCount > frame.orderCount || (knownCount == frame.orderCount && isOvertaken)) {
+      return false;
+    }
+    frame.skipOrders((int) knownCount);
+    return true;
   }
 
   private static void checkSequences(GatewaySession session, Frame frame) {

@@ -27,17 +27,14 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private static final int MAX_ANONYMOUS_COUNT = 4096;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
-  /** A frame below this length is mostly overhead, and counts towards the frame rate limit. */
-  private static final int SHORT_FRAME_LENGTH = 4096;
-
   private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
   private final Int2ObjectHashMap<GatewayLimits> limitsByGatewayId = new Int2ObjectHashMap<>();
-  private final Frame frame = new Frame();
+
   private final Supplier<FirmRegistry> registry;
   private final NanoClock clock;
   private final SessionTable sessions;
   private final StandbyTable standbys;
-  private final FrameProcessor processor;
+  private final FrameReceiver frames;
   private final LoadShedder shedder;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
@@ -49,7 +46,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       NanoClock clock,
       SessionTable sessions,
       StandbyTable standbys,
-      FrameProcessor processor,
+      FrameReceiver frames,
       LoadShedder shedder,
       ReplyWriter replies,
       IngressMonitor monitor) {
@@ -57,7 +54,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.clock = clock;
     this.sessions = sessions;
     this.standbys = standbys;
-    this.processor = processor;
+    this.frames = frames;
     this.shedder = shedder;
     this.replies = replies;
     this.monitor = monitor;
@@ -207,23 +204,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      if (length < SHORT_FRAME_LENGTH && !session.limits.shortFrames.tryTakeToken(receiveTimeNs)) {
-        String reason =
-            "more than " + GatewayLimits.MAX_SHORT_FRAMES_PER_SECOND + " short frames a second";
-        sessions.disconnect(session, DisconnectCode.THROTTLED, reason, receiveTimeNs);
-        return;
-      }
-      try {
-        if (!session.isEstablished) {
-          throw new FormatException("a message arrived before LogonAccepted was sent");
-        }
-        frame.decode(buffer, offset, length);
-        processor.processFrame(session, frame, receiveTimeNs);
-      } catch (FormatException e) {
-        String reason = String.valueOf(e.getMessage());
-        sessions.disconnect(session, DisconnectCode.PROTOCOL_ERROR, reason, receiveTimeNs);
-        return;
-      }
+      frames.onStreamMessage(session, buffer, offset, length, receiveTimeNs);
       // Results are never refused, so a publisher gets backpressure instead.
       if (session.isPublisher() && shedder.isFull()) {
         session.isReadPaused = true;

@@ -5,6 +5,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one authenticated connection. It is pending until the log has accepted its logon,
@@ -22,6 +23,9 @@ final class GatewaySession {
   final Handover handover;
   Firm firm;
   boolean isEstablished;
+
+  /** Null while the session is pending, and if the worker receives no datagrams. */
+  @Nullable SessionDatagrams datagrams;
 
   // Orders
   long nextGatewaySequence;

@@ -34,6 +34,8 @@ final class IngressMonitor {
   private final long[] refusedCounts = new long[RefusalReason.values().length];
   private long suppressedLineCount;
   private long frameCount;
+  private long datagramCount;
+  private long streamRequestCount;
   private long replyCount;
   private long acceptedCount;
   private long flooredRunCount;
@@ -54,6 +56,14 @@ final class IngressMonitor {
 
   void recordFrame() {
     frameCount++;
+  }
+
+  void recordDatagram() {
+    datagramCount++;
+  }
+
+  void recordStreamRequest() {
+    streamRequestCount++;
   }
 
   void recordReply() {
@@ -169,6 +179,8 @@ final class IngressMonitor {
         frameIntervalNs,
         retainedBytes,
         frameCount,
+        datagramCount,
+        streamRequestCount,
         replyCount,
         acceptedCount,
         refusals,

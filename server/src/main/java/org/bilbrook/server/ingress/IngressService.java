@@ -62,6 +62,9 @@ public final class IngressService {
   private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {
     var metrics = new WorkerMetrics(registry, worker, workerLabel);
     metrics.addCounter("frames", "Frames received from gateways", IngressStatus::frameCount);
+    metrics.addCounter("datagrams", "Frames received as datagrams", IngressStatus::datagramCount);
+    metrics.addCounter(
+        "stream_requests", "Lost or overdue datagrams", IngressStatus::streamRequestCount);
     metrics.addCounter("replies", "Replies sent to gateways", IngressStatus::replyCount);
     metrics.addCounter("orders", "Orders and results accepted", IngressStatus::acceptedCount);
     metrics.addCounter(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param gatewayCount established sessions
  * @param frameIntervalNs time between the frames of a trading gateway
  * @param retainedBytes memory of the fragments that are not yet resolved
+ * @param datagramCount frames that arrived as datagrams
+ * @param streamRequestCount times that a lost or overdue datagram was requested on the stream
  * @param acceptedCount orders and results passed to the leader for sequencing
  * @param flooredRunCount runs in which an order was raised to its gateway's watermark
  * @param expiredWaitCount times that slots were closed without a late gateway's watermark
@@ -26,6 +28,8 @@ public record IngressStatus(
     long frameIntervalNs,
     long retainedBytes,
     long frameCount,
+    long datagramCount,
+    long streamRequestCount,
     long replyCount,
     long acceptedCount,
     Map<RefusalReason, Long> refusedCounts,

@@ -42,6 +42,11 @@ public final class IngressWorker implements Agent {
   /** Behind a longer backlog, a handover would stall the market for long. */
   private static final long MAX_INVITING_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
 
+  // A stall of this thread can overflow its datagram socket. No gateway is late until it has had
+  // time to resend.
+  private static final long MIN_LOSSY_STALL_NS = MILLISECONDS.toNanos(2);
+  private static final long REPAIR_TIME_NS = MILLISECONDS.toNanos(10);
+
   private static final int MAX_UNSENT_OUTCOMES_LENGTH = 64 * 1024;
 
   private final IngressConfig config;
@@ -61,12 +66,15 @@ public final class IngressWorker implements Agent {
   private final FrameProcessor processor;
   private final SessionTable sessions;
   private final StandbyTable standbys;
+  private final FrameReceiver frames;
   private final GatewayAcceptor acceptor;
   private final Listener listener;
 
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
   private boolean hasMarketTime;
   private long drainTimeNs;
+  private long stallStartNs;
+  private long repairEndNs;
   private long scanDueNs;
   private long linkDueNs;
   private long fragmentDueNs;
@@ -101,10 +109,17 @@ public final class IngressWorker implements Agent {
     sessions =
         new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
+    frames =
+        new FrameReceiver(
+            sessions, processor, pacer, replies, monitor, config.settings().slackNs());
     acceptor =
         new GatewayAcceptor(
-            config.firmRegistry(), clock, sessions, standbys, processor, shedder, replies, monitor);
+            config.firmRegistry(), clock, sessions, standbys, frames, shedder, replies, monitor);
     listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
+    if (listener.receiveDatagrams(frames)) {
+      replies.offerDatagrams(config.random());
+    }
+    repairEndNs = nowNs;
     drainTimeNs = nowNs;
     scanDueNs = nowNs;
     linkDueNs = nowNs;
@@ -133,6 +148,10 @@ public final class IngressWorker implements Agent {
   public int doWork() {
     long nowNs = clock.nanoTime();
     controller.recordCycleEnd(nowNs);
+    if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS && nowNs - repairEndNs >= 0) {
+      stallStartNs = drainTimeNs;
+      repairEndNs = nowNs + REPAIR_TIME_NS;
+    }
     int workCount = 0;
     if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
@@ -141,6 +160,7 @@ public final class IngressWorker implements Agent {
     if (nowNs - linkDueNs >= 0) {
       linkDueNs = nowNs + LINK_INTERVAL_NS;
       workCount += leader.maintainLinks(nowNs);
+      frames.repairOverdueFrames(drainTimeNs);
     }
     if (nowNs - maintenanceDueNs >= 0) {
       maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;
@@ -162,7 +182,8 @@ public final class IngressWorker implements Agent {
     }
     long marketTimeNs = marketClock.toMarketTimeNs(nowNs);
     long previousNs = closer.getClosedThroughNs();
-    long deadlineNs = marketTimeNs - (nowNs - drainTimeNs) - catchUp.getExtraSlackNs(nowNs);
+    long receivedThroughNs = nowNs - repairEndNs < 0 ? stallStartNs : drainTimeNs;
+    long deadlineNs = marketTimeNs - (nowNs - receivedThroughNs) - catchUp.getExtraSlackNs(nowNs);
     boolean hasClosed = closer.closeSlots(deadlineNs, marketTimeNs);
     long closedThroughNs = closer.getClosedThroughNs();
     Connection connection = leader.getConnection();

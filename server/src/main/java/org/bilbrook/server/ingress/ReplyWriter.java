@@ -2,9 +2,11 @@ package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.DisconnectEncoder;
@@ -14,8 +16,10 @@ import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
+import org.bilbrook.protocol.sbe.gateway.UseStreamEncoder;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes and sends the messages from an ingress worker to its gateways. */
 final class ReplyWriter {
@@ -38,12 +42,18 @@ final class ReplyWriter {
   private final MarketClock marketClock;
   private final FramePacer pacer;
   private final int silenceTimeoutMs;
+  private @Nullable RandomGenerator keySource;
 
   ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
     this.marketClock = marketClock;
     this.pacer = pacer;
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
+  }
+
+  /** Gives each later session of a gateway a datagram key from {@code keySource}. */
+  void offerDatagrams(RandomGenerator keySource) {
+    this.keySource = keySource;
   }
 
   /** Adds an outcome block to the next reply. */
@@ -79,6 +89,17 @@ final class ReplyWriter {
             .nextGatewaySequence(session.nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence)
             .epoch(epoch);
+    SessionDatagrams datagrams =
+        keySource == null || session.isPublisher()
+            ? null
+            : new SessionDatagrams(session.gatewayId, keySource);
+    session.datagrams = datagrams;
+    message
+        .datagramToken(datagrams == null ? 0 : datagrams.token)
+        .putDatagramKey(
+            datagrams == null ? new byte[DatagramCipher.KEY_LENGTH] : datagrams.key,
+            0,
+            DatagramCipher.KEY_LENGTH);
     session.connection.send(scratch, 0, message.limit());
   }
 
@@ -87,6 +108,11 @@ final class ReplyWriter {
         scratch,
         0,
         new StandbyAcceptedEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
+  }
+
+  void sendUseStream(Connection connection) {
+    connection.send(
+        scratch, 0, new UseStreamEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
   }
 
   void sendMove(Connection connection) {
@@ -135,6 +161,9 @@ final class ReplyWriter {
         .lingerNs((int) pace.announcedLingerNs)
         .silenceTimeoutMs(silenceTimeoutMs)
         .clockStatus((short) session.clockStatus.getCode())
+        .nextGatewaySequence(session.nextGatewaySequence)
+        .datagramNumber(session.datagrams == null ? 0 : session.datagrams.lastNumber)
+        .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
         .marketTimeNs(marketClock.getTimeNs());
   }
 }

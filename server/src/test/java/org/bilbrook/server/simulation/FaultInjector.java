@@ -145,8 +145,8 @@ final class FaultInjector {
   /** Makes one node faulty in a way that the others must work around. */
   void injectLastingFault() {
     ServiceHost host = selectService();
-    int kindCount = host.config.role() == NodeRole.INGRESS ? 3 : 10;
-    switch (random.nextInt(host instanceof ReplicaHost ? 12 : kindCount)) {
+
+    switch (random.nextInt(host instanceof ReplicaHost ? 12 : 10)) {
       case 0 -> injectNamedFault("crash " + host, host::crash);
       case 1 -> injectNamedFault("pause " + host, () -> host.setPaused(true));
       case 2 -> injectNamedFault("isolate " + host, () -> simulation.isolateHost(host.name));

@@ -1,0 +1,26 @@
+# Frames as datagrams
+
+## Problem
+
+The window is about one frame interval, and the interval is set by what a frame costs. Over TLS that was 12 to 15 µs at the
+worker, most of it in the kernel's TCP code.
+
+## Choice
+
+Only short periodic frames are datagrams. Everything else stays on the session's TLS connection, which also repairs every
+loss. That leaves one recovery path, for a lost datagram, a blocked port and a network without UDP alike.
+
+| Option | Verdict |
+|---|---|
+| The JDK's DTLS | Not built. It needs a second handshake for each session, and an `SSLEngine` call for each frame |
+| Replies as datagrams too | Not built. Outcomes would need their own retransmission, and there is one reply for five or more frames |
+| Retransmission as datagrams | Not built. It would need congestion control, which the stream has |
+| Long frames split over datagrams | Not built. They belong to a few busy gateways, whose cost is in the bytes |
+| A replay window that accepts reordering | Not built. Frames are an interval apart, and an overtaken one is repaired like a lost one |
+| `recvmmsg` | Not built. The transport runs on Java 17, and a native socket cannot wake the NIO selector |
+
+## What went wrong
+
+- A frame whose orders straddled two chunks of the client's buffer became two datagrams. The simulation reordered them, which
+  sent every gateway back to the stream five times a second. A frame now starts a new chunk unless a whole datagram fits.
+- A worker's own stall overflows its socket, where TCP lost nothing. No gateway counts as late for 10 ms after such a stall.

@@ -1,0 +1,127 @@
+package org.bilbrook.server.ingress;
+
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.DatagramCipher;
+import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.transport.DatagramHandler;
+import org.bilbrook.transport.DatagramSender;
+
+/**
+ * Joins a session's frames from its stream and from datagrams into one sequence without gaps or
+ * repeats. The stream repairs every loss. See journal/datagram-frames.md.
+ */
+final class FrameReceiver implements DatagramHandler {
+  /** A frame below this length is mostly overhead, and counts towards the frame rate limit. */
+  private static final int SHORT_FRAME_LENGTH = 4096;
+
+  private final Frame frame = new Frame();
+  private final UnsafeBuffer datagram =
+      new UnsafeBuffer(new byte[DatagramSender.MAX_DATAGRAM_LENGTH]);
+  private final SessionTable sessions;
+  private final FrameProcessor processor;
+  private final FramePacer pacer;
+  private final ReplyWriter replies;
+  private final IngressMonitor monitor;
+  private final long slackNs;
+
+  FrameReceiver(
+      SessionTable sessions,
+      FrameProcessor processor,
+      FramePacer pacer,
+      ReplyWriter replies,
+      IngressMonitor monitor,
+      long slackNs) {
+    this.sessions = sessions;
+    this.processor = processor;
+    this.pacer = pacer;
+    this.replies = replies;
+    this.monitor = monitor;
+    this.slackNs = slackNs;
+  }
+
+  void onStreamMessage(
+      GatewaySession session, DirectBuffer buffer, int offset, int length, long nowNs) {
+    if (length < SHORT_FRAME_LENGTH && !admitShortFrame(session, nowNs)) {
+      return;
+    }
+    try {
+      if (!session.isEstablished) {
+        throw new FormatException("a message arrived before LogonAccepted was sent");
+      }
+      frame.decode(buffer, offset, length);
+      processor.processFrame(session, frame, nowNs);
+    } catch (FormatException e) {
+      sessions.disconnect(
+          session, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()), nowNs);
+    }
+  }
+
+  @Override
+  public void onDatagram(DirectBuffer buffer, int length, long nowNs) {
+    int gatewayId = DatagramCipher.readGatewayId(buffer, length);
+    GatewaySession session =
+        gatewayId == DatagramCipher.INVALID ? null : sessions.findEstablished(gatewayId);
+    if (session == null || session.datagrams == null || length > datagram.capacity()) {
+      return;
+    }
+    datagram.putBytes(0, buffer, 0, length);
+    int messageLength = session.datagrams.acceptDatagram(datagram, length);
+    if (messageLength == DatagramCipher.INVALID || !admitShortFrame(session, nowNs)) {
+      return;
+    }
+    if (messageLength == 0) {
+      session.datagrams.isExpected = true;
+      replies.sendReply(session, nowNs);
+      return;
+    }
+    try {
+      frame.decode(datagram, DatagramCipher.HEADER_LENGTH, messageLength);
+      if (frame.firstGatewaySequence > session.nextGatewaySequence) {
+        requestStream(session);
+      } else {
+        monitor.recordDatagram();
+        processor.processFrame(session, frame, nowNs);
+      }
+    } catch (FormatException e) {
+      sessions.disconnect(
+          session, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()), nowNs);
+    }
+  }
+
+  /**
+   * Asks for the stream where a datagram is overdue, before its gateway counts as late.
+   *
+   * @param drainTimeNs every datagram that arrived before this time has been processed
+   */
+  void repairOverdueFrames(long drainTimeNs) {
+    List<GatewaySession> openSessions = sessions.getSessions();
+    for (int index = 0; index < openSessions.size(); index++) {
+      GatewaySession session = openSessions.get(index);
+      long timeoutNs = pacer.computeDatagramTimeoutNs(session.pace) + slackNs / 2;
+      if (drainTimeNs - session.lastFrameTimeNs > timeoutNs) {
+        requestStream(session);
+      }
+    }
+  }
+
+  private void requestStream(GatewaySession session) {
+    if (session.datagrams != null && session.datagrams.isExpected) {
+      session.datagrams.isExpected = false;
+      monitor.recordStreamRequest();
+      replies.sendUseStream(session.connection);
+    }
+  }
+
+  private boolean admitShortFrame(GatewaySession session, long nowNs) {
+    if (session.limits.shortFrames.tryTakeToken(nowNs)) {
+      return true;
+    }
+    String reason =
+        "more than " + GatewayLimits.MAX_SHORT_FRAMES_PER_SECOND + " short frames a second";
+    sessions.disconnect(session, DisconnectCode.THROTTLED, reason, nowNs);
+    return false;
+  }
+}

@@ -1,0 +1,131 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Frames as datagrams, on a path that treats them badly. All durations are virtual. */
+class DatagramTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(1);
+  private final Random random = fixture.simulation.getRandom();
+
+  @BeforeEach
+  void startTrading() {
+    fixture.startTrading(10, 2000);
+    fixture.runMilliseconds(200);
+  }
+
+  @Test
+  void fallsBackToStreamWhileDatagramsAreBlocked() {
+    assertEquals(1, measureDatagramShare(), 0);
+    setFilter((_, _) -> List.of());
+    fixture.runMilliseconds(200);
+    assertEquals(0, measureDatagramShare(), 0);
+    setFilter((_, bytes) -> List.of(bytes));
+    fixture.runMilliseconds(1000);
+    assertEquals(1, measureDatagramShare(), 0);
+    assertUnharmed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.02, 0.3})
+  void repairsLossOnOneTenthOfTheGateways(double lossShare) {
+    setFilter(
+        (host, bytes) ->
+            host.equals("gateway0") && random.nextDouble() < lossShare
+                ? List.of()
+                : List.of(bytes));
+    fixture.runMilliseconds(3000);
+
+    long requestCount = fixture.workers[0].getStatus().streamRequestCount();
+    assertTrue(requestCount > 0 && requestCount < 30, "the backoff allowed " + requestCount);
+    assertUnharmed();
+  }
+
+  @Test
+  void toleratesReorderingAndSwitchesOfChannel() {
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    fixture.simulation.setDelay("gateway0", "ingress0", 50_000, 1_200_000);
+    for (int round = 0; round < 60; round++) {
+      for (int count = random.nextInt(80); count > 0; count--) {
+        gateway.doWork();
+        gateway.submitOrder(0);
+      }
+      fixture.runMilliseconds(random.nextInt(40));
+    }
+    assertUnharmed();
+  }
+
+  @Test
+  void ignoresRepeatedReplayedTruncatedAndForgedDatagrams() {
+    List<byte[]> earlier = new ArrayList<>();
+    setFilter(
+        (_, bytes) -> {
+          earlier.add(bytes);
+          byte[] forged = bytes.clone();
+          forged[random.nextInt(random.nextBoolean() ? 16 : forged.length)] ^=
+              (byte) (1 + random.nextInt(255));
+          byte[] resized =
+              Arrays.copyOf(bytes, random.nextInt(random.nextBoolean() ? bytes.length : 2000));
+          return List.of(
+              forged, resized, bytes, bytes, earlier.get(random.nextInt(earlier.size())));
+        });
+    fixture.runMilliseconds(300);
+
+    assertEquals(1, measureDatagramShare(), 0);
+    assertEquals(0, fixture.workers[0].getStatus().streamRequestCount());
+    assertUnharmed();
+  }
+
+  @Test
+  void refusesNothingWhenItsOwnStallOverflowsTheSocket() {
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(100);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(200);
+
+    assertEquals(10, fixture.workers[0].getStatus().streamRequestCount());
+    fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
+    assertUnharmed();
+  }
+
+  private void setFilter(BiFunction<String, byte[], List<byte[]>> filter) {
+    fixture.workerNetworks[0].getDatagrams().setFilter(filter);
+  }
+
+  private double measureDatagramShare() {
+    IngressStatus before = fixture.workers[0].getStatus();
+    fixture.runMilliseconds(200);
+    IngressStatus after = fixture.workers[0].getStatus();
+    return (double) (after.datagramCount() - before.datagramCount())
+        / (after.frameCount() - before.frameCount());
+  }
+
+  private void assertUnharmed() {
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+    for (SimulatedGateway gateway : fixture.gateways) {
+      assertEquals(1, gateway.stateChanges.size());
+      assertEquals(List.of(), gateway.clockNotices);
+      assertTrue(gateway.maxLatencyNs < 10 * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
+    }
+    List<Committed> feed = fixture.leader.readFeed();
+    for (int index = 1; index < feed.size(); index++) {
+      Committed previous = feed.get(index - 1);
+      assertTrue(
+          feed.get(index).correctedTimeNs() + previous.declaredBoundNs()
+              >= previous.correctedTimeNs());
+    }
+  }
+}
