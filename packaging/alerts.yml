@@ -93,12 +93,36 @@ groups:
           summary: "{{ $value }} feeds are replaying, silent or beyond the spread target"
           runbook: docs/operations.md#bilbrookparticipantslate
 
+      - alert: BilbrookReplicaClocksMoved
+        expr: abs(delta(bilbrook_market_time_utc_offset_seconds[10m])) > 0.01
+        labels: {severity: page}
+        annotations:
+          summary: The clocks of most replica hosts moved by more than 10 ms against market time
+          runbook: docs/operations.md#bilbrookreplicaclocksmoved
+
+      - alert: BilbrookClocksRefused
+        expr: |
+          sum(rate(bilbrook_ingress_refusals_total{reason="clock_out_of_range"}[1m]))
+            > sum(rate(bilbrook_ingress_orders_total[1m]))
+        labels: {severity: page}
+        annotations:
+          summary: Most orders are refused for their gateways' clocks
+          runbook: docs/operations.md#bilbrookclocksrefused
+
+      - alert: BilbrookNodeAvoided
+        expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow or has doubtful market time"
+          runbook: docs/operations.md#bilbrooknodeavoided
+
       - alert: BilbrookHostClockWrong
         expr: abs(bilbrook_host_clock_error_seconds) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is more than 1 ms from market time"
+          summary: "The clock of {{ $labels.instance }} is more than 1 ms from the replica hosts' median"
           runbook: docs/operations.md#bilbrookhostclockwrong
 
       - alert: BilbrookCertificateExpiring

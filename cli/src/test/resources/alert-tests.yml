@@ -28,6 +28,12 @@ tests:
       - {series: 'bilbrook_relay_late_deliveries_total{instance="relay-1"}', values: '0+1x20 20+100x40'}
       # BilbrookParticipantsLate
       - {series: 'bilbrook_relay_late_participants', values: '0x20 1x40'}
+      # BilbrookReplicaClocksMoved
+      - {series: 'bilbrook_market_time_utc_offset_seconds', values: '-28800x20 -28800+0.01x40'}
+      # BilbrookClocksRefused
+      - {series: 'bilbrook_ingress_refusals_total{reason="clock_out_of_range"}', values: '0+1000x20 20000+200000x40'}
+      # BilbrookNodeAvoided
+      - {series: 'bilbrook_market_time_doubtful', values: '0x20 1x40'}
       # BilbrookHostClockWrong
       - {series: 'bilbrook_host_clock_error_seconds', values: '0.0001x20 -0.01x40'}
       # BilbrookCertificateExpiring
