@@ -22,6 +22,7 @@ final class ReleaseTimeCheck {
   private final BatchTable batches;
   private final ViolationLog violations;
   private final long spreadTargetNs;
+  private long probeKeyCount;
 
   ReleaseTimeCheck(RunDescription run, BatchTable batches, ViolationLog violations) {
     this.run = run;
@@ -33,6 +34,8 @@ final class ReleaseTimeCheck {
   /** The service states both allowances itself, so each counts only up to a limit. */
   void recordDelivery(DeliveryEvent event) {
     long number = event.batchNumber;
+    boolean isProbe = event.recordCount == DeliveryEvent.KEY_ONLY;
+    probeKeyCount += isProbe ? 1 : 0;
     if (event.releaseTimeNs == 0) {
       batches.lowerField(number, FIRST_REPLAY, event.timeNs);
       if (!event.isLate && run.hasExactChecks()) {
@@ -51,7 +54,7 @@ final class ReleaseTimeCheck {
     batches.lowerField(number, MIN_CLOCK_BOUND, clockBoundNs);
     if (lagNs + compensationNs + clockBoundNs < batches.getField(number, MIN_LAG)) {
       batches.setField(number, MIN_LAG, lagNs + compensationNs + clockBoundNs);
-      batches.setField(number, EARLIEST_PARTICIPANT, event.participantIndex);
+      batches.setField(number, EARLIEST_PARTICIPANT, isProbe ? -1 : event.participantIndex);
     }
     if (!event.isLate) {
       batches.raiseField(number, MAX_UNMARKED_LAG, lagNs - clockBoundNs);
@@ -72,6 +75,10 @@ final class ReleaseTimeCheck {
       batches.lowerField(
           number, FIRST_ACKNOWLEDGEMENT, acknowledgements.getTimeNs(batches.getIndex(number)));
     }
+  }
+
+  long getProbeKeyCount() {
+    return probeKeyCount;
   }
 
   /** Returns the release time in true time, or NEVER if it is unknown. */
@@ -112,9 +119,10 @@ final class ReleaseTimeCheck {
   private void checkBatch(long number, long minOffsetNs, long maxOffsetNs) {
     long minLagNs = batches.getField(number, MIN_LAG);
     if (minLagNs + maxOffsetNs < 0) {
+      long index = batches.getField(number, EARLIEST_PARTICIPANT);
       reportEarlyRelease(
           number,
-          "delivered to participant " + batches.getField(number, EARLIEST_PARTICIPANT),
+          "delivered to " + (index < 0 ? "the probe" : "participant " + index),
           -minLagNs - maxOffsetNs);
     }
     long earliestNs =

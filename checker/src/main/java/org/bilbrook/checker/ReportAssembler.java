@@ -57,6 +57,7 @@ record ReportAssembler(
             feed.getStages().getBatchCount(),
             feed.getModelCount(),
             checkedReleaseCount,
+            deliveries.getReleaseTimes().getProbeKeyCount(),
             probabilities.getUncheckedOrderCount(),
             deliveries.countParticipantsBehind(feed.getNextSequence()),
             gateways.summarizeWarmUpOrders(),

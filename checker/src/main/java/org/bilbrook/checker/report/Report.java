@@ -117,6 +117,7 @@ public record Report(
    * Data for diagnosis and plots. Times in seconds count from the end of warm-up.
    *
    * @param checkedReleaseCount batches whose release time was known, and so checked
+   * @param probeKeyCount keys received by the sessions that ask for batches early
    * @param ordersWithoutModel orders whose model was published before the recording began, so that
    *     their probabilities were not checked
    * @param participantsBehind participants that had not reached the end of the feed
@@ -129,6 +130,7 @@ public record Report(
       long batchCount,
       long modelCount,
       long checkedReleaseCount,
+      long probeKeyCount,
       long ordersWithoutModel,
       long participantsBehind,
       Orders warmupOrders,

@@ -133,7 +133,11 @@ final class AcceptanceCommand {
     output.println("Seed         " + manifest.seed());
     output.println("Faults       " + manifest.faultCounts());
     output.println(
-        "Checked      the release times of " + report.details().checkedReleaseCount() + " batches");
+        "Checked      the release times of "
+            + report.details().checkedReleaseCount()
+            + " batches, and "
+            + report.details().probeKeyCount()
+            + " keys of sessions that asked early");
     output.print(report.formatSummary());
     output.flush();
     return report.hasFailed() || report.orders().unresolved() > 0 ? 1 : 0;

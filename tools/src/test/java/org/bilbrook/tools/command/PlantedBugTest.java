@@ -43,6 +43,7 @@ class PlantedBugTest {
     JsonNode report = runBenchmark(_ -> {});
     assertReported(report, "late_accepted", "follows an order");
     assertReported(report, "early_release", "delivered to");
+    assertTrue(report.at("/details/probe_key_count").asLong() > 0);
   }
 
   @Test
