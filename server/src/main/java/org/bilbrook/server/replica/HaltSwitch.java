@@ -10,9 +10,13 @@ import org.slf4j.LoggerFactory;
 final class HaltSwitch {
   private static final Logger LOG = LoggerFactory.getLogger(HaltSwitch.class);
 
+  /** Longer than it takes to replace a leader that alone is cut off from the relays. */
+  private static final long FEED_TIMEOUT_NS = 1_500_000_000;
+
   private final ReplicatedLog log;
   private final ProposalTracker proposals;
   private boolean isSpaceExhausted;
+  private long feedOutageNs;
   private TradingDecision decision;
   private boolean isDecisionUnwritten;
   private @Nullable CompletableFuture<Boolean> pendingFuture;
@@ -29,7 +33,20 @@ final class HaltSwitch {
   }
 
   boolean isHalted() {
-    return isSpaceExhausted || decision.findHaltCause(log) != null;
+    return isSpaceExhausted || isFeedDown() || decision.findHaltCause(log) != null;
+  }
+
+  boolean isFeedDown() {
+    return feedOutageNs >= FEED_TIMEOUT_NS;
+  }
+
+  /** Records the feed's state during the last {@code elapsedNs}. Only the refusals are logged. */
+  void recordFeedState(boolean isReachable, long elapsedNs) {
+    boolean wasFeedDown = isFeedDown();
+    feedOutageNs = isReachable ? 0 : feedOutageNs + elapsedNs;
+    if (isFeedDown() != wasFeedDown) {
+      LOG.warn(wasFeedDown ? "Resuming: an edge relay reports" : "Halting: no edge relay reports");
+    }
   }
 
   boolean isSpaceExhausted() {

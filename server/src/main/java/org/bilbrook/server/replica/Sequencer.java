@@ -261,11 +261,19 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
       history = new History(epoch, isConfirmed);
     }
 
+    if (cause == null && leadership != null && leadership.getHaltSwitch().isFeedDown()) {
+      cause = HaltCause.NO_FEED;
+    }
     counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
   }
 
   private void sendHeartbeats(long nowNs) {
     nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    if (leadership != null) {
+      boolean isFeedReachable = services.distributor().isFeedReachable();
+      leadership.getHaltSwitch().recordFeedState(isFeedReachable, HEARTBEAT_INTERVAL_NS);
+    publishState();
+    }
     for (SourceHandler handler : handlers) {
       handler.link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch());
       handler.idleNs += HEARTBEAT_INTERVAL_NS;

@@ -1,5 +1,6 @@
 package org.bilbrook.server.simulation;
 
+import org.bilbrook.core.clock.ClockStatus;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private boolean isSubmitting = true;
   private boolean isBoundReported = true;
   private boolean isSurgeDue;
+  private boolean wasClockFaulted;
   private long lastAcknowledgedTrueTimeNs;
 
   GatewayHost(SimulatedCluster cluster, int gatewayId, boolean isPublisher) {
@@ -112,6 +114,15 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   /** Returns the true time of the latest order that was acknowledged. */
   long getLastAcknowledgedTrueTimeNs() {
     return lastAcknowledgedTrueTimeNs;
+  }
+
+  RefusalReason getLastRefusalReason() {
+    return lastRefusalReason;
+  }
+
+  /** Returns whether the clock was ever flagged, or had an order refused. */
+  boolean wasClockFaulted() {
+    return wasClockFaulted;
   }
 
   boolean isDrained() {
@@ -214,7 +225,14 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     public void onRefused(long gatewaySequence, RefusalReason reason) {
       checkOutcomeSequence(gatewaySequence);
       lastRefusalReason = reason;
+      wasClockFaulted |= reason == RefusalReason.CLOCK_OUT_OF_RANGE;
       cluster.checker.recordRefusal(gatewayId, gatewaySequence, reason);
+    }
+
+    @Override
+    public void onClockStatus(ClockStatus status) {
+      // The drawn jitter can truly exceed max_clock_deviation.
+      wasClockFaulted |= status.isDegraded() && status != ClockStatus.HIGH_DEVIATION;
     }
 
     @Override

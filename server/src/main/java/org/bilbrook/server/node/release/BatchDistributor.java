@@ -32,6 +32,11 @@ public interface BatchDistributor extends Agent {
    */
   long getReleasedBatchNumber();
 
+  /** Returns whether any edge relay is connected to this replica, directly or through the tree. */
+  default boolean isFeedReachable() {
+    return true;
+  }
+
   /** Returns the shortest interval between batches that the relay tree can sustain. */
   long getMinBatchIntervalNs();
 

@@ -153,6 +153,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   @Override
+  public boolean isFeedReachable() {
+    return coordinator.getStatus().edgeCount() > 0;
+  }
+
+  @Override
   public long getMinBatchIntervalNs() {
     return coordinator.getStatus().minBatchIntervalNs();
   }
