@@ -101,6 +101,7 @@
   <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">
     <field name="leaderTerm" id="1" type="int64" description="The term in which the sender leads, or 0"/>
     <field name="epoch" id="2" type="int64" description="Valid from a leader. When it changes, the source discards its sessions and fragments before it resumes"/>
+    <field name="nextSequence" id="3" type="int64" description="The first sequence number that the sender has not applied"/>
   </sbe:message>
   <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, and resends its retained fragments in order. The leader resends all unconfirmed outcomes">
     <field name="term" id="1" type="int64"/>

@@ -49,6 +49,9 @@ final class LeaderLink {
   /** After this long without a leader, another ingress may be better connected. */
   private static final long LEADER_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
 
+  /** If the market trades for this long while no leader accepts this worker, the fault is here. */
+  private static final long MAX_UNACCEPTED_TRADING_NS = MILLISECONDS.toNanos(500);
+
   /** Confirmations are periodic, so they are dropped rather than queued behind this much. */
   private static final int MAX_CONFIRMATION_QUEUED_BYTES = 1024 * 1024;
 
@@ -100,6 +103,9 @@ final class LeaderLink {
   private long requiredFrameIntervalNs;
   private long observedCommitIndex;
   private long lastAcceptedTimeNs;
+  private long maxNextSequence;
+  private long sequenceAdvanceTimeNs;
+  private long unacceptedTradingNs;
   private long heartbeatDueNs;
 
   LeaderLink(IngressConfig config, Network network, Listener listener) {
@@ -117,6 +123,7 @@ final class LeaderLink {
         .isDraining(Flag.NO);
     heartbeatDueNs = clock.nanoTime();
     lastAcceptedTimeNs = heartbeatDueNs;
+    sequenceAdvanceTimeNs = heartbeatDueNs;
     for (IngressConfig.Replica replica : config.replicas()) {
       replicas.add(new Replica(network, replica));
     }
@@ -144,6 +151,7 @@ final class LeaderLink {
   /** Returns whether gateways should use another ingress. */
   boolean isCutOff(long nowNs) {
     return cutOffDetector.isCutOff()
+        || (getConnection() == null && unacceptedTradingNs > MAX_UNACCEPTED_TRADING_NS)
         || (getConnection() == null && nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS);
   }
 
@@ -176,6 +184,7 @@ final class LeaderLink {
   int maintainLinks(long nowNs) {
     if (getConnection() != null) {
       lastAcceptedTimeNs = nowNs;
+      unacceptedTradingNs = 0;
     }
     cutOffDetector.checkSilence(nowNs);
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
@@ -274,6 +283,7 @@ final class LeaderLink {
           Long.toHexString(leaderEpoch));
       incarnation = random.nextLong();
       observedCommitIndex = 0;
+      maxNextSequence = 0;
       heartbeat.observedCommitIndex(0);
       listener.onEpochChanged();
     }
@@ -367,6 +377,12 @@ final class LeaderLink {
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
         leaderEpoch = heartbeatDecoder.epoch();
+        if (heartbeatDecoder.nextSequence() > maxNextSequence) {
+          maxNextSequence = heartbeatDecoder.nextSequence();
+          unacceptedTradingNs +=
+              Math.min(receiveTimeNs - sequenceAdvanceTimeNs, 2 * HEARTBEAT_INTERVAL_NS);
+          sequenceAdvanceTimeNs = receiveTimeNs;
+        }
         selectLeader();
       } else if (!equals(leader)) {
         return;

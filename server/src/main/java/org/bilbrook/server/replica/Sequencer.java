@@ -272,10 +272,11 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     if (leadership != null) {
       boolean isFeedReachable = services.distributor().isFeedReachable();
       leadership.getHaltSwitch().recordFeedState(isFeedReachable, HEARTBEAT_INTERVAL_NS);
-    publishState();
+      publishState();
     }
     for (SourceHandler handler : handlers) {
-      handler.link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch());
+      handler.link.sendHeartbeat(
+          getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
         handler.link.getConnection().close("the source sent nothing within the idle timeout");
@@ -298,7 +299,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
     public void onConnected(Connection connection) {
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
-      link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch());
+      link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
     }
 
     @Override

@@ -106,9 +106,10 @@ final class SourceLink {
     isClockDoubtful = report.isClockDoubtful() == Flag.YES;
   }
 
-  void sendHeartbeat(long leaderTerm, long epoch) {
+  void sendHeartbeat(long leaderTerm, long epoch, long nextSequence) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
-    sendMessage(message, encoder.leaderTerm(leaderTerm).epoch(epoch).limit());
+    sendMessage(
+        message, encoder.leaderTerm(leaderTerm).epoch(epoch).nextSequence(nextSequence).limit());
   }
 
   void sendSourceAccepted(long term, List<Integer> gatewayIds, LeaderSessions sessions) {

@@ -1,6 +1,5 @@
 package org.bilbrook.server.simulation;
 
-import org.bilbrook.core.clock.ClockStatus;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.bilbrook.client.gateway.EmbeddedGatewayClient;
 import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.SimulatedNetwork;
