@@ -132,14 +132,36 @@ class RetentionTest {
   }
 
   @Test
-  void offlineRangeStartsAfterMissingSegment() {
+  void offlineRangeReportsGapInLogOrExport() {
     SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
     cluster.awaitCommits(500);
     MemoryDisk disk = cluster.findLeader().getDisk();
 
     disk.deleteFile(LogFiles.getSegmentName(2));
 
-    assertEquals(3L * SEGMENT_LENGTH, openOffline(disk).getFirstIndex());
+    MemoryDisk export = cluster.findLeader().createEmptyDisk();
+    for (long number : new long[] {0, 1, 3, 4}) {
+      export.replaceFile(
+          LogFiles.getSegmentName(number), disk.readAll(LogFiles.getSegmentName(number)));
+    }
+
+    for (MemoryDisk damaged : new MemoryDisk[] {disk, export}) {
+      var error = assertThrows(CorruptLogException.class, () -> openOffline(damaged));
+      assertTrue(error.getMessage().contains(LogFiles.getSegmentName(2)), error.getMessage());
+      damaged.deleteFile(LogFiles.getSegmentName(0));
+      damaged.deleteFile(LogFiles.getSegmentName(1));
+      assertEquals(3L * SEGMENT_LENGTH, openOffline(damaged).getFirstIndex());
+    }
+  }
+
+  @Test
+  void offlineRangeReportsBackupThatLostItsFirstSegment() {
+    SimulatedLogCluster cluster = startCluster(3, SimulatedLogCluster.SETTINGS);
+    MemoryDisk backup = cluster.createBackup(cluster.findLeader());
+
+    backup.deleteFile(LogFiles.getSegmentName(0));
+
+    assertThrows(CorruptLogException.class, () -> openOffline(backup));
   }
 
   @Test
@@ -289,6 +311,19 @@ class RetentionTest {
     cluster.awaitCommits(200);
 
     assertEquals(0, cluster.getStatus(replica).firstIndex());
+  }
+
+  @Test
+  void stepOfAllWallClocksDeletesNothing() {
+    SimulatedLogCluster cluster =
+        startCluster(3, new LogSettings(200, 1000, 0, TimeUnit.DAYS.toNanos(30), 0, "", 1 << 20));
+    cluster.replicas.forEach(cluster::restartReplica);
+    cluster.awaitCommits(100);
+
+    cluster.replicas.forEach(replica -> replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(60)));
+    cluster.awaitCommits(200);
+
+    cluster.replicas.forEach(replica -> assertEquals(0, cluster.getStatus(replica).firstIndex()));
   }
 
   private static SimulatedLogCluster startExportingCluster(boolean isExportShared) {

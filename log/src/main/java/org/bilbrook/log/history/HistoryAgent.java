@@ -56,6 +56,7 @@ public final class HistoryAgent implements Agent {
     this.history = history;
     this.retention = retention;
     context = new HistoryContext(disk, history, segmentLength, network.getClock());
+    retention.startAging(context);
     chunkIntervalNs =
         TimeUnit.SECONDS.toNanos(context.getChunkLength()) / settings.backfillRateBytes();
     for (LogMembership.Member peer : membership.getPeers()) {

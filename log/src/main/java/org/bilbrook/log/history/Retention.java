@@ -1,6 +1,5 @@
 package org.bilbrook.log.history;
 
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochClock;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.history.SegmentExporter.Export;
@@ -23,6 +22,7 @@ public final class Retention {
   private final @Nullable SegmentExporter exporter;
   private volatile long firstUnexpiredNumber;
   private volatile long majorityUnexpiredNumber;
+  private @Nullable SegmentAges ages;
   private @Nullable Export export;
 
   /** Creates the policy; {@code exporter} is null for no export. */
@@ -46,8 +46,18 @@ public final class Retention {
     majorityUnexpiredNumber = segmentNumber;
   }
 
+  /** Starts to measure ages, if they are limited. */
+  void startAging(HistoryContext context) {
+    if (settings.retentionAgeNs() > 0) {
+      ages = new SegmentAges(context, epochClock, settings.retentionAgeNs());
+    }
+  }
+
   /** Takes the next step in removing the oldest segment; {@code WAITING} if there is none now. */
   HistoryTask.Progress runStep(HistoryContext context) {
+    if (ages != null) {
+      ages.advanceTime();
+    }
     if (export != null) {
       return finishExport(context, export);
     }
@@ -93,20 +103,11 @@ public final class Retention {
   }
 
   private boolean isExpired(HistoryContext context, long number) {
-    boolean isTooOld = isTooOld(context, number);
+    boolean isTooOld = ages != null && ages.isTooOld(number);
     firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
     long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
     return (settings.retentionBytes() > 0 && size > settings.retentionBytes())
         || (isTooOld && number < majorityUnexpiredNumber);
-  }
-
-  private boolean isTooOld(HistoryContext context, long number) {
-    if (settings.retentionAgeNs() == 0 || !context.history().isServable(number)) {
-      return false;
-    }
-    long ageMs =
-        epochClock.time() - context.disk().getModifiedTimeMs(LogFiles.getSegmentName(number));
-    return ageMs > TimeUnit.NANOSECONDS.toMillis(settings.retentionAgeNs());
   }
 
   private static void deleteSegment(HistoryContext context, long number) {

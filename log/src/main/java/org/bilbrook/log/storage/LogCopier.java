@@ -154,7 +154,9 @@ public final class LogCopier {
 
   private void storeSegment(long number) {
     buffer.storeSegment(target, TEMPORARY_NAME, number);
-    copiedSegmentCount++;
+    if (!buffer.moveToRecord(0).isGap()) {
+      copiedSegmentCount++;
+    }
   }
 
   private IllegalArgumentException refuseTarget(String problem) {

@@ -23,6 +23,8 @@ public final class StoredRange implements SegmentReader.Range {
   /**
    * Inspects a directory. One with neither metadata nor a snapshot is an export directory, all of
    * whose segments are complete.
+   *
+   * @throws CorruptLogException if a segment is missing between two others, or from a backup
    */
   public static StoredRange load(Disk disk, int segmentLength) {
     if (!disk.hasFile(LogFiles.METADATA_NAME)
@@ -34,7 +36,7 @@ public final class StoredRange implements SegmentReader.Range {
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
             ? snapshot.getSegmentNumber()
-            : LogFiles.findRunStart(disk, snapshot.getSegmentNumber());
+            : findFirstNumber(disk, snapshot.getSegmentNumber());
     return new StoredRange(
         last.logId(), firstNumber * segmentLength, last.endPosition() == 0 ? -1 : last.position());
   }
@@ -62,6 +64,27 @@ public final class StoredRange implements SegmentReader.Range {
   @Override
   public void reportDamage(long segmentNumber) {
     // Without a running replica there is no repair; the reader's exception is the report.
+  }
+
+  private static long findFirstNumber(Disk disk, long endNumber) {
+    long firstNumber = LogFiles.findRunStart(disk, endNumber);
+    LongSummaryStatistics olderNumbers = LogFiles.summarizeSegmentNumbers(disk, firstNumber - 1);
+    if (olderNumbers.getCount() > 0) {
+      throw new CorruptLogException(
+          ("%s has a gap from %s to %s. A running replica fills it by itself. Otherwise copy those"
+               + " files from another replica's log or export, or move the segments before the gap"
+               + " to their own directory")
+              .formatted(
+                  disk,
+                  LogFiles.getSegmentName(olderNumbers.getMax() + 1),
+                  LogFiles.getSegmentName(firstNumber - 1)));
+    }
+    boolean isBackup = Metadata.load(disk).commitPosition() > 0;
+    if (isBackup && firstNumber > LogFiles.loadFirstRetainedNumber(disk)) {
+      throw new CorruptLogException(
+          LogFiles.getSegmentName(firstNumber - 1) + " is missing from the backup in " + disk);
+    }
+    return firstNumber;
   }
 
   static Snapshot loadLatestSnapshot(Disk disk) {
@@ -96,8 +119,6 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(),
-        LogFiles.findRunStart(disk, lastNumber) * segmentLength,
-        last.getPosition());
+        last.getLogId(), findFirstNumber(disk, lastNumber) * segmentLength, last.getPosition());
   }
 }
