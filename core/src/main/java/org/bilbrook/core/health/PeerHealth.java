@@ -68,7 +68,7 @@ public final class PeerHealth {
     }
   }
 
-  private final long toleranceNs;
+  private long toleranceNs;
   private final long windowNs;
   private final long minHoldDownNs;
   private final List<Node> nodes = new ArrayList<>();
@@ -86,6 +86,11 @@ public final class PeerHealth {
     this.toleranceNs = toleranceNs;
     this.windowNs = windowNs;
     this.minHoldDownNs = minHoldDownNs;
+  }
+
+  /** Replaces the tolerance, for an owner that measures the noise of its network. */
+  public void setToleranceNs(long toleranceNs) {
+    this.toleranceNs = toleranceNs;
   }
 
   /** Adds a node, which has no delay yet. */

@@ -14,6 +14,12 @@ import org.slf4j.LoggerFactory;
 final class IngressHealth {
   private static final Logger LOG = LoggerFactory.getLogger(IngressHealth.class);
   private static final int TOLERANCES_PER_EVICTION_TIMEOUT = 64;
+
+  /**
+   * The commit time shows how slow and noisy the network and hosts are, whatever an ingress does.
+   */
+  private static final int TOLERANCE_IN_COMMIT_TIMES = 5;
+
   private static final long MIN_HOLD_DOWN_NS = 5_000_000_000L;
   private static final long DOUBTFUL_CLOCK_DELAY_NS = 1_000_000_000;
 
@@ -30,6 +36,7 @@ final class IngressHealth {
     final PeerHealth.Node node;
     final List<Source> sources = new ArrayList<>();
     double bytesPerNs;
+    boolean isConnected;
 
     Ingress(String name, PeerHealth.Node node) {
       this.name = name;
@@ -41,6 +48,7 @@ final class IngressHealth {
   private final List<Ingress> ingresses = new ArrayList<>();
   private final long windowNs;
   private double usualBytesPerNs;
+  private boolean isAnyExcluded;
 
   IngressHealth(long evictionTimeoutNs) {
     windowNs = evictionTimeoutNs;
@@ -68,7 +76,14 @@ final class IngressHealth {
    * @param wasLeaderIdle whether the leader has waited for input since the last call. Otherwise the
    *     lag is the leader's own
    */
-  void updateSources(long elapsedNs, boolean wasLeaderIdle) {
+  void updateSources(long elapsedNs, long usualCommitNs, boolean wasLeaderIdle) {
+    health.setToleranceNs(
+        Math.max(
+            windowNs / TOLERANCES_PER_EVICTION_TIMEOUT, TOLERANCE_IN_COMMIT_TIMES * usualCommitNs));
+    isAnyExcluded = false;
+    for (int index = 0; index < ingresses.size(); index++) {
+      isAnyExcluded |= ingresses.get(index).isConnected && ingresses.get(index).node.isExcluded();
+    }
     double totalBytesPerNs = 0;
     boolean isAnyLagging = false;
     for (int index = 0; index < ingresses.size(); index++) {
@@ -98,14 +113,19 @@ final class IngressHealth {
       receivedLength += source.receivedLength;
       source.receivedLength = 0;
     }
-    if (delayNs < 0) {
+    ingress.isConnected = delayNs >= 0;
+    if (!ingress.isConnected) {
       ingress.node.clearDelay();
+    } else if (isAnyExcluded && !ingress.node.isExcluded() && delayNs < 2 * windowNs) {
+      // The lag that taking over gateways causes must not move them again.
+      ingress.node.setDelayNs(0);
     } else {
       ingress.node.setDelayNs(delayNs);
     }
     ingress.bytesPerNs = (ingress.bytesPerNs * windowNs + receivedLength) / (windowNs + elapsedNs);
+    // Nor must the burst of their resent orders end the exclusion.
     ingress.node.setLoad(
-        ingress.bytesPerNs,
+        isAnyExcluded ? 0 : ingress.bytesPerNs,
         MIN_CAPACITY_BYTES_PER_NS + CAPACITY_IN_USUAL_SHARES * usualBytesPerNs / ingresses.size());
     return delayNs;
   }

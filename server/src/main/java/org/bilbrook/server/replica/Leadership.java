@@ -199,7 +199,7 @@ final class Leadership {
     isMergeDue = true;
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);
     if (canPropose()) {
-      sources.evictStalledSources(elapsedNs, hasConnected);
+      sources.evictStalledSources(elapsedNs, proposals.getUsualCommitNs(), hasConnected);
     }
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;

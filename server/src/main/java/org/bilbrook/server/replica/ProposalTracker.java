@@ -12,6 +12,7 @@ import org.bilbrook.server.replica.StageTimer.Stage;
  */
 final class ProposalTracker {
   private static final int MAX_UNRELEASED_ENTRY_COUNT = 4096;
+  private static final int MEDIAN_STEP_DIVISOR = 64;
 
   /** A proposed entry, with the batch that must be released before its actions run. */
   private static final class Proposal {
@@ -34,6 +35,7 @@ final class ProposalTracker {
   private final ArrayDeque<Proposal> unreleased = new ArrayDeque<>();
   private List<Runnable> releaseActions = new ArrayList<>();
   private long commitIndex;
+  private long usualCommitNs;
 
   ProposalTracker(StageTimer stages, NanoClock clock, int maxUncommittedCount) {
     this.stages = stages;
@@ -57,6 +59,11 @@ final class ProposalTracker {
   boolean hasCapacity() {
     return uncommitted.size() < maxUncommittedCount
         && unreleased.size() < MAX_UNRELEASED_ENTRY_COUNT;
+  }
+
+  /** Returns a running median of the time that a batch takes to commit. */
+  long getUsualCommitNs() {
+    return usualCommitNs;
   }
 
   long getCommitIndex() {
@@ -96,6 +103,11 @@ final class ProposalTracker {
     if (proposal.hasBatch) {
       long nowNs = clock.nanoTime();
       stages.recordDuration(stage, nowNs - proposal.stageStartNs);
+      if (stage == Stage.COMMIT) {
+        long durationNs = nowNs - proposal.stageStartNs;
+        long stepNs = usualCommitNs == 0 ? durationNs : usualCommitNs / MEDIAN_STEP_DIVISOR + 1;
+        usualCommitNs += Math.clamp(durationNs - usualCommitNs, -stepNs, stepNs);
+      }
       proposal.stageStartNs = nowNs;
     }
     return proposal;

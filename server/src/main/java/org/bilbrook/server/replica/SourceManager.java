@@ -316,8 +316,8 @@ final class SourceManager {
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica
    */
-  void evictStalledSources(long waitedNs, IntPredicate hasConnected) {
-    health.updateSources(waitedNs, wasIdle);
+  void evictStalledSources(long waitedNs, long usualCommitNs, IntPredicate hasConnected) {
+    health.updateSources(waitedNs, usualCommitNs, wasIdle);
     wasIdle = false;
     for (int gatewayId : handovers.findExpired(waitedNs, evictionTimeoutNs)) {
       LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
