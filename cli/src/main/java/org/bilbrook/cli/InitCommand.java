@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
+import org.bilbrook.server.setup.CpuPlanner;
 import org.bilbrook.server.setup.RelayTreePlanner;
 import org.bilbrook.server.setup.RetentionLimits;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,13 @@ final class InitCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable Load load;
 
+  @Option(
+      names = "--host-cpus",
+      paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
+      description = "CPUs of each host. From 16 on, each polling thread is assigned its own.")
+  private int hostCpuCount;
+
   @Option(names = "--base-port", paramLabel = "PORT", description = "First port on each host.")
   private int basePort = 7100;
 
@@ -134,9 +143,15 @@ final class InitCommand implements Callable<Integer> {
         load == null
             ? createNodes(NodeRole.RELAY, relayHosts, relayThreadCount)
             : createRelayTree(load));
+    List<Integer> assignableCpus =
+        CpuPlanner.selectAssignableCpus(IntStream.range(0, hostCpuCount).boxed().toList());
     ClusterConfig cluster =
         ClusterInitializer.initializeCluster(
-            directory, name, nodes, RetentionLimits.parse(retention), Map.of());
+            directory,
+            name,
+            CpuPlanner.assignCpus(nodes, assignableCpus),
+            RetentionLimits.parse(retention),
+            Map.of());
 
     printNextSteps(cluster);
     return 0;

@@ -71,6 +71,29 @@ class ClusterFileTest {
   }
 
   @Test
+  void initAssignsDistinctCpusOnEachHost() {
+    CommandResult.runSuccessfully(
+        "init",
+        "127.0.0.1",
+        "127.0.0.2",
+        "127.0.0.3",
+        "--retention=keep",
+        "--host-cpus=16",
+        "--directory=" + directory);
+
+    ClusterConfig cluster = SettingsTables.loadCluster(directory.resolve("cluster.toml"));
+    List<Integer> hostCpus =
+        cluster.getNodes().stream()
+            .filter(node -> node.host().equals("127.0.0.2"))
+            .flatMap(node -> node.cpus().stream())
+            .toList();
+    assertEquals(List.of(3, 4, 5), cluster.getNode("replica-2").cpus());
+    assertEquals(
+        cluster.getNode("ingress-2").threadCount(), cluster.getNode("ingress-2").cpus().size());
+    assertEquals(hostCpus.stream().distinct().toList(), hostCpus);
+  }
+
+  @Test
   void opensStoredFileWithEverySetting() throws IOException {
     for (ClusterConfig cluster :
         List.of(

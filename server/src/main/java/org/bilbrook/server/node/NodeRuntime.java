@@ -31,7 +31,7 @@ import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.CommandDispatcher;
 import org.bilbrook.server.node.admin.RegistryHolder;
-import org.bilbrook.server.node.affinity.HostSettings;
+import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.server.node.config.ClusterClaims;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -227,9 +227,11 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
    * that their start keeps off the CPUs of other nodes.
    */
   public void pinThreads() {
-    if (getSettings(HostSettings.DEFAULTS).pinThreads()) {
-      closeOnShutdown(ThreadPinner.start(pollingLoops, () -> pinningSuspension.getAsBoolean()));
-    }
+    closeOnShutdown(
+        ThreadPinner.start(
+            CpuAssignment.forNode(cluster, node),
+            pollingLoops,
+            () -> pinningSuspension.getAsBoolean()));
   }
 
   /** Hands this node's work to other nodes, as far as they take it within a timeout. */

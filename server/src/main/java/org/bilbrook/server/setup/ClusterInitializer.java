@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.config.SettingsBinder;
@@ -43,6 +44,7 @@ public final class ClusterInitializer {
       #   zone            nodes that can fail together; backups are chosen from other zones
       #   threads         workers of an ingress or a relay
       #   parents         a relay's parent relays, preferred first; default: the replicas
+      #   cpus            one CPU for each polling thread, such as "4-6"; default: not pinned
       #   data_directory  absolute, or relative to this file
       """;
 
@@ -147,6 +149,9 @@ public final class ClusterInitializer {
     text.append(formatString("zone", node.zone()));
     if (node.role() != NodeRole.REPLICA) {
       text.append("threads = ").append(node.threadCount()).append('\n');
+    }
+    if (!node.cpus().isEmpty()) {
+      text.append(formatString("cpus", CpuLists.formatCpus(node.cpus())));
     }
     if (!node.parents().isEmpty()) {
       text.append(

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
@@ -27,6 +29,7 @@ public final class LocalTopology {
   private int relayCount = 2;
   private int relayThreadCount = 1;
   private int rootRelayCount;
+  private List<Integer> nodeCpus = List.of();
   private RetentionLimits retention = RetentionLimits.KEEP_ALL;
   private Optional<Class<?>> mainClass = Optional.empty();
   private final Map<String, String> settings = new HashMap<>();
@@ -62,6 +65,17 @@ public final class LocalTopology {
     return this;
   }
 
+  /**
+   * Pins the nodes' polling threads on a large host, and reserves CPUs for their clients' threads.
+   */
+  public LocalTopology withPinnedThreads(int reservedCpuCount) {
+    List<Integer> cpus = CpuPlanner.selectAssignableCpus(ThreadPinner.getAllowedCpus());
+    int nodeCpuCount = Math.max(0, cpus.size() - reservedCpuCount);
+    nodeCpus = cpus.subList(0, nodeCpuCount);
+    String reservedCpus = CpuLists.formatCpus(cpus.subList(nodeCpuCount, cpus.size()));
+    return withSetting("host.reserved_cpus", '"' + reservedCpus + '"');
+  }
+
   /** Sets the limits of {@link RetentionLimits}. */
   public LocalTopology withRetention(long ageNs, long sizeBytes) {
     retention = new RetentionLimits(ageNs, sizeBytes);
@@ -83,7 +97,11 @@ public final class LocalTopology {
   /** Writes the cluster file and certificates to {@code directory}, and starts nothing. */
   public ClusterConfig initializeCluster(Path directory, PortAllocator ports) throws IOException {
     return ClusterInitializer.initializeCluster(
-        directory, "local", createNodes(ports), retention, settings);
+        directory,
+        "local",
+        CpuPlanner.assignCpus(createNodes(ports), nodeCpus),
+        retention,
+        settings);
   }
 
   public Optional<Class<?>> getMainClass() {

@@ -28,6 +28,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.affinity.DescriptorTable;
 import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.tools.network.ActiveFault;
@@ -85,6 +86,7 @@ public final class LoadGenerator implements AutoCloseable {
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
   private final int pinnedParticipantThreadCount;
+  private volatile CpuAssignment cpuAssignment = CpuAssignment.NONE;
   private volatile AutoCloseable pinning = () -> {};
 
   /** Starts the threads on which {@code clients} log on, and takes over {@code threadedClients}. */
@@ -150,12 +152,18 @@ public final class LoadGenerator implements AutoCloseable {
     getStatus();
   }
 
+  /** Sets the CPUs to which {@link #startLoad} pins the load threads. */
+  public void setCpuAssignment(CpuAssignment cpuAssignment) {
+    this.cpuAssignment = cpuAssignment;
+  }
+
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
     threadedClients.startLoad(measurementStartNs);
     // The further thread, of participants that a fault names, must not take a measured one's CPU.
     pinning =
         ThreadPinner.start(
+            cpuAssignment,
             Stream.concat(
                     gatewayThreads.stream(),
                     participantThreads.stream().limit(pinnedParticipantThreadCount))

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.tools.fault.FaultInjector;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
@@ -65,6 +66,10 @@ public final class LoadSession {
     this.workload = workload;
     this.clock = clock;
     this.load = load;
+    if (nodeControl != null && !nodeControl.nodes().isEmpty()) {
+      String host = nodeControl.nodes().getFirst().getConfig().host();
+      load.setCpuAssignment(CpuAssignment.forReservedCpus(nodeControl.config(), host));
+    }
     this.nodeControl = nodeControl;
     this.output = output;
     nodes = nodeControl == null ? List.of() : nodeControl.nodes();

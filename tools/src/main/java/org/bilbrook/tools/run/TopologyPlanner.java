@@ -22,9 +22,11 @@ final class TopologyPlanner {
   private final Tier ingresses;
   private final Tier relays;
   private final long retentionBytes;
+  private final int loadThreadCount;
 
   TopologyPlanner(Scenario scenario, ThreadLayout layout, long freeDiskBytes) {
     this.scenario = scenario;
+    loadThreadCount = layout.gatewayThreadCount() + layout.participantThreadCount();
     ingresses = divideWorkers(layout.ingressWorkerCount());
     relays = divideWorkers(layout.relayWorkerCount());
     long limitBytes =
@@ -45,6 +47,7 @@ final class TopologyPlanner {
             .withReplicas(scenario.service().replicaCount())
             .withIngresses(ingresses.nodeCount(), ingresses.threadCount())
             .withRelays(relays.nodeCount(), relays.threadCount())
+            .withPinnedThreads(loadThreadCount)
             .withMainClass(NodeFaults.selectMainClass(scenario));
     return retentionBytes == 0 ? topology : topology.withRetention(0, retentionBytes);
   }

@@ -11,11 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
 import org.bilbrook.server.node.affinity.LinuxThreads.SchedulerTimes;
+import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.Processors;
 import org.jspecify.annotations.Nullable;
@@ -23,37 +23,27 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pins each busy latency-critical thread of this process to a CPU of its own, and keeps all other
- * threads off the CPUs that any process has claimed. Otherwise Linux wakes compilers, collectors
- * and timers on a polling thread's CPU while other CPUs are idle. See journal/cpu-pinning.md.
+ * Applies a {@link CpuAssignment}: pins each polling thread of this process to its CPU, and keeps
+ * all other threads off the host's dedicated CPUs. Otherwise Linux wakes compilers, collectors and
+ * timers on a polling thread's CPU while other CPUs are idle. See journal/cpu-pinning.md.
  *
- * <p>It uses only the CPUs on which the process was started, and does nothing on a small host or on
- * another operating system. One instance at a time is active in a process.
+ * <p>It does nothing on another operating system. One instance at a time is active in a process.
  */
 public final class ThreadPinner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPinner.class);
 
-  /** Short, because a new leader works off its backlog on the shared CPUs until it is pinned. */
+  /** Short, because a new leader processes its backlog on the shared CPUs until it is pinned. */
   private static final long PERIOD_MS = 40;
 
-  /** The unpinned threads are inspected once in this many periods. */
+  /** All threads are inspected once in this many periods. */
   private static final int PERIODS_PER_SCAN = 6;
-
-  private static final int MIN_CPU_COUNT = 16;
-
-  /** At least one CPU in this many stays unclaimed, for all other threads of the host. */
-  private static final int CPUS_PER_SHARED_CPU = 7;
-
-  /** Unlike the temporary directory, this is not private to a systemd unit. */
-  private static final Path CLAIM_FILE =
-      Path.of("/dev/shm", "bilbrook-cpus-" + System.getProperty("user.name"));
 
   /** Guards all state, and every change of affinity. */
   private static final Object LOCK = new Object();
 
   private static @Nullable ThreadPinner active;
 
-  private record LoopThread(Executor loop, PinningPolicy policy) {
+  private record LoopThread(Executor loop, BitSet cpus) {
     /** Such a thread is off the order path, however busy it is. */
     boolean isOnStandby() {
       return loop instanceof EventLoop eventLoop && eventLoop.isOnStandby();
@@ -64,22 +54,42 @@ public final class ThreadPinner implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("cpu-pinning").daemon().factory());
   private final Map<Integer, LoopThread> loopThreadsById = new ConcurrentHashMap<>();
-  private final Map<Integer, Integer> cpusByThreadId = new HashMap<>();
-  private final BitSet allowedCpus;
-  private final CpuClaims claims;
+  private final BitSet allowedCpus = LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId());
+  private final BitSet sharedCpus = new BitSet();
+  private final List<Integer> ownCpus;
   private final List<? extends Executor> loops;
   private final BooleanSupplier suspension;
   private final StarvationDetector starvation = new StarvationDetector(System.nanoTime());
+  private Map<Integer, BitSet> pinnedCpusByThreadId = Map.of();
   private int registeredLoopCount;
-  private BitSet confinementCpus = new BitSet();
   private long periodCount;
 
-  private ThreadPinner(List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile)
-      throws IOException {
+  private ThreadPinner(
+      CpuAssignment assignment, List<? extends Executor> loops, BooleanSupplier suspension) {
     this.loops = loops;
     this.suspension = suspension;
-    allowedCpus = LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId());
-    claims = new CpuClaims(claimFile);
+    ownCpus = assignment.ownCpus();
+    sharedCpus.or(allowedCpus);
+    assignment.dedicatedCpus().forEach(sharedCpus::clear);
+    if (sharedCpus.isEmpty() || !ownCpus.stream().allMatch(allowedCpus::get)) {
+      throw new ConfigException(
+          "this process may use CPUs %s, which must include its cpus %s and one that is not assigned"
+              .formatted(allowedCpus, ownCpus));
+    }
+  }
+
+  /** Returns the CPUs on which this process was started; none if threads cannot be pinned. */
+  public static List<Integer> getAllowedCpus() {
+    if (!Files.exists(Path.of("/proc/thread-self/schedstat"))) {
+      return List.of();
+    }
+    synchronized (LOCK) {
+      BitSet cpus =
+          active == null
+              ? LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId())
+              : active.allowedCpus;
+      return cpus.stream().boxed().toList();
+    }
   }
 
   /**
@@ -89,32 +99,22 @@ public final class ThreadPinner implements AutoCloseable {
    *
    * @param loops may grow, if it is thread-safe
    * @param suspension while it holds, no thread is pinned or confined
+   * @throws ConfigException if this process may not use the CPUs of {@code assignment}
    */
-  public static AutoCloseable start(List<? extends Executor> loops, BooleanSupplier suspension) {
-    boolean isSupported =
-        Processors.getCount() >= MIN_CPU_COUNT
-            && Files.exists(Path.of("/proc/thread-self/schedstat"));
-    return isSupported ? start(loops, suspension, CLAIM_FILE) : () -> {};
-  }
-
-  static AutoCloseable start(
-      List<? extends Executor> loops, BooleanSupplier suspension, Path claimFile) {
+  public static AutoCloseable start(
+      CpuAssignment assignment, List<? extends Executor> loops, BooleanSupplier suspension) {
+    // The count is cached at its first call, which must precede any change of affinity.
+    var _ = Processors.getCount();
     synchronized (LOCK) {
-      if (active != null) {
+      if (active != null || assignment.dedicatedCpus().isEmpty() || getAllowedCpus().isEmpty()) {
         return () -> {};
       }
-      try {
-        var pinner = new ThreadPinner(loops, suspension, claimFile);
-        active = pinner;
-        var _ =
-            pinner.scheduler.scheduleWithFixedDelay(
-                pinner::runPeriod, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
-        return pinner;
-      } catch (IOException e) {
-        LOG.warn(
-            "Threads are not pinned, because the claim file cannot be opened: {}", e.toString());
-        return () -> {};
-      }
+      var pinner = new ThreadPinner(assignment, loops, suspension);
+      active = pinner;
+      var _ =
+          pinner.scheduler.scheduleWithFixedDelay(
+              pinner::runPeriod, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+      return pinner;
     }
   }
 
@@ -136,19 +136,16 @@ public final class ThreadPinner implements AutoCloseable {
       }
       scheduler.shutdown();
       active = null;
-      cpusByThreadId.clear();
-      CloseHelper.quietClose(claims);
-      CloseHelper.quietClose(() -> confineUnpinnedThreads(allowedCpus));
+      pinnedCpusByThreadId = Map.of();
+      CloseHelper.quietClose(() -> applyAffinities(allowedCpus));
     }
   }
 
   private void registerNewLoops() {
-    while (registeredLoopCount < loops.size()) {
-      Executor loop = loops.get(registeredLoopCount++);
-      loop.execute(
-          () ->
-              loopThreadsById.put(
-                  LinuxThreads.getCurrentThreadId(), new LoopThread(loop, new PinningPolicy())));
+    while (registeredLoopCount < Math.min(loops.size(), ownCpus.size())) {
+      var thread = new LoopThread(loops.get(registeredLoopCount), new BitSet());
+      thread.cpus().set(ownCpus.get(registeredLoopCount++));
+      thread.loop().execute(() -> loopThreadsById.put(LinuxThreads.getCurrentThreadId(), thread));
     }
   }
 
@@ -172,24 +169,17 @@ public final class ThreadPinner implements AutoCloseable {
       starvation.addSample(readUnpinnedTimes(), System.nanoTime());
     }
     boolean isSuspended = starvation.isStarved(System.nanoTime()) || suspension.getAsBoolean();
-    int minSharedCount = Math.ceilDiv(allowedCpus.cardinality(), CPUS_PER_SHARED_CPU);
-    BitSet sharedCpus = claims.findUnclaimed(allowedCpus);
-    for (int threadId : loopThreadsById.keySet()) {
-      Integer cpu = cpusByThreadId.get(threadId);
-      boolean shouldPin = applyPolicy(threadId, cpu != null) && !isSuspended;
-      // Processes that claim at the same moment can together take too many.
-      if (cpu != null && (!shouldPin || sharedCpus.cardinality() < minSharedCount)) {
-        cpusByThreadId.remove(threadId);
-        claims.releaseClaim(cpu);
-        sharedCpus.set(cpu);
-      } else if (cpu == null && shouldPin && sharedCpus.cardinality() > minSharedCount) {
-        pinThread(threadId, sharedCpus);
-      }
-    }
-    BitSet cpus = isSuspended || sharedCpus.isEmpty() ? allowedCpus : sharedCpus;
-    if (isScanDue || !cpus.equals(confinementCpus)) {
-      confinementCpus = cpus;
-      confineUnpinnedThreads(cpus);
+    Map<Integer, BitSet> pinnedCpus = new HashMap<>();
+    loopThreadsById.forEach(
+        (threadId, thread) -> {
+          if (!isSuspended && !thread.isOnStandby()) {
+            pinnedCpus.put(threadId, thread.cpus());
+          }
+        });
+    // The scan finds new threads, which inherit the affinity of their creator.
+    if (isScanDue || !pinnedCpus.equals(pinnedCpusByThreadId)) {
+      pinnedCpusByThreadId = pinnedCpus;
+      applyAffinities(isSuspended ? allowedCpus : sharedCpus);
     }
   }
 
@@ -197,41 +187,17 @@ public final class ThreadPinner implements AutoCloseable {
     Map<Integer, SchedulerTimes> timesByThreadId = new HashMap<>();
     for (int threadId : LinuxThreads.listThreadIds()) {
       SchedulerTimes times = LinuxThreads.readSchedulerTimes(threadId);
-      if (times != null && !cpusByThreadId.containsKey(threadId)) {
+      if (times != null && !pinnedCpusByThreadId.containsKey(threadId)) {
         timesByThreadId.put(threadId, times);
       }
     }
     return timesByThreadId;
   }
 
-  private boolean applyPolicy(int threadId, boolean isPinned) {
-    LoopThread thread = loopThreadsById.get(threadId);
-    SchedulerTimes times = LinuxThreads.readSchedulerTimes(threadId);
-    if (thread == null || times == null) {
-      loopThreadsById.remove(threadId);
-      return false;
-    }
-    return thread.policy().shouldPin(isPinned, times, System.nanoTime()) && !thread.isOnStandby();
-  }
-
-  /** The CPU is random, so that containers which cannot see each other's claims rarely collide. */
-  private void pinThread(int threadId, BitSet sharedCpus) throws IOException {
-    int[] candidates = sharedCpus.stream().toArray();
-    int cpu = candidates[ThreadLocalRandom.current().nextInt(candidates.length)];
-    if (claims.tryClaim(cpu)) {
-      var mask = new BitSet();
-      mask.set(cpu);
-      LinuxThreads.setAffinity(threadId, mask);
-      cpusByThreadId.put(threadId, cpu);
-      sharedCpus.clear(cpu);
-    }
-  }
-
-  /** Is repeated, because a new thread inherits the affinity of its creator. */
-  private void confineUnpinnedThreads(BitSet cpus) throws IOException {
+  private void applyAffinities(BitSet unpinnedCpus) throws IOException {
     for (int threadId : LinuxThreads.listThreadIds()) {
-      if (!cpusByThreadId.containsKey(threadId)
-          && !LinuxThreads.getAffinity(threadId).equals(cpus)) {
+      BitSet cpus = pinnedCpusByThreadId.getOrDefault(threadId, unpinnedCpus);
+      if (!LinuxThreads.getAffinity(threadId).equals(cpus)) {
         LinuxThreads.setAffinity(threadId, cpus);
       }
     }

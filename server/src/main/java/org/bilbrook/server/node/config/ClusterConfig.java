@@ -83,15 +83,6 @@ public final class ClusterConfig {
   }
 
   /**
-   * Returns an index for an ingress or relay worker that is unique among the workers of its role,
-   * and that does not change when nodes are appended to the file.
-   */
-  public int getGlobalWorkerIndex(NodeConfig node, int workerIndex) {
-    List<NodeConfig> earlierNodes = getNodes(node.role()).subList(0, getRoleIndex(node));
-    return earlierNodes.stream().mapToInt(NodeConfig::threadCount).sum() + workerIndex;
-  }
-
-  /**
    * Returns the identifier of an ingress worker in the log. It depends on no node's thread count,
    * so it stays unique while a rolling restart changes one.
    */

@@ -18,6 +18,7 @@ import org.bilbrook.transport.HostResolver;
  * @param threadCount number of ingress or relay workers; 1 for a replica
  * @param parents names of a relay's parent relays, preferred first; empty for a root relay
  * @param dataDirectory where a replica keeps its log; other roles may write records there
+ * @param cpus one CPU for each polling thread, in the order in which they start; may be too few
  */
 public record NodeConfig(
     String name,
@@ -28,15 +29,36 @@ public record NodeConfig(
     String zone,
     int threadCount,
     List<String> parents,
-    Path dataDirectory) {
+    Path dataDirectory,
+    List<Integer> cpus) {
 
   /** An IPv6 address has at least two colons, so one colon means that a port was appended. */
   private static final Pattern HOST =
       Pattern.compile("[A-Za-z0-9._-]{1,253}|([0-9A-Fa-f]*:){2,8}[0-9A-Fa-f.]*");
 
-  /** Copies {@code parents}. */
+  /** Copies the lists. */
   public NodeConfig {
     parents = List.copyOf(parents);
+    cpus = List.copyOf(cpus);
+  }
+
+  /** Creates a node whose threads are not pinned. */
+  public NodeConfig(
+      String name,
+      NodeRole role,
+      String host,
+      String bindHost,
+      NodePorts ports,
+      String zone,
+      int threadCount,
+      List<String> parents,
+      Path dataDirectory) {
+    this(name, role, host, bindHost, ports, zone, threadCount, parents, dataDirectory, List.of());
+  }
+
+  public NodeConfig withCpus(List<Integer> newCpus) {
+    return new NodeConfig(
+        name, role, host, bindHost, ports, zone, threadCount, parents, dataDirectory, newCpus);
   }
 
   /** Returns whether {@code host} has the syntax of a host name or an IP address. */

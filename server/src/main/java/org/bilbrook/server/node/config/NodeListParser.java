@@ -59,7 +59,7 @@ final class NodeListParser {
 
   private static NodeConfig parseNode(TomlTable table, Path directory) {
     // Unknown keys are checked first, because a misspelled key also makes a required key missing.
-    List.of("name", "role", "host", "bind", "base_port", "zone", "data_directory")
+    List.of("name", "role", "host", "bind", "base_port", "zone", "data_directory", "cpus")
         .forEach(table::hasKey);
     boolean hasThreads = table.hasKey("threads");
     boolean hasParents = table.hasKey("parents");
@@ -88,7 +88,17 @@ final class NodeListParser {
         table.hasKey("zone") ? getName(table, "zone") : "default",
         threadCount,
         hasParents ? table.getStrings("parents") : List.of(),
-        directory.resolve(table.getString("data_directory", "data/" + name)).normalize());
+        directory.resolve(table.getString("data_directory", "data/" + name)).normalize(),
+        parseCpus(table));
+  }
+
+  private static List<Integer> parseCpus(TomlTable table) {
+    String text = table.getString("cpus", "");
+    try {
+      return CpuLists.parseCpus(text);
+    } catch (IllegalArgumentException e) {
+      throw table.createError("cpus", String.valueOf(e.getMessage()));
+    }
   }
 
   private static void checkConflicts(TomlTable table, NodeConfig node, NodeConfig earlier) {

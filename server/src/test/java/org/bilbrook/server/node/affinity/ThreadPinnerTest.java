@@ -2,7 +2,7 @@ package org.bilbrook.server.node.affinity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
@@ -22,7 +24,6 @@ import org.bilbrook.transport.Poller;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 class ThreadPinnerTest {
@@ -39,7 +40,7 @@ class ThreadPinnerTest {
   }
 
   @Test
-  void separatesBusyThreadFromOthersAndRestoresAffinity(@TempDir Path directory) throws Exception {
+  void separatesBusyThreadFromOthersAndRestoresAffinity() throws Exception {
     assumeTrue(Files.exists(Path.of("/proc/thread-self/schedstat")), "needs scheduler statistics");
     int ownId = LinuxThreads.getCurrentThreadId();
     BitSet allCpus = LinuxThreads.getAffinity(ownId);
@@ -48,16 +49,19 @@ class ThreadPinnerTest {
         EventLoop.start(
             "busy", new NioNetwork(), IdlePolicy.LOW_LATENCY, _ -> {}, List.of(new BusyAgent()))) {
       int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
+      int cpu = allCpus.length() - 1;
       var isSuspended = new AtomicBoolean();
       List<EventLoop> loops = new CopyOnWriteArrayList<>();
       AutoCloseable pinning =
-          ThreadPinner.start(loops, isSuspended::get, directory.resolve("claims"));
+          ThreadPinner.start(new CpuAssignment(List.of(cpu), Set.of(cpu)), loops, isSuspended::get);
       loops.add(loop);
       try {
         assertTrue(
             Poller.waitUntil(
                 () -> !LinuxThreads.getAffinity(loopId).intersects(LinuxThreads.getAffinity(ownId)),
                 Duration.ofSeconds(60)));
+
+        assertEquals(cpu, LinuxThreads.getAffinity(loopId).nextSetBit(0));
 
         Process child = ThreadPinner.startProcess(new ProcessBuilder("nproc"));
         String output = new String(child.getInputStream().readAllBytes(), UTF_8);
@@ -80,13 +84,17 @@ class ThreadPinnerTest {
   }
 
   @Test
-  void reportsClaimedCpuUntilItIsReleased(@TempDir Path directory) throws Exception {
-    BitSet cpus = BitSet.valueOf(new long[] {0b1110});
-    try (var claims = new CpuClaims(directory.resolve("claims"))) {
-      assertTrue(claims.tryClaim(2));
-      assertFalse(claims.findUnclaimed(cpus).get(2));
-      claims.releaseClaim(2);
-      assertEquals(cpus, claims.findUnclaimed(cpus));
+  void refusesUnavailableCpuAndAssignmentOfEveryCpu() {
+    List<Integer> cpus = ThreadPinner.getAllowedCpus();
+    assumeTrue(!cpus.isEmpty(), "needs scheduler statistics");
+    int unavailableCpu = cpus.getLast() + 1;
+
+    for (CpuAssignment assignment :
+        List.of(
+            new CpuAssignment(List.of(unavailableCpu), Set.of(unavailableCpu)),
+            new CpuAssignment(cpus, Set.copyOf(cpus)))) {
+      assertThrows(
+          ConfigException.class, () -> ThreadPinner.start(assignment, List.of(), () -> false));
     }
   }
 }
