@@ -7,7 +7,9 @@ import static org.bilbrook.checker.BatchTable.Field.LAST_UNMARKED_DELIVERY;
 import static org.bilbrook.checker.BatchTable.Field.RECORD_COUNT;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -214,6 +216,22 @@ final class DeliveryAudit {
 
   SpreadStatistics getStatistics() {
     return statistics;
+  }
+
+  /** Returns the periods of over a second in which no participant received a new batch. */
+  List<Interval> listFeedOutages() {
+    List<Interval> outages = new ArrayList<>();
+    long previousNs = run.loadStartNs();
+    for (long number = batches.getStart(); number < batches.getEnd(); number++) {
+      long timeNs = getFirstDeliveryNs(number);
+      if (timeNs != RunDescription.NEVER) {
+        if (timeNs - previousNs > RunPeriods.NANOS_PER_SECOND) {
+          outages.add(new Interval(previousNs, timeNs));
+        }
+        previousNs = timeNs;
+      }
+    }
+    return outages;
   }
 
   long getMaxCatchUpNs() {

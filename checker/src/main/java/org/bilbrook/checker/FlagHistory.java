@@ -5,9 +5,6 @@ import java.util.List;
 
 /** The intervals in which the service flagged one gateway, compared with its clock events. */
 final class FlagHistory {
-  /** {@code endNs} is {@link RunDescription#NEVER} while the flag is set. */
-  record Interval(long startNs, long endNs) {}
-
   private final RunDescription.Gateway gateway;
   private final long firstExemptTimeNs;
   private final List<Interval> intervals = new ArrayList<>();
@@ -72,6 +69,8 @@ final class FlagHistory {
 
   /** Returns the number of flags that are set at some time in {@code [fromNs, toNs)}. */
   long countFlags(long fromNs, long toNs) {
-    return intervals.stream().filter(each -> each.endNs > fromNs && each.startNs < toNs).count();
+    return intervals.stream()
+        .filter(each -> each.endNs() > fromNs && each.startNs() < toNs)
+        .count();
   }
 }

@@ -243,9 +243,9 @@ final class GatewayAudit implements GatewayRecorder {
   }
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
-  void finishAudit() {
+  void finishAudit(List<Interval> feedOutages) {
     if (refusals != null) {
-      refusals.finishCheck();
+      refusals.finishCheck(feedOutages);
     }
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       Gateway gateway = gateways[gatewayId];

@@ -119,7 +119,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
     shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
-    audits.gateways().finishAudit();
+    audits.gateways().finishAudit(audits.deliveries().listFeedOutages());
     audits.feed().finishAudit();
     ReleaseTimeCheck releaseTimes = audits.deliveries().getReleaseTimes();
     shards.forEach(

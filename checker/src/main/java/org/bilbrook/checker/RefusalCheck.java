@@ -2,6 +2,8 @@ package org.bilbrook.checker;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +15,20 @@ final class RefusalCheck {
   /** The time allowed for trading to halt or to resume after the free space has changed. */
   private static final long HALT_TIMEOUT_NS = 2 * RunPeriods.NANOS_PER_SECOND;
 
+  private static final long GROUP_INTERVAL_NS = 10_000_000;
+
+  /** A refusal that no halt explains. */
+  private record Refusal(int gatewayId, long trueTimeNs, long outcomeTimeNs) {}
+
   private final RunDescription run;
   private final RunPeriods periods;
   private final ViolationLog violations;
   private final @Nullable RateLimitCheck[] rateLimits;
   private final List<RunDescription.Fault> halts;
   private final BitSet observedHaltIndexes = new BitSet();
+
+  /** One for each interval of true time. */
+  private final Map<Long, Refusal> unexplainedRefusals = new TreeMap<>();
 
   /** {@code run} must already have the actual times of its faults. */
   RefusalCheck(RunDescription run, ViolationLog violations) {
@@ -67,9 +77,24 @@ final class RefusalCheck {
 
   void mergeCheck(RefusalCheck other) {
     observedHaltIndexes.or(other.observedHaltIndexes);
+    unexplainedRefusals.putAll(other.unexplainedRefusals);
   }
 
-  void finishCheck() {
+  /** Trading also halts while no participant can see it, as in {@code feedOutages}. */
+  void finishCheck(List<Interval> feedOutages) {
+    for (Refusal refusal : unexplainedRefusals.values()) {
+      if (feedOutages.stream()
+          .noneMatch(
+              outage ->
+                  refusal.outcomeTimeNs() >= outage.startNs()
+                      && refusal.trueTimeNs() <= outage.endNs() + HALT_TIMEOUT_NS)) {
+        reportViolation(
+            Violation.HALT,
+            refusal.gatewayId(),
+            refusal.trueTimeNs(),
+            "was refused as HALTED without a cause");
+      }
+    }
     int index = observedHaltIndexes.nextClearBit(0);
     if (index < halts.size()) {
       violations.addViolation(
@@ -95,8 +120,8 @@ final class RefusalCheck {
       }
     }
     if (isHalted) {
-      reportViolation(
-          Violation.HALT, gatewayId, trueTimeNs, "was refused as HALTED without a cause");
+      unexplainedRefusals.putIfAbsent(
+          trueTimeNs / GROUP_INTERVAL_NS, new Refusal(gatewayId, trueTimeNs, outcomeTimeNs));
     }
   }
 

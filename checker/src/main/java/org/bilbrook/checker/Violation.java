@@ -41,7 +41,7 @@ enum Violation {
   FIRST_DELIVERY,
   /** A gateway was admitted beyond its rate limit, or limited within it or without having one. */
   RATE_LIMIT,
-  /** Trading did not halt while the disks were full, or halted while they were not. */
+  /** Trading did not halt while the disks were full, or halted without a cause. */
   HALT,
   /** A revoked firm logged on, traded or received a batch, or was not told of its revocation. */
   REVOCATION;

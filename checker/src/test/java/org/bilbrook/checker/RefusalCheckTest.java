@@ -2,12 +2,15 @@ package org.bilbrook.checker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gateway 0 submits one order in each millisecond for 20 s, and each outcome takes 1 ms. */
 class RefusalCheckTest {
@@ -15,6 +18,7 @@ class RefusalCheckTest {
   private static final RefusalReason LIMITED = RefusalReason.RATE_LIMITED;
 
   private final ViolationLog violations = new ViolationLog();
+  private final List<Interval> feedOutages = new ArrayList<>();
 
   @Test
   void acceptsBurstOfOneSecondAndThenTheRate() {
@@ -76,6 +80,16 @@ class RefusalCheckTest {
   void detectsAcknowledgementWithFullDisk() {
     assertEquals(
         Set.of("halt"), listViolations(createHaltFrom5To10Seconds(), haltBetween(7002, 12_000)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12000, 0", "12010, 1"})
+  void acceptsHaltOnlyAroundOutageOfFeed(long lastHaltMs, int expectedCount) {
+    feedOutages.add(new Interval(5000 * MILLISECOND_NS, 10_000 * MILLISECOND_NS));
+
+    assertEquals(
+        expectedCount,
+        listViolations(createCheck(0, List.of()), haltBetween(6500, lastHaltMs)).size());
   }
 
   @Test
@@ -142,7 +156,7 @@ class RefusalCheckTest {
           (timeMs + 1) * MILLISECOND_NS,
           reason == null ? null : reason.name());
     }
-    check.finishCheck();
+    check.finishCheck(feedOutages);
     return violations.getExamples().keySet();
   }
 }
