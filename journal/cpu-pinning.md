@@ -60,3 +60,17 @@ on one file, so nodes that share a host need no configuration, and a killed node
 - It is off below 16 CPUs, where it has not been measured.
 - A child process inherits its creator's affinity, and would size itself for the shared CPUs. The local cluster
   therefore starts nodes through the pinner.
+
+## Assignment instead of negotiation
+
+The negotiation placed threads differently in every run, needed a shared lock file and five thresholds, and could not be
+read from any file. Each node now has `cpus` in the cluster file. Commit e8c3041 has the negotiation.
+
+- **Deriving the CPUs in each node** would have kept pinning on by default. But containers with different host names on one
+  machine would all choose the same CPUs, and nothing would give them up. So a node without `cpus` is not pinned, and
+  `init --host-cpus` and the local launcher write them.
+- Three CPUs for each local replica would leave too few at the peak rate. Only the leader's release and sequencer threads
+  are pinned, so the replicas of one host share those two.
+- Suspending the pinning while the other threads starve stays, for the reasons in [recovery-load.md](recovery-load.md).
+
+The two designs have not been timed against each other in isolation.

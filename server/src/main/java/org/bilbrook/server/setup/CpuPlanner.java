@@ -47,13 +47,19 @@ public final class CpuPlanner {
         cpus.addAll(
             leaderCpusByHost.computeIfAbsent(
                 node.host(), host -> planner.takeCpus(host, LEADER_THREAD_COUNT)));
-      } else if (node.role() == NodeRole.RELAY) {
-        // For the tree thread.
-        cpus.addAll(planner.takeCpus(node.host(), 1));
       }
       assignedNodes.add(node.withCpus(cpus));
     }
+    assignedNodes.replaceAll(
+        node -> node.role() == NodeRole.RELAY ? planner.addTreeCpu(node) : node);
     return assignedNodes;
+  }
+
+  /** Tree threads come last, because an unpinned worker would disadvantage its participants. */
+  private NodeConfig addTreeCpu(NodeConfig relay) {
+    List<Integer> cpus = new ArrayList<>(relay.cpus());
+    cpus.addAll(takeCpus(relay.host(), 1));
+    return relay.withCpus(cpus);
   }
 
   private List<Integer> takeCpus(String host, int cpuCount) {
