@@ -1,5 +1,8 @@
 package org.bilbrook.client.participant;
 
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -9,9 +12,6 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
-import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
-import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
-import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * its own key's, and decrypts.
  */
 public final class BatchDecryptor {
-  /** More than the socket buffers by which clients that catch up together are apart. */
-  private static final long RETAINED_CIPHERTEXT_BYTES = 16 << 20;
+  /** Clients that are this far apart still share each digest, which is most of their cost. */
+private static final long RETAINED_CIPHERTEXT_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-  final MessageSeal seal = new MessageSeal();
+final MessageSeal seal = new MessageSeal();
   final FeedCodec codec = new FeedCodec();
   final KeyDecoder keyDecoder = new KeyDecoder();
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();

@@ -1,16 +1,5 @@
 package org.bilbrook.client.participant;
 
-import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.NanoClock;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import org.bilbrook.client.Credentials;
-import org.bilbrook.client.Endpoint;
-import org.bilbrook.protocol.BatchCipher;
-import org.bilbrook.protocol.BatchView;
-import org.bilbrook.protocol.FormatException;
-import org.bilbrook.protocol.MessageSchema;
-import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
@@ -22,6 +11,17 @@ import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -48,7 +48,7 @@ final class RelaySession implements ConnectionHandler {
     /** A held batch needs {@link #runTimers} at {@code timeNs}. */
     void onHold(long timeNs);
 
-    void onError(FeedException error);
+void onError(FeedException error);
 
     void onSessionClosed(RelaySession closed, String reason);
   }
@@ -65,7 +65,11 @@ final class RelaySession implements ConnectionHandler {
 
   private static final long LOGON_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final Context context;
+  
+/** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
+private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
+
+private final Context context;
   private final FeedHistory history;
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
@@ -86,7 +90,9 @@ final class RelaySession implements ConnectionHandler {
   private long streamBatchNumber;
 
   private long lastProgressTimeNs;
-  private boolean isDegraded;
+  private long lastCiphertextTimeNs;
+
+private boolean isDegraded;
   private boolean isRejected;
   private boolean isTimeoutSuspected;
 
@@ -101,6 +107,7 @@ final class RelaySession implements ConnectionHandler {
     relayClock = new RelayClock(context.settings().clockSource(), clock);
     pending = new PendingBatches(decryptor);
     lastProgressTimeNs = clock.nanoTime();
+lastCiphertextTimeNs = lastProgressTimeNs;
     control =
         context
             .network()
@@ -138,7 +145,8 @@ final class RelaySession implements ConnectionHandler {
   /** Runs the timers, and returns the time until they must run again. */
   long runTimers(long nowNs) {
     deliverBatches();
-    long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
+
+long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
     if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
@@ -321,7 +329,16 @@ final class RelaySession implements ConnectionHandler {
     context.observer().onBatch(delivery);
   }
 
-  private void recordProgress(long nowNs) {
+  /** Keeps TCP's acknowledgement out of the time between the next key and its delivery. */
+private void prepareForKey(Connection connection, int ciphertextLength) {
+if (ciphertextLength > FeedCodec.MAX_INLINE_LENGTH) {
+long nowNs = clock.nanoTime();
+if (nowNs - lastCiphertextTimeNs > ciphertextLength * MIN_NS_PER_BYTE_FOR_DELAYED_ACK) { connection.delayNextAcknowledgement(); }
+lastCiphertextTimeNs = nowNs;
+}
+}
+
+private void recordProgress(long nowNs) {
     lastProgressTimeNs = nowNs - lastProgressTimeNs > 0 ? nowNs : lastProgressTimeNs;
     isTimeoutSuspected = false;
   }
@@ -339,7 +356,8 @@ final class RelaySession implements ConnectionHandler {
         long batchNumber = codec.wrapDecoder(decryptor.ciphertextDecoder).batchNumber();
         pending.addCiphertext(
             batchNumber, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
-        deliverBatches();
+deliverBatches();
+prepareForKey(source, codec.getBodyLength());
         return;
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);

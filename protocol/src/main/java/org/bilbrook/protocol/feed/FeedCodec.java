@@ -1,5 +1,7 @@
 package org.bilbrook.protocol.feed;
 
+import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -10,8 +12,6 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
-import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
-import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 
 /** The buffers and header handling with which one thread reads and writes feed messages. */
 public final class FeedCodec {
@@ -31,7 +31,10 @@ public final class FeedCodec {
   public static final int MAX_BATCH_MESSAGE_LENGTH =
       Limits.MAX_BATCH_LENGTH + MAX_CONTROL_MESSAGE_LENGTH;
 
-  /** Value of a released watermark before a leader has published one. */
+  /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
+public static final int MAX_INLINE_LENGTH = 8 << 10;
+
+/** Value of a released watermark before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();

@@ -1,11 +1,11 @@
 package org.bilbrook.server.relay;
 
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.server.node.release.TreeNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.bilbrook.server.node.release.SendCost;
-import org.bilbrook.server.node.release.TreeNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,7 @@ final class DataSender {
     if (ciphertext == null || batchNumber - nextKeyBatchNumber >= FeedWriter.MAX_LEAD_COUNT / 2) {
       return;
     }
-    if (ciphertext.fullLength() > SendCost.MAX_INLINE_LENGTH) {
+    if (ciphertext.fullLength() > FeedCodec.MAX_INLINE_LENGTH) {
       if (waitNs <= (sessions.size() + 1) * capacity.getWriteCostNs(ciphertext.fullLength())) {
         return;
       }

@@ -1,20 +1,20 @@
 package org.bilbrook.server.relay;
 
-import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyEncoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
-import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.SendCost;
+import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.release.TicketAcceptor;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +85,7 @@ final class FeedWriter {
 
   /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
   boolean sendAhead(long batchNumber, Ciphertext ciphertext) {
-    if (ciphertext.getLength(isResultsOnly) <= SendCost.MAX_INLINE_LENGTH
+    if (ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH
         || !writeCiphertext(batchNumber, ciphertext)) {
       return false;
     }

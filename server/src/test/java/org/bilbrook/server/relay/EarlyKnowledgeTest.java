@@ -1,5 +1,7 @@
 package org.bilbrook.server.relay;
 
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.Status;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,9 +18,7 @@ import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.config.NodePorts;
-import org.bilbrook.server.node.release.SendCost;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,7 +66,7 @@ class EarlyKnowledgeTest {
     Link data = raw.openFeed(relayPorts.getFirmPort(0)).getLast();
 
     data.bytes.reset();
-    tree.payloadLength = SendCost.MAX_INLINE_LENGTH;
+    tree.payloadLength = FeedCodec.MAX_INLINE_LENGTH;
     byte[] batch = tree.proposeBatch();
     tree.simulation.runFor(5 * MILLISECOND_NS);
 
@@ -83,7 +83,7 @@ class EarlyKnowledgeTest {
   @Test
   void uncommittedBatchNeverGetsItsKey() {
     raw.openFeed(relayPorts.getFirmPort(0));
-    tree.payloadLength = SendCost.MAX_INLINE_LENGTH;
+    tree.payloadLength = FeedCodec.MAX_INLINE_LENGTH;
     tree.proposeBatch();
     tree.simulation.runFor(5 * MILLISECOND_NS);
     byte[] dropped = raw.ciphertexts.get(201L);

@@ -1,10 +1,8 @@
 package org.bilbrook.server.node.release;
 
+import org.bilbrook.protocol.feed.FeedCodec;
 /** A moving average of the duration of one socket write, which a stall moves only slightly. */
 public final class SendCost {
-  /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
-  public static final int MAX_INLINE_LENGTH = 8 << 10;
-
   private static final long INITIAL_COST_NS = 8_000;
   private static final double MIN_CLIP_NS = 20_000;
   private static final double WEIGHT = 1.0 / 256;

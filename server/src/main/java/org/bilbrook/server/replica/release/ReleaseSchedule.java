@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica.release;
 
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.SendCost;
 import org.bilbrook.server.node.release.TreeTiming;
@@ -87,7 +88,7 @@ final class ReleaseSchedule {
   }
 
   private long computeRoundCostNs(double batchLength) {
-    return batchLength <= SendCost.MAX_INLINE_LENGTH
+    return batchLength <= FeedCodec.MAX_INLINE_LENGTH
         ? 0
         : (long) (timing.roundCostNs() * SendCost.getLengthFactor(batchLength));
   }

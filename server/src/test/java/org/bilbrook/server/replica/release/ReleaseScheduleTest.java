@@ -1,10 +1,10 @@
 package org.bilbrook.server.replica.release;
 
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.TreeTiming;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.SendCost;
-import org.bilbrook.server.node.release.TreeTiming;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +50,7 @@ class ReleaseScheduleTest {
   void needsNoRoundForBatchThatGoesWithItsKey() {
     assertEquals(
         START_NS + DATA_DELAY_NS,
-        schedule.selectReleaseTimeNs(START_NS, START_NS, SendCost.MAX_INLINE_LENGTH));
+        schedule.selectReleaseTimeNs(START_NS, START_NS, FeedCodec.MAX_INLINE_LENGTH));
   }
 
   private long measureIntervalNs(int batchLength) {
