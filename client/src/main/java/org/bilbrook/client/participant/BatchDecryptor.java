@@ -1,8 +1,5 @@
 package org.bilbrook.client.participant;
 
-import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
-import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
-import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -12,6 +9,9 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchDecryptor {
   /** Clients that are this far apart still share each digest, which is most of their cost. */
-private static final long RETAINED_CIPHERTEXT_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long RETAINED_CIPHERTEXT_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-final MessageSeal seal = new MessageSeal();
+  final MessageSeal seal = new MessageSeal();
   final FeedCodec codec = new FeedCodec();
   final KeyDecoder keyDecoder = new KeyDecoder();
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();

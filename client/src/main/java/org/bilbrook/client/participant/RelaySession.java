@@ -1,16 +1,5 @@
 package org.bilbrook.client.participant;
 
-import org.bilbrook.protocol.sbe.feed.AttachEncoder;
-import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
-import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
-import org.bilbrook.protocol.sbe.feed.KeyDecoder;
-import org.bilbrook.protocol.sbe.feed.LocateEncoder;
-import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.LogonEncoder;
-import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.RejectDecoder;
-import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -22,6 +11,17 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.AttachEncoder;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
+import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
+import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.bilbrook.protocol.sbe.feed.LocateEncoder;
+import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
+import org.bilbrook.protocol.sbe.feed.LogonEncoder;
+import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
+import org.bilbrook.protocol.sbe.feed.RejectDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -48,7 +48,7 @@ final class RelaySession implements ConnectionHandler {
     /** A held batch needs {@link #runTimers} at {@code timeNs}. */
     void onHold(long timeNs);
 
-void onError(FeedException error);
+    void onError(FeedException error);
 
     void onSessionClosed(RelaySession closed, String reason);
   }
@@ -65,11 +65,10 @@ void onError(FeedException error);
 
   private static final long LOGON_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  
-/** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
-private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
+  /** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
+  private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
 
-private final Context context;
+  private final Context context;
   private final FeedHistory history;
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
@@ -92,7 +91,7 @@ private final Context context;
   private long lastProgressTimeNs;
   private long lastCiphertextTimeNs;
 
-private boolean isDegraded;
+  private boolean isDegraded;
   private boolean isRejected;
   private boolean isTimeoutSuspected;
 
@@ -107,7 +106,7 @@ private boolean isDegraded;
     relayClock = new RelayClock(context.settings().clockSource(), clock);
     pending = new PendingBatches(decryptor);
     lastProgressTimeNs = clock.nanoTime();
-lastCiphertextTimeNs = lastProgressTimeNs;
+    lastCiphertextTimeNs = lastProgressTimeNs;
     control =
         context
             .network()
@@ -146,7 +145,7 @@ lastCiphertextTimeNs = lastProgressTimeNs;
   long runTimers(long nowNs) {
     deliverBatches();
 
-long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
+    long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
     if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
@@ -330,15 +329,17 @@ long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : log
   }
 
   /** Keeps TCP's acknowledgement out of the time between the next key and its delivery. */
-private void prepareForKey(Connection connection, int ciphertextLength) {
-if (ciphertextLength > FeedCodec.MAX_INLINE_LENGTH) {
-long nowNs = clock.nanoTime();
-if (nowNs - lastCiphertextTimeNs > ciphertextLength * MIN_NS_PER_BYTE_FOR_DELAYED_ACK) { connection.delayNextAcknowledgement(); }
-lastCiphertextTimeNs = nowNs;
-}
-}
+  private void prepareForKey(Connection connection, int ciphertextLength) {
+    if (ciphertextLength > FeedCodec.MAX_INLINE_LENGTH) {
+      long nowNs = clock.nanoTime();
+      if (nowNs - lastCiphertextTimeNs > ciphertextLength * MIN_NS_PER_BYTE_FOR_DELAYED_ACK) {
+        connection.delayNextAcknowledgement();
+      }
+      lastCiphertextTimeNs = nowNs;
+    }
+  }
 
-private void recordProgress(long nowNs) {
+  private void recordProgress(long nowNs) {
     lastProgressTimeNs = nowNs - lastProgressTimeNs > 0 ? nowNs : lastProgressTimeNs;
     isTimeoutSuspected = false;
   }
@@ -356,8 +357,8 @@ private void recordProgress(long nowNs) {
         long batchNumber = codec.wrapDecoder(decryptor.ciphertextDecoder).batchNumber();
         pending.addCiphertext(
             batchNumber, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
-deliverBatches();
-prepareForKey(source, codec.getBodyLength());
+        deliverBatches();
+        prepareForKey(source, codec.getBodyLength());
         return;
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);

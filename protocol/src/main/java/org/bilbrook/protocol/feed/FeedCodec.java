@@ -1,7 +1,5 @@
 package org.bilbrook.protocol.feed;
 
-import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
-import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -12,6 +10,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 
 /** The buffers and header handling with which one thread reads and writes feed messages. */
 public final class FeedCodec {
@@ -32,9 +32,9 @@ public final class FeedCodec {
       Limits.MAX_BATCH_LENGTH + MAX_CONTROL_MESSAGE_LENGTH;
 
   /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
-public static final int MAX_INLINE_LENGTH = 8 << 10;
+  public static final int MAX_INLINE_LENGTH = 8 << 10;
 
-/** Value of a released watermark before a leader has published one. */
+  /** Value of a released watermark before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();

@@ -1,11 +1,11 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.protocol.feed.FeedCodec;
-import org.bilbrook.server.node.release.TreeNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.server.node.release.TreeNode;
 import org.jspecify.annotations.Nullable;
 
 /**

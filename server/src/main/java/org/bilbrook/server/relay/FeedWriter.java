@@ -1,20 +1,20 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyEncoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
-import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
-import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.server.node.release.ReleaseSettings;
+import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;

@@ -86,7 +86,7 @@ final class ParticipantSession implements ConnectionHandler {
   }
 
   /** Returns whether the participant receives batches at their release times, or nearly. */
-  boolean isLive() {
+  private boolean isLive() {
     long releasedBatchNumber = spool.getReleasedBatchNumber();
     return stream.isCaughtUp(releasedBatchNumber)
         || (stream.hasBacklog(releasedBatchNumber) && !writer.wasLastKeyReplayed());

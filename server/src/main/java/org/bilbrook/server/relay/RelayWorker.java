@@ -229,22 +229,17 @@ public final class RelayWorker implements Agent {
     }
   }
 
+  /** Participants that are behind count too, or shorter batches would keep them from returning. */
   private TreeTiming measureTiming() {
-    int liveCount = 0;
-    long maxCompensationNs = 0;
-    for (ParticipantSession session : sessions) {
-      if (session.isLive()) {
-        liveCount++;
-        maxCompensationNs = Math.max(maxCompensationNs, session.path.getCompensationNs());
-      }
-    }
-    long keyCostNs = liveCount * capacity.getKeyCostNs();
+    long maxCompensationNs =
+        sessions.stream().mapToLong(session -> session.path.getCompensationNs()).max().orElse(0);
+    long keyCostNs = sessions.size() * capacity.getKeyCostNs();
     return new TreeTiming(
         0,
         0,
         maxCompensationNs,
         node.settings().trustedHold() ? 0 : keyCostNs,
         keyCostNs,
-        liveCount * capacity.getWriteCostNs(0));
+        sessions.size() * capacity.getWriteCostNs(0));
   }
 }

@@ -1,7 +1,5 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.protocol.feed.FeedCodec;
-import org.bilbrook.protocol.sbe.feed.Status;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +16,8 @@ import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;

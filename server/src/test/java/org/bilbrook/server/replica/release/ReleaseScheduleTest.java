@@ -1,10 +1,10 @@
 package org.bilbrook.server.replica.release;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeTiming;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
