@@ -48,6 +48,9 @@ alone stored the record that resumes it. That log would be a floor that nobody c
 | 5 | 2 | 1 | 2 | 2 | 2 | 1,484,496 |
 | 5 | 3 | 2 | 1 | 2 | 1 | 4,424,388 |
 
+Five replicas with two suspended, two restarts, two entries and two changes did not finish: it was
+stopped after 14 million states without a violation.
+
 `model/check` plants seven bugs in these rules, and each has a counterexample. Declaring a replica
 lost is not modelled by itself: it is the report of an empty disk, which the model has.
 
