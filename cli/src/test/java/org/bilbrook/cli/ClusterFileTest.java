@@ -94,6 +94,18 @@ class ClusterFileTest {
   }
 
   @Test
+  void addingFirmKeepsExistingCredentialsFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("acme.credentials"), "another token");
+
+    CommandResult result =
+        CommandResult.runCommand(
+            "firm", "add", "acme", "--config=" + STORED_FILE, "--output-directory=" + directory);
+
+    assertTrue(result.output().contains("already exists"), result.output());
+    assertEquals("another token", Files.readString(file));
+  }
+
+  @Test
   void opensStoredFileWithEverySetting() throws IOException {
     for (ClusterConfig cluster :
         List.of(

@@ -13,16 +13,20 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
+import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.AdminJson;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
@@ -191,7 +195,7 @@ class OperationsTest {
       originalOrders = OrderSender.mergeAcknowledgements(1, sender);
     }
     // A second backup extends the first. The registry change is logged after every order above.
-    runFirmCommand("add", "later");
+    runFirmCommand("add", "later", "--roles=publisher");
     runSuccessfully("log", "backup", configOption, cluster.findLeader().getName(), backup);
 
     cluster.getNodes().forEach(LocalNode::kill);
@@ -203,6 +207,23 @@ class OperationsTest {
       node.start();
     }
     runSuccessfully("status", configOption, "--wait=90s");
+    CommandResult early =
+        runCommand(
+            "tail",
+            "--credentials",
+            directory.resolve("acme.credentials"),
+            "--from=1",
+            "--to=1",
+            "--timeout=3s");
+    assertTrue(early.output().contains(FirmRegistry.UNCONFIRMED_REASON), early.output());
+    GatewaySettings publisher =
+        GatewaySettings.create(Credentials.load(directory.resolve("later.credentials")))
+            .asPublisher()
+            .withLogonTimeout(Duration.ofSeconds(3));
+    var error =
+        assertThrows(
+            GatewayException.class, () -> GatewayClient.connect(publisher, new NoOutcomes()));
+    assertTrue(error.getMessage().contains(FirmRegistry.UNCONFIRMED_REASON), error.getMessage());
     runSuccessfully("resume", configOption);
 
     try (var sender = new OrderSender(credentials, 1);
