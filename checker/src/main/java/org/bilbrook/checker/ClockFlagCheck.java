@@ -42,7 +42,7 @@ final class ClockFlagCheck {
     }
     boolean isFlagged = (entry.getFlags() & GatewayModel.FLAG_DEGRADED) != 0;
     boolean isPenalized = entry.getPenaltyNs() > 0;
-    if (isFlagged == isDegraded && isPenalized == isDegraded) {
+    if (isFlagged == isDegraded && (isPenalized || !isDegraded)) {
       isDecided = true;
     } else if (intervalCount > (isDegraded ? MAX_FLAG_INTERVAL_COUNT : MAX_CLEAR_INTERVAL_COUNT)) {
       isDecided = true;

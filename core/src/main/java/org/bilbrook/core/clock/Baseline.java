@@ -18,7 +18,6 @@ final class Baseline {
     double offset;
     double delay;
     double medianDelay;
-    double commonDelay;
     double variance;
 
     void moveTo(Sums target) {
@@ -26,7 +25,6 @@ final class Baseline {
       target.offset += offset;
       target.delay += delay;
       target.medianDelay += medianDelay;
-      target.commonDelay += commonDelay;
       target.variance += variance;
       clear();
     }
@@ -36,7 +34,6 @@ final class Baseline {
       offset = 0;
       delay = 0;
       medianDelay = 0;
-      commonDelay = 0;
       variance = 0;
     }
   }
@@ -54,18 +51,17 @@ final class Baseline {
   }
 
   /**
-   * Adds a block, whose offset and delay are net of {@code common} and have {@code variance}.
+   * Adds a block, whose offset and delay are net of the common shift and have {@code variance}.
    *
    * @return the block's share of the weight of all blocks
    */
   double addBlock(
-      double offsetNs, double delayNs, double variance, RouteTracker routes, CommonShift common) {
+      double offsetNs, double delayNs, double variance, double medianDelayNs) {
     double weight = 1 / variance;
     currentPeriod.weight += weight;
     currentPeriod.offset += weight * offsetNs;
     currentPeriod.delay += weight * delayNs;
-    currentPeriod.medianDelay += weight * routes.getFirstMedianNs();
-    currentPeriod.commonDelay += weight * common.getDelayNs();
+    currentPeriod.medianDelay += weight * medianDelayNs;
     currentPeriod.variance += weight * weight * variance;
     double recentWeight = previousPeriod.weight + currentPeriod.weight;
     double share = weight / (counted.weight + recentWeight);
@@ -103,8 +99,4 @@ final class Baseline {
     return counted.medianDelay / counted.weight;
   }
 
-  /** Returns {@link #getDelayNs()} with the part that the worker's gateways share. */
-  double getWholeDelayNs() {
-    return (counted.delay + counted.commonDelay) / counted.weight;
-  }
 }

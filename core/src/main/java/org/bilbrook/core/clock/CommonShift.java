@@ -16,6 +16,7 @@ final class CommonShift {
   private final double[] offsetVotesNs = new double[Limits.MAX_GATEWAY_COUNT + 1];
   private final double[] delayVotesNs = new double[Limits.MAX_GATEWAY_COUNT + 1];
   private final SampleWindow recentOffsetsNs = new SampleWindow(RECENT_BLOCK_COUNT);
+  private final SampleWindow recentDelaysNs = new SampleWindow(16 * RECENT_BLOCK_COUNT);
   private final SampleWindow recentVoteCounts = new SampleWindow(RECENT_BLOCK_COUNT);
   private int voteCount;
   private double offsetNs;
@@ -42,6 +43,7 @@ final class CommonShift {
     }
     scatterNs = findMedian(delayVotesNs, Math.abs(delayNs));
     recentOffsetsNs.addValue(offsetNs);
+    recentDelaysNs.addValue(delayNs);
     recentVoteCounts.addValue(voteCount);
     tieOffsetNs = voteCount >= MIN_VOTE_COUNT ? getSteadyOffsetNs() : tieOffsetNs;
     marketBoundNs = newMarketBoundNs;
@@ -65,6 +67,11 @@ final class CommonShift {
   /** Returns the shared change of the half round trip. */
   double getDelayNs() {
     return delayNs;
+  }
+
+  /** Returns {@link #getDelayNs()} without seconds of congestion. */
+  double getSteadyDelayNs() {
+    return recentDelaysNs.getQuantile(0.25);
   }
 
   /** Returns how much the firms' half round trips disagree, which is high under congestion. */

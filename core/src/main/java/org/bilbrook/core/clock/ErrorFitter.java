@@ -19,28 +19,30 @@ import org.apache.commons.math3.stat.StatUtils;
  *
  * <p>A correction must earn its weight from evidence, and so must a narrow published distribution.
  * Corrections therefore come from a fit that presumes good clocks on paths as uneven as the round
- * trips allow, and deviations from one that presumes typical clocks on even paths.
+ * trips allow, and deviations from one that presumes typical clocks.
  */
 final class ErrorFitter {
-  private static final double[] GOOD_CLOCK_SHARES = {0.85, 0.05, 0.08, 0.02};
-  private static final double[] TYPICAL_CLOCK_SHARES = {0.1, 0.15, 0.5, 0.25};
+  /**
+   * What a fit presumes until the evidence says otherwise.
+   *
+   * @param pathRisk the probability that a group's paths are more uneven than presumed
+   * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
+   */
+  private record Presumption(List<Double> classShares, double pathRisk, double sampleDeviationNs) {}
+
+  private static final Presumption GOOD_CLOCKS =
+      new Presumption(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000);
+  private static final Presumption TYPICAL_CLOCKS =
+      new Presumption(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000);
 
   /** The weight of the presumed shares, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
 
-  /** The probabilities with which the paths are more uneven than each fit presumes. */
-  private static final double UNEVEN_PATH_RISK = 0.02;
-
-  private static final double EVEN_PATH_RISK = 0.7;
-
   /** How far polling delays move the probes of two workers with one market time apart. */
   private static final double WORKER_DEVIATION_NS = 1_500;
 
-  /** A group's mean offset is taken for skew beyond this many standard errors. */
-  private static final double SIGNIFICANT_SCORE = 2;
-
-  /** The error of a mean beyond its standard error, times the number of firms in it. */
-  private static final double SMALL_SAMPLE_DEVIATION_NS = 15_000;
+  /** The prior odds that a group shares an asymmetry against the reference group. */
+  private static final double SKEW_ODDS = 4;
 
   private static final int ITERATION_COUNT = 30;
 
@@ -62,6 +64,10 @@ final class ErrorFitter {
       this.pathVariance = pathVariance;
     }
 
+    double getDelayNs() {
+      return summary.path().halfRoundTripNs();
+    }
+
     double getBaselineNs() {
       return summary.path().baselineNs();
     }
@@ -71,17 +77,24 @@ final class ErrorFitter {
   private record Mean(double valueNs, double variance) {}
 
   private final List<Gateway> gateways = new ArrayList<>();
+
+  /** The groups that can have a skew: all with several gateways, except the reference group. */
   private final List<List<Gateway>> groups = new ArrayList<>();
   private final List<List<Gateway>> workers;
 
-  private ErrorFitter(List<PathGroup> pathGroups, double pathRisk) {
+  private final Presumption presumption;
+  private final double referenceDelayNs;
+
+  private ErrorFitter(List<PathGroup> pathGroups, Presumption presumption) {
+ this.presumption = presumption;
     Map<Integer, Long> gatewayCounts =
         pathGroups.stream()
             .flatMap(group -> group.members().stream())
             .collect(groupingBy(summary -> summary.path().firmId(), counting()));
+    referenceDelayNs = pathGroups.isEmpty() ? 0 : pathGroups.get(0).getMedianDelayNs();
     double minDelayNs = PathGroup.findMinDelayNs(pathGroups);
     for (PathGroup group : pathGroups) {
-      double groupVariance = group.computeVarianceLimit(pathRisk);
+      double groupVariance = group.computeVarianceLimit(presumption.pathRisk);
       int firstIndex = gateways.size();
       for (ClockSummary summary : group.members()) {
         double delayNs = summary.path().halfRoundTripNs();
@@ -90,7 +103,7 @@ final class ErrorFitter {
         gateways.add(
             new Gateway(summary, new ErrorModel(summary, delayNs - minDelayNs), vote, variance));
       }
-      if (group.members().size() > 1) {
+      if (firstIndex > 0 && group.members().size() > 1) {
         groups.add(List.copyOf(gateways.subList(firstIndex, gateways.size())));
       }
     }
@@ -106,8 +119,8 @@ final class ErrorFitter {
             summaries.stream()
                 .filter(summary -> summary.path().baselineId() != PathEvidence.NO_BASELINE)
                 .toList());
-    List<Gateway> cautious = new ErrorFitter(groups, UNEVEN_PATH_RISK).fit(GOOD_CLOCK_SHARES);
-    List<Gateway> typical = new ErrorFitter(groups, EVEN_PATH_RISK).fit(TYPICAL_CLOCK_SHARES);
+    List<Gateway> cautious = new ErrorFitter(groups, GOOD_CLOCKS).fitGateways();
+    List<Gateway> typical = new ErrorFitter(groups, TYPICAL_CLOCKS).fitGateways();
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < cautious.size(); index++) {
       double errorNs = cautious.get(index).model.findQuantileNs(0.5);
@@ -124,7 +137,8 @@ final class ErrorFitter {
     return estimates;
   }
 
-  private List<Gateway> fit(double[] priorShares) {
+  private List<Gateway> fitGateways() {
+ double[] priorShares = presumption.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     double[] shares = priorShares;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
@@ -205,28 +219,33 @@ final class ErrorFitter {
 
   private void updateSkew(List<Gateway> group) {
     Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs);
-    double chanceVariance = Numbers.square(SIGNIFICANT_SCORE) * mean.variance;
-    double share =
-        groups.size() < 2
-            ? 0
-            : Math.max(0, 1 - Numbers.square(chanceVariance / Numbers.square(mean.valueNs)));
-    var skew = new Mean(share * mean.valueNs, share * mean.variance);
+    // A skew is at most about the difference from the reference group's half round trip.
+    double skewVariance = Numbers.square(computeMean(group, Gateway::getDelayNs).valueNs - referenceDelayNs);
+    double gain = skewVariance / (skewVariance + mean.variance);
+    double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
+    double oddsAgainst = Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance) / SKEW_ODDS;
+    double probability = 1 / (1 + oddsAgainst);
+    double skewNs = gain * mean.valueNs;
+    var skew = new Mean(probability * skewNs, probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs));
     group.forEach(each -> each.skew = skew);
   }
 
-  private static Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
+  private Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
+    // Understating a bound must buy no influence.
+    double[] precisions = members.stream().mapToDouble(each -> each.model.getPrecision()).sorted().toArray();
+    double maxPrecision = precisions[Math.max(precisions.length / 2, (precisions.length - 1) * 4 / 5)];
     double voteSum = 0;
     double weightSum = 0;
     double valueSum = 0;
     for (Gateway gateway : members) {
-      double weight = gateway.vote * gateway.model.getPrecision();
+      double weight = gateway.vote * Math.min(maxPrecision, gateway.model.getPrecision());
       voteSum += gateway.vote;
       weightSum += weight;
       valueSum += weight * getValue.applyAsDouble(gateway);
     }
     // A few clocks look accurate merely because the mean was fitted to them.
     return new Mean(
-        valueSum / weightSum, 1 / weightSum + Numbers.square(SMALL_SAMPLE_DEVIATION_NS / voteSum));
+        valueSum / weightSum, 1 / weightSum + Numbers.square(presumption.sampleDeviationNs / voteSum));
   }
 
   /** Gateways on even paths count most. */

@@ -50,7 +50,7 @@ final class ErrorModel {
     isRefuted = summary.underlyingStatus() == ClockStatus.BOUND_REFUTED;
     double deviationNs = Math.max(MIN_UNEVEN_DEVIATION_NS, excessDelayNs);
     unevenProbability = UNEVEN_PROBABILITY * Math.max(0.01, excessDelayNs / deviationNs);
-    unevenVariance = Numbers.square(Math.max(deviationNs, path.halfRoundTripNs() / 2));
+    unevenVariance = Numbers.square(Math.max(2 * deviationNs, path.halfRoundTripNs() / 2));
   }
 
   /**

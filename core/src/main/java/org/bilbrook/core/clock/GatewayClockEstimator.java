@@ -10,6 +10,9 @@ package org.bilbrook.core.clock;
  * one in doubt, it also covers the causal bracket and the jitter. See journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
+  /** How often an ingress sends a timestamp on a standby connection. */
+  public static final long STANDBY_INTERVAL_NS = 100_000_000;
+
   /** Bounds saturate here, far above the largest bound with which an order is accepted. */
   private static final long MAX_BOUND_NS = 2_000_000_000;
 
@@ -21,6 +24,7 @@ public final class GatewayClockEstimator {
   /** A smaller jump between two readings is taken for noise. */
   private static final double MIN_STEP_NS = 10_000;
 
+  private static final double STAMP_POSITION_GAIN = 1.0 / 64;
   private static final double ORDER_RATE_HORIZON_NS = 500e6;
 
   /** The one-way delay is the least of the last one to two of these periods. */
@@ -52,6 +56,7 @@ public final class GatewayClockEstimator {
   private long boundNs;
   private double errorNs;
   private double decayedOrderCount;
+  private double stampPosition = 0.5;
   private long marketOffsetNs;
 
   /** Whether a narrow causal bracket has agreed with {@link #marketOffsetNs}. */
@@ -144,6 +149,11 @@ public final class GatewayClockEstimator {
   /** Records the raw stamps of the frame's orders, for the order rate and backdating detection. */
   public void observeOrders(int orderCount, long minStampNs, long maxStampNs) {
     decayedOrderCount += orderCount;
+    if (wasCaughtUp && meanReadingNs - previousMeanReadingNs > 0) {
+      double middleNs = (minStampNs - previousMeanReadingNs) + (maxStampNs - minStampNs) / 2.0;
+      double position = Numbers.clamp(middleNs / (meanReadingNs - previousMeanReadingNs), 0, 1);
+      stampPosition += STAMP_POSITION_GAIN * (position - stampPosition);
+    }
     if (estimator.getProbeCount() >= WARM_PROBE_COUNT) {
       double overlapNs =
           (double) (previousMeanReadingNs - minStampNs) - estimator.jitter.getDeviationNs();
@@ -166,6 +176,21 @@ public final class GatewayClockEstimator {
   /** Returns the learned error: an order's time is its stamp minus this. */
   public long getCorrectionNs() {
     return correctionNs;
+  }
+
+  /** Returns the correction less the market offset. */
+  public long getErrorNs() {
+    return correctionNs - marketOffsetNs;
+  }
+
+  /** Returns a typical recent round trip with little queueing, or 0 just after the logon. */
+  public long getRoundTripNs() {
+    return Math.round(2 * estimator.shift.getRecentDelayNs());
+  }
+
+  /** Returns the recent stamps' mean position between two frames, from 0 to 1. */
+  public double getStampPosition() {
+    return stampPosition;
   }
 
   /** Returns the radius around an order's time that contains its true time. */

@@ -17,6 +17,8 @@ final class OffsetEstimator {
   /** An extent, in deviations, that jitter of any usual shape reaches and a true bound includes. */
   private static final double CERTAIN_EXTENT = 1.7;
 
+  private static final double RESOLVED_DEVIATION_NS = 8_000;
+
   final JitterModel jitter = new JitterModel();
   final ReadingTracker readings = new ReadingTracker(jitter);
   final ShiftTracker shift = new ShiftTracker();
@@ -109,7 +111,9 @@ final class OffsetEstimator {
 
   /** Returns the best estimate of the clock's error without jitter. */
   double getErrorNs() {
-    return baselineErrorNs + shift.getClockShiftNs();
+    // Beside an unresolved offset, following wander would only exchange one error for another.
+    double unresolvedOdds = Numbers.square(Numbers.square(baselineDeviationNs / RESOLVED_DEVIATION_NS));
+    return baselineErrorNs + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
   }
 
   /** Returns the standard deviation of the estimated error's own error. */
@@ -169,7 +173,7 @@ final class OffsetEstimator {
         boundNs,
         isSettled ? shift.baseline.getOffsetNs() : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? Math.max(0, shift.baseline.getWholeDelayNs()) : 0,
+        isSettled ? Math.max(0, shift.baseline.getDelayNs() + worker.common.getSteadyDelayNs()) : 0,
         limitNs,
         worker.common.getSteadyOffsetNs(),
         marketBoundNs,

@@ -18,7 +18,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
   /** The probability that evenly spread round trips yield a group by chance. */
   private static final double CHANCE_PROBABILITY = 0.003;
 
-  /** Divides {@code summaries} into groups, tightest first. */
+  /** Divides {@code summaries} into groups. The first is the one whose mean offset is best known. */
   static List<PathGroup> findGroups(List<ClockSummary> summaries) {
     List<ClockSummary> remaining = new ArrayList<>(summaries);
     remaining.sort(Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs()));
@@ -27,7 +27,13 @@ record PathGroup(List<ClockSummary> members, double variance) {
       groups.add(removeTightestGroup(remaining));
     }
     remaining.forEach(each -> groups.add(new PathGroup(List.of(each), Double.POSITIVE_INFINITY)));
+    double clockVariance = Numbers.square(ErrorModel.TYPICAL_ERROR_NS);
+    groups.sort(Comparator.comparingDouble(group -> (clockVariance + group.variance) / group.members.size()));
     return groups;
+  }
+
+  double getMedianDelayNs() {
+    return members.get(members.size() / 2).path().halfRoundTripNs();
   }
 
   /** Returns the shortest half round trip of any member of {@code groups}. */

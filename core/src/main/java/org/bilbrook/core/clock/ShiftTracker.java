@@ -16,6 +16,11 @@ final class ShiftTracker {
 
   private static final double SIGNIFICANT_SCORE = 4;
 
+  /** Small shifts are the commonest false ones and the least harmful, so they need this score. */
+  private static final double STRICT_SCORE = 6;
+
+  private static final double MAX_STRICT_SHIFT_NS = 190_000;
+
   /** The share of a block's nominal variance that its offset really has. */
   private static final double NOISE_SHARE = 0.15;
 
@@ -31,6 +36,7 @@ final class ShiftTracker {
   private final RouteTracker routes = new RouteTracker();
   private final TrendFilter offsetFilter = new TrendFilter();
   private final TrendFilter delayFilter = new TrendFilter();
+  private final SampleWindow recentDelaysNs = new SampleWindow(16);
   private final StandbyFlow standby = new StandbyFlow();
 
   private long startTimeNs;
@@ -97,6 +103,7 @@ final class ShiftTracker {
 
   /** Takes in the complete block, whose middle is at {@code timeNs}. */
   void closeBlock(long timeNs, CommonShift common) {
+    recentDelaysNs.addValue(block.getHalfRoundTripNs());
     double offsetNs = getBlockOffsetNs() - common.getOffsetNs();
     double delayNs = block.getHalfRoundTripNs() - common.getDelayNs();
     // A slewing clock has its two minima at opposite ends of the block, which shortens the delay.
@@ -122,7 +129,7 @@ final class ShiftTracker {
       if (isSignificant) {
         baseline.discardRecentBlocks();
       } else {
-        share = baseline.addBlock(offsetNs + localOffsetNs, delayNs, variance, routes, common);
+        share = baseline.addBlock(offsetNs + localOffsetNs, delayNs, variance, routes.getFirstMedianNs());
       }
       updateNoise(Math.max(MIN_NOISE_GAIN, share), common);
     }
@@ -145,6 +152,10 @@ final class ShiftTracker {
     }
   }
 
+  double getRecentDelayNs() {
+    return recentDelaysNs.getMedian();
+  }
+
   long getStartTimeNs() {
     return startTimeNs;
   }
@@ -159,7 +170,7 @@ final class ShiftTracker {
     return isSignificant && (isLocalShift || !standby.contradictsShift(nowNs, getShiftNs()));
   }
 
-  /** Returns {@link #isShifted()} once the standby flow has had its say. */
+  /** Returns {@link #isShifted()} once the standby flow has enough samples. */
   boolean isShiftConfirmed() {
     return isShifted() && (isLocalShift || !standby.isPending(nowNs));
   }
@@ -202,9 +213,8 @@ final class ShiftTracker {
     noiseNs = Math.sqrt(Math.max(delayVariance, filterVariance)) + routes.getAsymmetryDeviationNs();
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
+    double strictNs = Math.min(STRICT_SCORE * noiseNs, MAX_STRICT_SHIFT_NS);
     thresholdNs =
-        MIN_SHIFT_NS
-            + SIGNIFICANT_SCORE * noiseNs
-            + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
+        MIN_SHIFT_NS + Math.max(strictNs, SIGNIFICANT_SCORE * noiseNs) + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
   }
 }

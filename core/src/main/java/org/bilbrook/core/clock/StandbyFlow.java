@@ -7,7 +7,7 @@ package org.bilbrook.core.clock;
  */
 final class StandbyFlow {
   /** A flow that has been silent for this long is no evidence either way. */
-  private static final long TIMEOUT_NS = 350_000_000;
+  private static final long TIMEOUT_NS = 7 * GatewayClockEstimator.STANDBY_INTERVAL_NS / 2;
 
   private static final int MIN_SAMPLE_COUNT = 2;
 

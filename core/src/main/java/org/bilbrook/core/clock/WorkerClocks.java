@@ -96,7 +96,7 @@ public final class WorkerClocks {
     for (int index = 0; index < activeEstimators.size(); index++) {
       GatewayClockEstimator estimator = activeEstimators.get(index);
       ShiftTracker shift = estimator.getShiftTracker();
-      boolean canVote = shift.block.isComplete() && shift.baseline.getBlockCount() > 0;
+      boolean canVote = !estimator.getStatus().isBeyondWindow() && shift.block.isComplete() && shift.baseline.getBlockCount() > 0;
       if (canVote && !votedFirmIds.get(estimator.firmId)) {
         votedFirmIds.set(estimator.firmId);
         common.addVote(shift.getOffsetVoteNs(), shift.getDelayVoteNs());

@@ -186,29 +186,34 @@ public final class ModelBuilder {
 
   private static void applyPenalties(
       Map<Integer, GatewayModel> entries, GatewayModel defaultEntry, Collection<Residual> all) {
-    List<Residual> degraded = all.stream().filter(Residual::isDegraded).toList();
-    if (degraded.isEmpty()) {
-      return;
-    }
-    RacePenalty racePenalty = createRacePenalty(entries.values(), defaultEntry);
-    for (Residual residual : degraded) {
-      entries.computeIfPresent(
-          residual.summary().gatewayId(),
-          (gatewayId, entry) ->
-              new GatewayModel(
-                  entry.getFlags(),
-                  entry.getShapeOffsetNs(),
-                  residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs()),
-                  entry.copyKnotsNs()));
+    List<int[]> competitorKnotsNs = findCompetitorKnots(entries.values(), defaultEntry);
+    RacePenalty racePenalty = createRacePenalty(competitorKnotsNs);
+    var jitterPenalty = new RacePenalty(competitorKnotsNs, RacePenalty.JITTER_RACE_SIZE, RacePenalty.MAX_JITTER_SHARE);
+    for (Residual residual : all) {
+      if (residual.isDegraded() || residual.summary().status() == ClockStatus.HEALTHY) {
+        entries.computeIfPresent(
+            residual.summary().gatewayId(),
+            (gatewayId, entry) ->
+                new GatewayModel(
+                    entry.getFlags(),
+                    entry.getShapeOffsetNs(),
+                    residual.isDegraded()
+                        ? residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs())
+                        : residual.computeJitterPenaltyNs(jitterPenalty, entry.getShapeOffsetNs()),
+                    entry.copyKnotsNs()));
+      }
     }
   }
 
-  private static RacePenalty createRacePenalty(
+  private static RacePenalty createRacePenalty(List<int[]> competitorKnotsNs) {
+    return new RacePenalty(competitorKnotsNs, RacePenalty.RACE_SIZE, 1.0 / RacePenalty.RACE_SIZE);
+  }
+
+  private static List<int[]> findCompetitorKnots(
       Collection<GatewayModel> entries, GatewayModel defaultEntry) {
     List<int[]> healthyKnotsNs =
         entries.stream().filter(e -> e.getFlags() == 0).map(GatewayModel::copyKnotsNs).toList();
-    return new RacePenalty(
-        healthyKnotsNs.isEmpty() ? List.of(defaultEntry.copyKnotsNs()) : healthyKnotsNs);
+    return healthyKnotsNs.isEmpty() ? List.of(defaultEntry.copyKnotsNs()) : healthyKnotsNs;
   }
 
   private static GatewayModel createEntry(
@@ -278,7 +283,7 @@ public final class ModelBuilder {
       return false;
     }
     RacePenalty racePenalty =
-        createRacePenalty(model.getEntries().values(), model.getDefaultEntry());
+        createRacePenalty(findCompetitorKnots(model.getEntries().values(), model.getDefaultEntry()));
     for (Residual residual : degraded) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
       int errorNs =

@@ -9,6 +9,9 @@ import org.bilbrook.protocol.Model;
 /** The distribution of a gateway's handed time minus true time, before any shape offset. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
+  /** Spares ordinary clocks, whose jitter is small beside the gaps in a real race. */
+  private static final int WAIVED_PENALTY_NS = 1_500;
+
   static Residual deriveFrom(ClockSummary summary, Model model) {
     // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
     int[] quantilesNs =
@@ -41,6 +44,18 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   double getRate() {
     double rate = summary.ordersPerSecond();
     return Double.isFinite(rate) ? Math.max(1, rate) : 1;
+  }
+
+  /**
+   * Returns the penalty of a gateway that is not degraded, which grows continuously with its jitter.
+   * An unresolved offset does not count, since a firm cannot draw it again for each order.
+   */
+  int computeJitterPenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
+    if (racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs)) <= WAIVED_PENALTY_NS) {
+      return 0;
+    }
+    int[] jitterNs = ResidualQuantiles.computeQuantiles(summary.jitterKnotsNs(), summary.ordersPerSecond(), 0);
+    return Math.max(0, racePenalty.computePenaltyNs(shiftKnots(jitterNs, -shapeOffsetNs)) - WAIVED_PENALTY_NS);
   }
 
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {

@@ -27,6 +27,10 @@ final class SimulatedGateway {
   /** Whether it is fitted twice a second, among the baselines of good clocks on its first path. */
   boolean isFitted;
 
+  /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
+  boolean hasStandby;
+
+  private double standbySendS;
   private double fitDueS;
 
   DoubleUnaryOperator offsetUs = timeS -> 20;
@@ -210,6 +214,11 @@ final class SimulatedGateway {
       worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
+    if (hasStandby && timeS > standbySendS + 1e-3) {
+      double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
+      estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
+      standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
+    }
     estimator.observeOrders(1, stampNs, stampNs);
     recordOrder(orderTimeS, stampNs - estimator.getCorrectionNs());
   }

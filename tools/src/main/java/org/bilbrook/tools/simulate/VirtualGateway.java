@@ -1,4 +1,5 @@
 package org.bilbrook.tools.simulate;
+import org.bilbrook.core.clock.GatewayClockEstimator;
 
 import java.util.List;
 import org.agrona.collections.LongArrayQueue;
@@ -30,6 +31,8 @@ final class VirtualGateway implements ClockSource {
   private final SimulatedClock clock;
   private final SimulatedPath path;
   private final VirtualIngress ingress;
+  private final VirtualIngress standbyIngress;
+  private final SimulatedPath standbyPath;
   private final List<Fault> faults;
   private final MonotonicOscillator oscillator;
 
@@ -42,6 +45,8 @@ final class VirtualGateway implements ClockSource {
   /** Pairs of a reply's arrival time and its market timestamp. */
   private final LongArrayQueue replies = new LongArrayQueue();
 
+  private long standbySendNs;
+  private long standbyArrivalNs;
   private long frameTimeNs;
   private long frameArrivalNs = Long.MIN_VALUE;
   private long orderArrivalNs = Long.MIN_VALUE;
@@ -56,6 +61,8 @@ final class VirtualGateway implements ClockSource {
     clock = workload.createGatewayClock(gatewayId);
     SimulatedPath hostPath = workload.createGatewayPath(gatewayId);
     path = hostPath.drawFlow();
+    standbyPath = hostPath.drawFlow();
+    standbyIngress = ingresses.get((gatewayId + 1) % ingresses.size());
     oscillator = workload.createGatewayOscillator(gatewayId);
     slewingClock =
         workload.getClockGroup(gatewayId).slewsMonotonicClock()
@@ -65,6 +72,7 @@ final class VirtualGateway implements ClockSource {
     frameTimeNs = startNs;
     sampler = new ProbeSampler(this, () -> readMonotonicNs(frameTimeNs));
     sendReply(startNs);
+    sendStandbyTimestamp(startNs);
   }
 
   SimulatedClock getClock() {
@@ -137,6 +145,12 @@ final class VirtualGateway implements ClockSource {
       long arrivalNs = replies.pollLong();
       sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(arrivalNs));
     }
+    if (standbyArrivalNs <= frameTimeNs) {
+      long sendTimeNs = standbyIngress.toMarketTimeNs(standbySendNs);
+      long receiveTimeNs = readMonotonicNs(standbyArrivalNs);
+      learners.forEach(learner -> learner.observeStandbyEcho(gatewayId, sendTimeNs, receiveTimeNs));
+      sendStandbyTimestamp(standbySendNs + GatewayClockEstimator.STANDBY_INTERVAL_NS);
+    }
     Probe probe = sampler.sampleProbe();
     frameArrivalNs = Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + drawUplinkDelayNs());
     for (ClockLearner learner : learners) {
@@ -156,6 +170,12 @@ final class VirtualGateway implements ClockSource {
     replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + delayNs);
     replies.addLong(replyArrivalNs);
     replies.addLong(ingress.toMarketTimeNs(timeNs));
+  }
+
+  private void sendStandbyTimestamp(long timeNs) {
+    long faultDelayNs = sumDelaysNs(standbyIngress.getGatewayDelays(), timeNs);
+    standbySendNs = timeNs;
+    standbyArrivalNs = timeNs + HOST_DELAY_NS + standbyPath.drawDownlinkDelayNs() + faultDelayNs;
   }
 
   private long drawUplinkDelayNs() {

@@ -1,4 +1,7 @@
 package org.bilbrook.tools.simulate;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.bilbrook.tools.simulate.ScenarioSimulation.RAW_RULE;
 import static org.bilbrook.tools.simulate.ScenarioSimulation.SERVICE_RULE;
@@ -93,6 +96,62 @@ class ScenarioSimulationTest {
     assertTrue(report.getRule(RAW_RULE).degradedWinRatios().max() > 1.5);
     assertEquals("OFFSET_BEYOND_WINDOW", report.model().eventGateways().getLast().status());
     assertTrue(report.computeGain(report.getRule(SERVICE_RULE)) > 0.85, report.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 25, 50})
+  void jitterBelowTheFlagWinsLittleMoreThanAFairShare(int jitterUs) {
+    String clocks =
+        CLOCK_GROUP.formatted("laplace", "[2, 4]")
+            + CLOCK_GROUP.formatted("gaussian", jitterUs).replace("share = 0.5", "share = 0.03");
+    String scenario =
+        SCENARIO
+            .replace("200000", "2000")
+            .replace("gateway_count = 40", "gateway_count = 20")
+            .replace("gateway_count = 5", "gateway_count = 4")
+            .replace("among_busiest = 10", "among_busiest = 20");
+
+    SimulationReport report =
+        ScenarioSimulation.runWithoutBaselines(ScenarioParser.parseScenario(scenario + clocks, "test.toml"));
+
+    assertTrue(report.getRule(SERVICE_RULE).winRatios().max() < 1.3, report.toString());
+  }
+
+  @Test
+  void separateClocksAndADelayedIngressKeepTheGain() {
+    String service =
+        """
+        [service]
+        separate_clocks = true
+        link_delay_us = [0, 1500]
+        [[faults]]
+        at_s = 1
+        kind = "delay"
+        target = "order_entry_node"
+        delay_us = 20000
+        duration_s = 2
+        """;
+
+    SimulationReport report = runScenario("[2, 4]", service);
+
+    assertEquals(0, report.model().falseFlagCount());
+    assertEquals(0, report.model().outOfBoundCount());
+    assertTrue(report.computeGain(report.getRule(SERVICE_RULE)) > 0.6, report.toString());
+  }
+
+  /** A reduced form of the {@code sweep} command. */
+  @ParameterizedTest
+  @CsvSource({
+    "30, ACCURATE, LOOSE, 200, 0, 0", "30, ACCURATE, TIGHT, 40, 0, 100", "10, MIXED, NONE, 1000, 0, 1500",
+    "30, MIXED, NONE, 10, 200, 1500", "4, ACCURATE, NONE, 200, -60, 0"
+  })
+  void serviceIsAsAccurateAsRawStampsAndNotOverconfident(
+      int gatewayCount, MarketKind.Clocks clocks, MarketKind.Bounds bounds, int spanUs, int skewUs, int linkSpanUs) {
+    var kind = new MarketKind(gatewayCount, clocks, bounds, spanUs, skewUs, false, linkSpanUs);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, 5);
+
+    assertTrue(result.meetsLimits(), result.toString());
   }
 
   private static SimulationReport runScenario(String jitterUs, String events) {
