@@ -75,6 +75,14 @@ groups:
           summary: "{{ $value }} gateways have a flagged clock"
           runbook: docs/operations.md#bilbrookgatewaydegraded
 
+      - alert: BilbrookGatewayOutlier
+        expr: sum(bilbrook_ingress_outlier_gateways) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gateways have an unusual correction, round trip or stamp position"
+          runbook: docs/operations.md#bilbrookgatewayoutlier
+
       - alert: BilbrookLateDeliveries
         expr: |
           sum by (instance) (rate(bilbrook_relay_late_deliveries_total[1m]))

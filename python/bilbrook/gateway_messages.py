@@ -10,7 +10,7 @@ from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_tex
 
 SCHEMA_ID = 2
 SCHEMA_VERSION = 2
-LOGON, FRAME, STANDBY = 1, 2, 3
+LOGON, FRAME, STANDBY, STANDBY_ECHO = 1, 2, 3, 9
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
@@ -62,6 +62,10 @@ class Order(NamedTuple):
 
 def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
     return encode_message(SCHEMA_ID, template_id, block, data, SCHEMA_VERSION)
+
+
+def encode_standby_echo(market_time_ns: int, receive_time_ns: int) -> bytes:
+    return _encode_message(STANDBY_ECHO, struct.pack("<qq", market_time_ns, receive_time_ns), b"")
 
 
 def encode_logon(

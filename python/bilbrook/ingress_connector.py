@@ -127,6 +127,10 @@ class IngressConnector:
             case messages.OUTCOMES if link.is_logged_on:
                 self._callbacks.process_outcomes(message)
             case messages.STANDBY_ACCEPTED if not link.is_logon_sent:
+                (market_time_ns,) = message.unpack_fields("q")
+                if self._active and self._active.is_logged_on:
+                    echo = messages.encode_standby_echo(market_time_ns, message.receive_time_ns)
+                    self._active.connection.send(echo)
                 self._accept_standby(link)
             case messages.MOVE:
                 self._start_move(link)
@@ -152,7 +156,7 @@ class IngressConnector:
             self._restart_standby(_PREFERRED_INDEX)
 
     def _accept_standby(self, link: IngressLink) -> None:
-        """Handles the first `StandbyAccepted`, and its repetition in each second."""
+        """Handles the first `StandbyAccepted`, and its repetitions."""
         now_s = asyncio.get_running_loop().time()
         link.standby_since_s = link.standby_since_s or now_s
         if self._is_move_requested:

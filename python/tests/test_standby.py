@@ -51,7 +51,8 @@ class ScriptedConnection:
         self._replies.put_nowait(error)
 
     async def read_request(self, expected_template_id: int) -> Message:
-        request = await self._requests.get()
+        while (request := await self._requests.get()).template_id == messages.STANDBY_ECHO:
+            assert request.unpack_fields("qq") == (7, 0)
         assert request.template_id == expected_template_id
         return request
 
@@ -74,7 +75,7 @@ class ScriptedConnection:
     async def accept_standby(self) -> bool:
         """Returns the request's isPreferred."""
         request = await self.read_request(messages.STANDBY)
-        self.send_reply(messages.STANDBY_ACCEPTED)
+        self.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
         while not self._replies.empty():
             await asyncio.sleep(0)
         return request.unpack_fields("H??")[2]
@@ -185,7 +186,7 @@ def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyP
         await second.accept_logon()
         (await cluster.accept_connection("a1")).raise_error(EOFError())
         third = await cluster.accept_standby("c1")
-        third.send_reply(messages.STANDBY_ACCEPTED)
+        third.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
 
         preferred = await cluster.accept_standby("a1")
         preferred.send_reply(messages.MOVE)

@@ -23,6 +23,8 @@ tests:
       - {series: 'bilbrook_ingress_refusals_total{reason="window_closed"}', values: '0+1x20 20+1000x40'}
       # BilbrookGatewayDegraded
       - {series: 'bilbrook_ingress_degraded_gateways', values: '0x20 1x40'}
+      # BilbrookGatewayOutlier
+      - {series: 'bilbrook_ingress_outlier_gateways', values: '0x20 1x40'}
       # BilbrookLateDeliveries
       - {series: 'bilbrook_relay_deliveries_total{instance="relay-1"}', values: '0+1000x61'}
       - {series: 'bilbrook_relay_late_deliveries_total{instance="relay-1"}', values: '0+1x20 20+100x40'}

@@ -38,6 +38,11 @@
     <data name="token" id="5" type="text"/>
   </sbe:message>
 
+  <sbe:message name="StandbyEcho" id="9" description="Optional, on the session's connection: reports a StandbyAccepted of the standby connection">
+    <field name="marketTimeNs" id="1" type="int64" description="From that message"/>
+    <field name="receiveTimeNs" id="2" type="int64" description="Its arrival on the probes' monotonic clock"/>
+  </sbe:message>
+
   <!-- Ingress to gateway -->
 
   <sbe:message name="LogonAccepted" id="10" description="A Status precedes it, and any unconfirmed outcomes follow">
@@ -66,7 +71,9 @@
     <data name="reason" id="2" type="text"/>
   </sbe:message>
 
-  <sbe:message name="StandbyAccepted" id="14" description="Answers Standby, and is repeated every second until the Logon"/>
+  <sbe:message name="StandbyAccepted" id="14" description="Answers Standby, and is repeated every 100 ms until the Logon">
+    <field name="marketTimeNs" id="1" type="int64" description="Read immediately before the socket write"/>
+  </sbe:message>
 
   <sbe:message name="Move" id="15" description="On either connection: send Logon on the standby connection, and use the session until it is accepted"/>
 <sbe:message name="UseStream" id="16" description="A datagram is lost or overdue: resend on the stream from the last Status's nextGatewaySequence"/>

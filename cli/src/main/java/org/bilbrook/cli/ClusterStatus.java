@@ -126,7 +126,7 @@ record ClusterStatus(
     if (degradedGateways.isEmpty()) {
       text.append("none\n");
     } else {
-      text.append(degradedGateways.size()).append('\n').append(formatGateways());
+      text.append(degradedGateways.size()).append('\n').append(formatGateways(degradedGateways));
     }
     nodes.stream()
         .flatMap(node -> node.details().path("ingress").valueStream())
@@ -157,15 +157,38 @@ record ClusterStatus(
     return text.append('\n').toString();
   }
 
-  private TextTable formatGateways() {
-    var table = new TextTable("GATEWAY", "FIRM", "CAUSE", "CORRECTION", "BOUND");
-    for (JsonNode gateway : degradedGateways) {
+  /** Returns a table of every logged-on gateway's clock and path. */
+  String formatAllGateways() {
+    return formatGateways(
+            nodes.stream()
+                .flatMap(node -> node.details().path("ingress").valueStream())
+                .flatMap(worker -> worker.path("gateways").valueStream())
+                .sorted(Comparator.comparingInt(gateway -> gateway.path("gateway_id").asInt()))
+                .toList())
+        .toString();
+  }
+
+  private static TextTable formatGateways(List<JsonNode> gateways) {
+    var table =
+        new TextTable(
+            "GATEWAY",
+            "FIRM",
+            "CLOCK",
+            "CORRECTION",
+            "BOUND",
+            "ROUND TRIP",
+            "STAMP POSITION",
+            "OUTLIER");
+    for (JsonNode gateway : gateways) {
       table.addRow(
           gateway.path("gateway_id").asInt(),
           gateway.path("firm").asText(),
           gateway.path("status").asText().toLowerCase(Locale.ROOT),
           gateway.path("correction_ns").asLong() / 1000 + "us",
-          gateway.path("bound_ns").asLong() / 1000 + "us");
+          gateway.path("bound_ns").asLong() / 1000 + "us",
+          gateway.path("round_trip_ns").asLong() / 1000 + "us",
+          String.format(Locale.ROOT, "%.2f", gateway.path("stamp_position").asDouble()),
+          gateway.path("outlier").asText("-").toLowerCase(Locale.ROOT));
     }
     return table;
   }

@@ -33,6 +33,11 @@ final class StatusCommand implements Callable<Integer> {
   private boolean isJson;
 
   @Option(
+      names = "--gateways",
+      description = "List every gateway's correction, round trip and stamp position.")
+  private boolean listsGateways;
+
+  @Option(
       names = "--wait",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -68,6 +73,9 @@ final class StatusCommand implements Callable<Integer> {
       return;
     }
     System.out.print(status.formatText());
+    if (listsGateways) {
+      System.out.print("\n" + status.formatAllGateways());
+    }
     if (!differences.isEmpty()) {
       System.out.println("Some nodes started with another cluster file:");
       differences.forEach(difference -> System.out.println("  " + difference));

@@ -47,6 +47,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private final OutcomeBlock outcomeBlock = new OutcomeBlock();
 
   private GatewayState state = GatewayState.CONNECTING;
+
+  /** The listener is not told of the moment between two sessions of a planned move. */
+  private GatewayState reportedState = GatewayState.CONNECTING;
+
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
   private long nextOutcomeSequence;
@@ -226,6 +230,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private void changeState(GatewayState newState, String reason) {
     state = newState;
+    reportedState = newState;
     listener.onStateChanged(newState, reason);
   }
 
@@ -251,6 +256,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
     sender.startSession(nextSequence, createCipher(message), receiveTimeNs);
     state = GatewayState.LOGGED_ON;
+    reportedState = state;
     if (isFirstLogon) {
       listener.onLoggedOn(nextSequence);
     }
@@ -332,9 +338,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     @Override
     public void onSessionLost(String reason) {
       sampler.clearEcho();
-      if (state == GatewayState.LOGGED_ON) {
+      if (reportedState == GatewayState.LOGGED_ON) {
         changeState(GatewayState.CONNECTING, reason);
       }
+    }
+
+    @Override
+    public void onSessionMoving() {
+      sampler.clearEcho();
+      state = GatewayState.CONNECTING;
     }
 
     @Override

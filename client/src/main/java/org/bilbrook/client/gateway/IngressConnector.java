@@ -49,6 +49,9 @@ final class IngressConnector {
 
     void onSessionLost(String reason);
 
+    /** The old ingress ended the session before the acceptance of a move had arrived. */
+    void onSessionMoving();
+
     /** The service refused a logon or ended the session, and another attempt cannot succeed. */
     void onRejected(DisconnectCode code, String reason);
   }
@@ -258,7 +261,10 @@ final class IngressConnector {
     }
 
     @Override
-    public void onStandbyAccepted(IngressLink link) {
+    public void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs) {
+      if (hasSession() && link.equals(standby)) {
+        active.sendStandbyEcho(marketTimeNs, receiveTimeNs);
+      }
       if (state == State.MOVING) {
         startMove();
       }
@@ -344,8 +350,13 @@ final class IngressConnector {
       }
 
       dueNs = clock.nanoTime();
+      boolean isMoving = hasSession() && standby.isLogonSent();
       replaceActiveIngress(reason);
-      listener.onSessionLost(lastFailure);
+      if (isMoving) {
+        listener.onSessionMoving();
+      } else {
+        listener.onSessionLost(lastFailure);
+      }
     }
   }
 }

@@ -18,6 +18,7 @@ import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveDecoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.protocol.sbe.gateway.UseStreamDecoder;
@@ -42,7 +43,7 @@ final class IngressLink implements ConnectionHandler {
   interface Listener {
     void onConnected(IngressLink link);
 
-    void onStandbyAccepted(IngressLink link);
+    void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs);
 
     void onMove(IngressLink link);
 
@@ -67,6 +68,10 @@ final class IngressLink implements ConnectionHandler {
   private final UnsafeBuffer statusBuffer = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
   private final StatusDecoder status =
       new StatusDecoder().wrap(statusBuffer, 0, StatusDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
+  private final StandbyAcceptedDecoder standbyAccepted = new StandbyAcceptedDecoder();
+  private final StandbyEchoEncoder standbyEcho =
+      new StandbyEchoEncoder()
+          .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
   private long statusReceiveTimeNs;
   private int endpointIndex;
   private int handledFailureCount;
@@ -174,6 +179,12 @@ final class IngressLink implements ConnectionHandler {
     link.send(buffer, 0, standby.limit());
   }
 
+  /** Reports a timestamp of the standby link, with which the ingress tells a route from a clock. */
+  void sendStandbyEcho(long marketTimeNs, long receiveTimeNs) {
+    standbyEcho.marketTimeNs(marketTimeNs).receiveTimeNs(receiveTimeNs);
+    link.send(standbyEcho.buffer(), 0, standbyEcho.limit());
+  }
+
   /** Closes the current connection or attempt. */
   void disconnect(String reason) {
     link.reconnect(reason);
@@ -214,7 +225,10 @@ final class IngressLink implements ConnectionHandler {
       }
       case StandbyAcceptedDecoder.TEMPLATE_ID -> {
         isStandbyAccepted = true;
-        listener.onStandbyAccepted(this);
+        int blockLength = StandbyAcceptedDecoder.BLOCK_LENGTH;
+        int blockOffset = checkBlock(buffer, offset, length, blockLength);
+        standbyAccepted.wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION);
+        listener.onStandbyAccepted(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
       }
       case UseStreamDecoder.TEMPLATE_ID -> listener.onStreamRequested(this, receiveTimeNs);
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);

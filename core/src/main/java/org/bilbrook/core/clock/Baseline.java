@@ -7,6 +7,9 @@ package org.bilbrook.core.clock;
 final class Baseline {
   private static final int MAX_PERIOD_BLOCK_COUNT = 40;
 
+  /** Beyond this, the floor is known too poorly for the bias to be worth removing. */
+  private static final double MAX_QUEUEING_NS = 50_000;
+
   private final Sums counted = new Sums();
   private final Sums previousPeriod = new Sums();
   private final Sums currentPeriod = new Sums();
@@ -18,6 +21,10 @@ final class Baseline {
     double offset;
     double delay;
     double medianDelay;
+    double floorDelay;
+    double commonDelay;
+    double squaredDelay;
+    double delayTimesOffset;
     double variance;
 
     void moveTo(Sums target) {
@@ -25,6 +32,10 @@ final class Baseline {
       target.offset += offset;
       target.delay += delay;
       target.medianDelay += medianDelay;
+      target.commonDelay += commonDelay;
+      target.floorDelay += floorDelay;
+      target.squaredDelay += squaredDelay;
+      target.delayTimesOffset += delayTimesOffset;
       target.variance += variance;
       clear();
     }
@@ -34,6 +45,10 @@ final class Baseline {
       offset = 0;
       delay = 0;
       medianDelay = 0;
+      commonDelay = 0;
+      floorDelay = 0;
+      squaredDelay = 0;
+      delayTimesOffset = 0;
       variance = 0;
     }
   }
@@ -56,12 +71,16 @@ final class Baseline {
    * @return the block's share of the weight of all blocks
    */
   double addBlock(
-      double offsetNs, double delayNs, double variance, double medianDelayNs) {
+      double offsetNs, double delayNs, double variance, RouteTracker routes, double commonDelayNs) {
     double weight = 1 / variance;
     currentPeriod.weight += weight;
     currentPeriod.offset += weight * offsetNs;
     currentPeriod.delay += weight * delayNs;
-    currentPeriod.medianDelay += weight * medianDelayNs;
+    currentPeriod.medianDelay += weight * routes.getFirstMedianNs();
+    currentPeriod.commonDelay += weight * commonDelayNs;
+    currentPeriod.floorDelay += weight * routes.getFirstUnqueuedDelayNs();
+    currentPeriod.squaredDelay += weight * delayNs * delayNs;
+    currentPeriod.delayTimesOffset += weight * delayNs * offsetNs;
     currentPeriod.variance += weight * weight * variance;
     double recentWeight = previousPeriod.weight + currentPeriod.weight;
     double share = weight / (counted.weight + recentWeight);
@@ -85,6 +104,18 @@ final class Baseline {
     return counted.offset / counted.weight;
   }
 
+  /**
+   * Returns the part of the offset that is due to queueing. How offset and delay vary together
+   * shows which direction queues more, and the delay's distance from its floor shows how much.
+   */
+  double computeQueueingBiasNs() {
+    double delayVariance = counted.squaredDelay / counted.weight - Numbers.square(getDelayNs());
+    double covariance = counted.delayTimesOffset / counted.weight - getDelayNs() * getOffsetNs();
+    double slope = Numbers.clampMagnitude(covariance / Math.max(1, delayVariance), 1);
+    double queueingNs = Math.max(0, getDelayNs() - counted.floorDelay / counted.weight);
+    return slope * queueingNs / (1 + Math.pow(queueingNs / MAX_QUEUEING_NS, 4));
+  }
+
   double getOffsetVariance() {
     return counted.variance / counted.weight / counted.weight;
   }
@@ -94,9 +125,13 @@ final class Baseline {
     return counted.delay / counted.weight;
   }
 
+  /** Returns the part of the half round trip that the worker's gateways shared. */
+  double getCommonDelayNs() {
+    return counted.commonDelay / counted.weight;
+  }
+
   /** Returns the half round trip of a typical block. */
   double getMedianDelayNs() {
     return counted.medianDelay / counted.weight;
   }
-
 }

@@ -13,10 +13,13 @@ final class CommonShift {
 
   private static final int RECENT_BLOCK_COUNT = 8;
 
-  private final double[] offsetVotesNs = new double[Limits.MAX_GATEWAY_COUNT + 1];
-  private final double[] delayVotesNs = new double[Limits.MAX_GATEWAY_COUNT + 1];
+  private final double[] offsetVotesNs = new double[Limits.MAX_GATEWAY_COUNT];
+  private final double[] delayVotesNs = new double[Limits.MAX_GATEWAY_COUNT];
+  private final double[] delayDeviationsNs = new double[Limits.MAX_GATEWAY_COUNT];
+  private final double[] baselineDelaysNs = new double[Limits.MAX_GATEWAY_COUNT];
+  private final double[] recentOwnDelaysNs = new double[Limits.MAX_GATEWAY_COUNT];
   private final SampleWindow recentOffsetsNs = new SampleWindow(RECENT_BLOCK_COUNT);
-  private final SampleWindow recentDelaysNs = new SampleWindow(16 * RECENT_BLOCK_COUNT);
+  private final SampleWindow recentDelaysNs = new SampleWindow(RECENT_BLOCK_COUNT);
   private final SampleWindow recentVoteCounts = new SampleWindow(RECENT_BLOCK_COUNT);
   private int voteCount;
   private double offsetNs;
@@ -24,28 +27,43 @@ final class CommonShift {
   private double scatterNs;
   private long marketBoundNs;
 
-  /** The node's own vote, which breaks ties: the last offset that enough firms decided. */
+  /** The node's own vote, which breaks ties: the last values that enough firms decided. */
   private double tieOffsetNs;
 
-  void addVote(double offsetVoteNs, double delayVoteNs) {
+  private double tieDelayNs;
+  private double baselineDelayNs;
+  private boolean wereBaselinesCongested;
+
+  void addVote(ShiftTracker voter) {
     if (voteCount < Limits.MAX_GATEWAY_COUNT) {
-      offsetVotesNs[voteCount] = offsetVoteNs;
-      delayVotesNs[voteCount++] = delayVoteNs;
+      offsetVotesNs[voteCount] = voter.getOffsetVoteNs();
+      recentOwnDelaysNs[voteCount] = voter.getRecentDelayNs();
+      delayDeviationsNs[voteCount] = voter.getDelayDeviationNs();
+      baselineDelaysNs[voteCount] = voter.baseline.getCommonDelayNs();
+      delayVotesNs[voteCount++] = voter.getDelayVoteNs();
     }
   }
 
   /** Computes the block's values from the votes since the last call. */
   void countVotes(long newMarketBoundNs) {
     offsetNs = findMedian(offsetVotesNs, tieOffsetNs);
-    delayNs = findMedian(delayVotesNs, 0);
+    delayNs = findMedian(delayVotesNs, tieDelayNs);
+    baselineDelayNs = findMedian(baselineDelaysNs, baselineDelayNs);
+    double deviationNs = findMedian(delayDeviationsNs, 0);
     for (int index = 0; index < voteCount; index++) {
-      delayVotesNs[index] = Math.abs(delayVotesNs[index] - delayNs);
+      delayDeviationsNs[index] = Math.abs(delayDeviationsNs[index] - deviationNs);
     }
-    scatterNs = findMedian(delayVotesNs, Math.abs(delayNs));
+    scatterNs = findMedian(delayDeviationsNs, Math.abs(deviationNs));
     recentOffsetsNs.addValue(offsetNs);
     recentDelaysNs.addValue(delayNs);
     recentVoteCounts.addValue(voteCount);
-    tieOffsetNs = voteCount >= MIN_VOTE_COUNT ? getSteadyOffsetNs() : tieOffsetNs;
+    if (voteCount >= MIN_VOTE_COUNT) {
+      tieOffsetNs = getSteadyOffsetNs();
+      tieDelayNs = recentDelaysNs.getMedian();
+    }
+    wereBaselinesCongested =
+        voteCount >= MIN_VOTE_COUNT
+            && baselineDelayNs - tieDelayNs > findMedian(recentOwnDelaysNs, 0);
     marketBoundNs = newMarketBoundNs;
     voteCount = 0;
   }
@@ -53,6 +71,13 @@ final class CommonShift {
   /** Returns whether the worker usually has several firms to compare. */
   boolean hasPeers() {
     return recentVoteCounts.getMedian() > 1;
+  }
+
+  /**
+   * Returns whether the typical round trip has halved since the baselines, as after a cold start.
+   */
+  boolean wereBaselinesCongested() {
+    return wereBaselinesCongested;
   }
 
   double getOffsetNs() {
@@ -69,9 +94,9 @@ final class CommonShift {
     return delayNs;
   }
 
-  /** Returns {@link #getDelayNs()} without seconds of congestion. */
-  double getSteadyDelayNs() {
-    return recentDelaysNs.getQuantile(0.25);
+  /** Returns {@link #getDelayNs()} as it is in a typical baseline. */
+  double getBaselineDelayNs() {
+    return baselineDelayNs;
   }
 
   /** Returns how much the firms' half round trips disagree, which is high under congestion. */

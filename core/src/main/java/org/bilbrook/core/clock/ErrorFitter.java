@@ -80,13 +80,14 @@ final class ErrorFitter {
 
   /** The groups that can have a skew: all with several gateways, except the reference group. */
   private final List<List<Gateway>> groups = new ArrayList<>();
+
   private final List<List<Gateway>> workers;
 
   private final Presumption presumption;
   private final double referenceDelayNs;
 
   private ErrorFitter(List<PathGroup> pathGroups, Presumption presumption) {
- this.presumption = presumption;
+    this.presumption = presumption;
     Map<Integer, Long> gatewayCounts =
         pathGroups.stream()
             .flatMap(group -> group.members().stream())
@@ -138,7 +139,7 @@ final class ErrorFitter {
   }
 
   private List<Gateway> fitGateways() {
- double[] priorShares = presumption.classShares.stream().mapToDouble(share -> share).toArray();
+    double[] priorShares = presumption.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     double[] shares = priorShares;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
@@ -220,20 +221,29 @@ final class ErrorFitter {
   private void updateSkew(List<Gateway> group) {
     Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs);
     // A skew is at most about the difference from the reference group's half round trip.
-    double skewVariance = Numbers.square(computeMean(group, Gateway::getDelayNs).valueNs - referenceDelayNs);
+    double skewVariance =
+        Numbers.square(computeMean(group, Gateway::getDelayNs).valueNs - referenceDelayNs);
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
-    double oddsAgainst = Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance) / SKEW_ODDS;
+    double oddsAgainst =
+        Math.exp(-gain * squaredScore / 2)
+            * Math.sqrt(1 + skewVariance / mean.variance)
+            / SKEW_ODDS;
     double probability = 1 / (1 + oddsAgainst);
     double skewNs = gain * mean.valueNs;
-    var skew = new Mean(probability * skewNs, probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs));
+    var skew =
+        new Mean(
+            probability * skewNs,
+            probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs));
     group.forEach(each -> each.skew = skew);
   }
 
   private Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
     // Understating a bound must buy no influence.
-    double[] precisions = members.stream().mapToDouble(each -> each.model.getPrecision()).sorted().toArray();
-    double maxPrecision = precisions[Math.max(precisions.length / 2, (precisions.length - 1) * 4 / 5)];
+    double[] precisions =
+        members.stream().mapToDouble(each -> each.model.getPrecision()).sorted().toArray();
+    double maxPrecision =
+        precisions[Math.max(precisions.length / 2, (precisions.length - 1) * 4 / 5)];
     double voteSum = 0;
     double weightSum = 0;
     double valueSum = 0;
@@ -245,7 +255,8 @@ final class ErrorFitter {
     }
     // A few clocks look accurate merely because the mean was fitted to them.
     return new Mean(
-        valueSum / weightSum, 1 / weightSum + Numbers.square(presumption.sampleDeviationNs / voteSum));
+        valueSum / weightSum,
+        1 / weightSum + Numbers.square(presumption.sampleDeviationNs / voteSum));
   }
 
   /** Gateways on even paths count most. */

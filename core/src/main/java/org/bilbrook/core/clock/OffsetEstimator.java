@@ -112,7 +112,8 @@ final class OffsetEstimator {
   /** Returns the best estimate of the clock's error without jitter. */
   double getErrorNs() {
     // Beside an unresolved offset, following wander would only exchange one error for another.
-    double unresolvedOdds = Numbers.square(Numbers.square(baselineDeviationNs / RESOLVED_DEVIATION_NS));
+    double unresolvedOdds =
+        Numbers.square(Numbers.square(baselineDeviationNs / RESOLVED_DEVIATION_NS));
     return baselineErrorNs + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
   }
 
@@ -160,6 +161,7 @@ final class OffsetEstimator {
       return PathEvidence.NONE;
     }
     boolean isSettled = shift.isSettled();
+    double biasNs = isSettled ? shift.baseline.computeQueueingBiasNs() : 0;
     double limitNs =
         Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs());
     return new PathEvidence(
@@ -171,9 +173,9 @@ final class OffsetEstimator {
         getMinOffsetNs(),
         getMaxOffsetNs(),
         boundNs,
-        isSettled ? shift.baseline.getOffsetNs() : 0,
+        isSettled ? shift.baseline.getOffsetNs() - biasNs : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? Math.max(0, shift.baseline.getDelayNs() + worker.common.getSteadyDelayNs()) : 0,
+        isSettled ? shift.baseline.getDelayNs() - Math.abs(biasNs) + worker.commonDelayNs : 0,
         limitNs,
         worker.common.getSteadyOffsetNs(),
         marketBoundNs,

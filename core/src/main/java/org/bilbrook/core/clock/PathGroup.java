@@ -18,7 +18,9 @@ record PathGroup(List<ClockSummary> members, double variance) {
   /** The probability that evenly spread round trips yield a group by chance. */
   private static final double CHANCE_PROBABILITY = 0.003;
 
-  /** Divides {@code summaries} into groups. The first is the one whose mean offset is best known. */
+  /**
+   * Divides {@code summaries} into groups. The first is the one whose mean offset is best known.
+   */
   static List<PathGroup> findGroups(List<ClockSummary> summaries) {
     List<ClockSummary> remaining = new ArrayList<>(summaries);
     remaining.sort(Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs()));
@@ -28,7 +30,9 @@ record PathGroup(List<ClockSummary> members, double variance) {
     }
     remaining.forEach(each -> groups.add(new PathGroup(List.of(each), Double.POSITIVE_INFINITY)));
     double clockVariance = Numbers.square(ErrorModel.TYPICAL_ERROR_NS);
-    groups.sort(Comparator.comparingDouble(group -> (clockVariance + group.variance) / group.members.size()));
+    groups.sort(
+        Comparator.comparingDouble(
+            group -> (clockVariance + group.variance) / group.members.size()));
     return groups;
   }
 
@@ -39,7 +43,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
   /** Returns the shortest half round trip of any member of {@code groups}. */
   static double findMinDelayNs(List<PathGroup> groups) {
     return groups.stream()
-        .mapToDouble(group -> group.members.get(0).path().halfRoundTripNs())
+        .mapToDouble(group -> Math.max(0, group.members.get(0).path().halfRoundTripNs()))
         .min()
         .orElse(0);
   }

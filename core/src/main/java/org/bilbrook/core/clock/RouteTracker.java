@@ -9,6 +9,10 @@ final class RouteTracker {
   private static final int WINDOW_BLOCK_COUNT = 32;
   private static final int MIN_BLOCK_COUNT = 4;
   private static final double FLOOR_QUANTILE = 0.1;
+
+  /** An exponential distribution's floor quantile, over its distance from the median. */
+  private static final double FLOOR_EXCESS = 0.2;
+
   private static final double MIN_SCATTER_NS = 500;
 
   /** A block belongs to a route within this distance plus {@link #SCATTER_COUNT} scatters. */
@@ -75,11 +79,12 @@ final class RouteTracker {
     return isRerouted && laterRoute.containsDelay(delayNs);
   }
 
-  /** Returns whether the first route was a standing queue: the later one is faster and steadier. */
+  /** Returns whether the first route was a queue: it was brief, or the later one is far better. */
   boolean wasFirstRouteCongested() {
-    return isRerouted
-        && laterRoute.medianNs < firstRoute.medianNs
-        && (!firstDelaysNs.isFull() || laterRoute.scatterNs < firstRoute.scatterNs / 2);
+    boolean isBetter =
+        laterRoute.medianNs < firstRoute.medianNs
+            && laterRoute.scatterNs < firstRoute.scatterNs / 2;
+    return isRerouted && (isBetter || !firstDelaysNs.isFull());
   }
 
   /** Returns whether {@code delayNs} is too short for the route in use. */
@@ -105,6 +110,11 @@ final class RouteTracker {
 
   double getFirstMedianNs() {
     return firstRoute.medianNs;
+  }
+
+  /** Returns the first route's delay without queueing, if that is exponentially distributed. */
+  double getFirstUnqueuedDelayNs() {
+    return firstRoute.floorNs - FLOOR_EXCESS * (firstRoute.medianNs - firstRoute.floorNs);
   }
 
   /** Returns the delay of the route's fastest blocks. */

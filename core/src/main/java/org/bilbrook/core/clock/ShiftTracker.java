@@ -101,9 +101,18 @@ final class ShiftTracker {
     return block.getHalfRoundTripNs() - routes.getExtraDelayNs() - baseline.getMedianDelayNs();
   }
 
+  /** Returns how far the complete block's delay is from that of the latest blocks. */
+  double getDelayDeviationNs() {
+    return block.getHalfRoundTripNs() - getRecentDelayNs();
+  }
+
   /** Takes in the complete block, whose middle is at {@code timeNs}. */
   void closeBlock(long timeNs, CommonShift common) {
     recentDelaysNs.addValue(block.getHalfRoundTripNs());
+    if (canRestart() && (common.wereBaselinesCongested() || wasBaselineCongested())) {
+      reset(nowNs);
+      return;
+    }
     double offsetNs = getBlockOffsetNs() - common.getOffsetNs();
     double delayNs = block.getHalfRoundTripNs() - common.getDelayNs();
     // A slewing clock has its two minima at opposite ends of the block, which shortens the delay.
@@ -114,7 +123,7 @@ final class ShiftTracker {
     if (!routes.addBlock(delayNs, offsetNs - offsetFilter.getValueNs(timeNs))) {
       offsetFilter.holdValue(timeNs);
       delayFilter.holdValue(timeNs);
-    } else if (routes.wasFirstRouteCongested() && !isSignificant) {
+    } else if (routes.wasFirstRouteCongested() && canRestart()) {
       reset(nowNs);
     } else {
       double variance =
@@ -129,7 +138,9 @@ final class ShiftTracker {
       if (isSignificant) {
         baseline.discardRecentBlocks();
       } else {
-        share = baseline.addBlock(offsetNs + localOffsetNs, delayNs, variance, routes.getFirstMedianNs());
+        share =
+            baseline.addBlock(
+                offsetNs + localOffsetNs, delayNs, variance, routes, common.getDelayNs());
       }
       updateNoise(Math.max(MIN_NOISE_GAIN, share), common);
     }
@@ -190,6 +201,21 @@ final class ShiftTracker {
     return Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance());
   }
 
+  /** Returns whether the round trip has since halved, and the baseline is noisy on that scale. */
+  private boolean wasBaselineCongested() {
+    if (baseline.getBlockCount() == 0) {
+      return false;
+    }
+    double recentNs = getRecentDelayNs();
+    return recentNs < (baseline.getMedianDelayNs() + baseline.getCommonDelayNs()) / 2
+        && baseline.getOffsetVariance() * baseline.getBlockCount() > Numbers.square(recentNs / 2);
+  }
+
+  /** A new baseline would hide a shift, but one from a young baseline means little. */
+  private boolean canRestart() {
+    return !isSignificant || baseline.getBlockCount() < 5 * SETTLING_BLOCK_COUNT;
+  }
+
   private double getClockShare() {
     if (isSignificant) {
       return isShifted() ? 1 : 0;
@@ -213,8 +239,13 @@ final class ShiftTracker {
     noiseNs = Math.sqrt(Math.max(delayVariance, filterVariance)) + routes.getAsymmetryDeviationNs();
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
+    // A young baseline can understate its noise.
+    double youthFactor =
+        1 + Numbers.square(1.5 * SETTLING_BLOCK_COUNT / Math.max(1, baseline.getBlockCount()));
     double strictNs = Math.min(STRICT_SCORE * noiseNs, MAX_STRICT_SHIFT_NS);
     thresholdNs =
-        MIN_SHIFT_NS + Math.max(strictNs, SIGNIFICANT_SCORE * noiseNs) + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
+        MIN_SHIFT_NS
+            + youthFactor * Math.max(strictNs, SIGNIFICANT_SCORE * noiseNs)
+            + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
   }
 }

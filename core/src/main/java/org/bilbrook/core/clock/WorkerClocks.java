@@ -19,6 +19,9 @@ public final class WorkerClocks {
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
 
+  /** Added to every half round trip. It changes only with a fit, so the next one sees one value. */
+  double commonDelayNs;
+
   /** The estimators that have a probe in the open block. */
   private final List<GatewayClockEstimator> activeEstimators = new ArrayList<>();
 
@@ -52,6 +55,7 @@ public final class WorkerClocks {
       firstFitEndNs = marketTimeNs + FIRST_FIT_TRANSITION_NS;
     }
     fit = newFit;
+    commonDelayNs = common.getBaselineDelayNs();
   }
 
   /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
@@ -96,10 +100,13 @@ public final class WorkerClocks {
     for (int index = 0; index < activeEstimators.size(); index++) {
       GatewayClockEstimator estimator = activeEstimators.get(index);
       ShiftTracker shift = estimator.getShiftTracker();
-      boolean canVote = !estimator.getStatus().isBeyondWindow() && shift.block.isComplete() && shift.baseline.getBlockCount() > 0;
+      boolean canVote =
+          !estimator.getStatus().isBeyondWindow()
+              && shift.block.isComplete()
+              && shift.baseline.getBlockCount() > 0;
       if (canVote && !votedFirmIds.get(estimator.firmId)) {
         votedFirmIds.set(estimator.firmId);
-        common.addVote(shift.getOffsetVoteNs(), shift.getDelayVoteNs());
+        common.addVote(shift);
       }
     }
     common.countVotes(marketBoundNs);

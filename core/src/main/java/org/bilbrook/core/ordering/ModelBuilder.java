@@ -188,7 +188,9 @@ public final class ModelBuilder {
       Map<Integer, GatewayModel> entries, GatewayModel defaultEntry, Collection<Residual> all) {
     List<int[]> competitorKnotsNs = findCompetitorKnots(entries.values(), defaultEntry);
     RacePenalty racePenalty = createRacePenalty(competitorKnotsNs);
-    var jitterPenalty = new RacePenalty(competitorKnotsNs, RacePenalty.JITTER_RACE_SIZE, RacePenalty.MAX_JITTER_SHARE);
+    var jitterPenalty =
+        new RacePenalty(
+            competitorKnotsNs, RacePenalty.JITTER_RACE_SIZE, RacePenalty.MAX_JITTER_SHARE);
     for (Residual residual : all) {
       if (residual.isDegraded() || residual.summary().status() == ClockStatus.HEALTHY) {
         entries.computeIfPresent(
@@ -283,7 +285,8 @@ public final class ModelBuilder {
       return false;
     }
     RacePenalty racePenalty =
-        createRacePenalty(findCompetitorKnots(model.getEntries().values(), model.getDefaultEntry()));
+        createRacePenalty(
+            findCompetitorKnots(model.getEntries().values(), model.getDefaultEntry()));
     for (Residual residual : degraded) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
       int errorNs =

@@ -47,15 +47,18 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   }
 
   /**
-   * Returns the penalty of a gateway that is not degraded, which grows continuously with its jitter.
-   * An unresolved offset does not count, since a firm cannot draw it again for each order.
+   * Returns the penalty of a gateway that is not degraded, which grows continuously with its
+   * jitter. An unresolved offset does not count, since a firm cannot draw it again for each order.
    */
   int computeJitterPenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
-    if (racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs)) <= WAIVED_PENALTY_NS) {
+    if (racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
+        <= WAIVED_PENALTY_NS) {
       return 0;
     }
-    int[] jitterNs = ResidualQuantiles.computeQuantiles(summary.jitterKnotsNs(), summary.ordersPerSecond(), 0);
-    return Math.max(0, racePenalty.computePenaltyNs(shiftKnots(jitterNs, -shapeOffsetNs)) - WAIVED_PENALTY_NS);
+    int[] jitterNs =
+        ResidualQuantiles.computeQuantiles(summary.jitterKnotsNs(), summary.ordersPerSecond(), 0);
+    return Math.max(
+        0, racePenalty.computePenaltyNs(shiftKnots(jitterNs, -shapeOffsetNs)) - WAIVED_PENALTY_NS);
   }
 
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {

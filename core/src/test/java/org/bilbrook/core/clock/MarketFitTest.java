@@ -21,7 +21,8 @@ class MarketFitTest {
   private static final double BLOCK_S = 0.05;
 
   private final List<WorkerClocks> workers =
-      List.of(new WorkerClocks(0, ClockSettings.DEFAULTS), new WorkerClocks(1, ClockSettings.DEFAULTS));
+      List.of(
+          new WorkerClocks(0, ClockSettings.DEFAULTS), new WorkerClocks(1, ClockSettings.DEFAULTS));
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<GatewayClockEstimator> scriptedEstimators = new ArrayList<>();
   private long utcOffsetNs;
@@ -57,7 +58,8 @@ class MarketFitTest {
 
   @ParameterizedTest
   @CsvSource({"-100, 100", "100, -100", "-100, 150", "150, -180", "3000, 0", "0, -150"})
-  void routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(double uplinkChangeUs, double downlinkChangeUs) {
+  void routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(
+      double uplinkChangeUs, double downlinkChangeUs) {
     addGateways(22, 45);
     for (SimulatedGateway gateway : gateways) {
       boolean isRerouted = gateway.gatewayId == 0;
@@ -78,7 +80,8 @@ class MarketFitTest {
 
   @ParameterizedTest
   @CsvSource({"500, 0, 45", "-500, 0, -1", "10000, 0, 45", "10000, 20000, -1", "0, 20000, 45"})
-  void shiftThatAllGatewaysOfOneWorkerShareIsTheWorkers(long errorUs, double replyDelayUs, double boundUs) {
+  void shiftThatAllGatewaysOfOneWorkerShareIsTheWorkers(
+      long errorUs, double replyDelayUs, double boundUs) {
     addGateways(22, boundUs);
     gateways.forEach(gateway -> gateway.nodeBoundNs = 100_000);
     runWarmUp();
@@ -98,8 +101,10 @@ class MarketFitTest {
     addGateways(40, boundUs);
     for (SimulatedGateway gateway : gateways) {
       Random random = gateway.random;
-      gateway.uplinkUs = timeS -> 300 + (900 + 400 * Math.sin(timeS / 2)) * Math.cbrt(random.nextExponential());
-      gateway.downlinkUs = timeS -> 300 + (900 + 400 * Math.cos(timeS)) * Math.cbrt(random.nextExponential());
+      gateway.uplinkUs =
+          timeS -> 300 + (900 + 400 * Math.sin(timeS / 2)) * Math.cbrt(random.nextExponential());
+      gateway.downlinkUs =
+          timeS -> 300 + (900 + 400 * Math.cos(timeS)) * Math.cbrt(random.nextExponential());
       gateway.nodeBoundNs = 900_000;
       gateway.frameIntervalUs = 4_000;
     }
@@ -115,10 +120,16 @@ class MarketFitTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, -1, -50e3, 7", "1, -1, -28.8e9, 0", "1, 45, 2e3, 7", "2, -1, 5.2e12, 7", "12, 45, -1.5e6, 7",
-    "12, -1, -50e3, 7", "12, 45, -28.8e9, 0"
+    "1, -1, -50e3, 7",
+    "1, -1, -28.8e9, 0",
+    "1, 45, 2e3, 7",
+    "2, -1, 5.2e12, 7",
+    "12, 45, -1.5e6, 7",
+    "12, -1, -50e3, 7",
+    "12, 45, -28.8e9, 0"
   })
-  void followsOffsetOfAnySizeWithWhichServiceHostsAgree(int count, double boundUs, double offsetUs, double stepS) {
+  void followsOffsetOfAnySizeWithWhichServiceHostsAgree(
+      int count, double boundUs, double offsetUs, double stepS) {
     addGateways(count, boundUs);
     runUntil(stepS);
     utcOffsetNs = Math.round(offsetUs * 1e3);
@@ -179,11 +190,57 @@ class MarketFitTest {
       long nowNs = toNs(blockCount * BLOCK_S);
       long[] valuesNs = random.longs(5).map(value -> value >> shiftBitCount).toArray();
       estimator.addProbe(
-          new Probe().set(nowNs + valuesNs[0], valuesNs[1] + nowNs, nowNs + valuesNs[2], valuesNs[3], valuesNs[4], 0), nowNs, 0);
+          new Probe()
+              .set(
+                  nowNs + valuesNs[0],
+                  valuesNs[1] + nowNs,
+                  nowNs + valuesNs[2],
+                  valuesNs[3],
+                  valuesNs[4],
+                  0),
+          nowNs,
+          0);
       runBlock();
     }
 
     assertHealthy(gateways, 6);
+  }
+
+  /** Cold processes queue each gateway's messages for milliseconds, by different amounts. */
+  @ParameterizedTest
+  @ValueSource(doubles = {45, -1})
+  void congestedStartLeavesNoLastingError(double boundUs) {
+    addGateways(44, boundUs);
+    var random = new Random(1);
+    for (SimulatedGateway gateway : gateways) {
+      double uplinkUs = random.nextDouble(500, 14_000);
+      double downlinkUs = random.nextDouble(100, 3_000);
+      gateway.uplinkUs = timeS -> 60 + uplinkUs * Math.max(0, Math.min(1, 3 - timeS));
+      gateway.downlinkQueueingUs = timeS -> timeS < 3 ? downlinkUs : 40;
+    }
+    runWarmUp();
+    runUntil(9);
+
+    assertHealthy(gateways, 5);
+  }
+
+  /** A quiet gateway has fewer probes in a block, so its fastest one has queued for longer. */
+  @Test
+  void uplinkQueueingDoesNotBiasQuietGateways() {
+    addGateways(44, 45);
+    for (SimulatedGateway gateway : gateways) {
+      gateway.uplinkQueueingUs = timeS -> 250;
+      gateway.frameIntervalUs = gateway.gatewayId < 22 ? 2_000 : 10_000;
+    }
+    runWarmUp();
+    runUntil(12);
+
+    double meanErrorUs =
+        gateways.stream()
+            .mapToDouble(SimulatedGateway::getCorrectionErrorUs)
+            .average()
+            .orElseThrow();
+    assertTrue(meanErrorUs < 3, "mean error " + meanErrorUs);
   }
 
   /** The clock is 400 µs early, which looks like a path of 460 µs in each direction. */
@@ -248,7 +305,8 @@ class MarketFitTest {
     double endS = ++blockCount * BLOCK_S;
     gateways.forEach(gateway -> gateway.runUntil(endS));
     List<SimulatedGateway> firstOfEachWorker = gateways.stream().limit(workers.size()).toList();
-    firstOfEachWorker.forEach(each -> each.worker.startBlock(toNs(endS) + each.nodeErrorNs, each.nodeBoundNs));
+    firstOfEachWorker.forEach(
+        each -> each.worker.startBlock(toNs(endS) + each.nodeErrorNs, each.nodeBoundNs));
     if (blockCount % 12 == 0) {
       List<ClockSummary> summaries = new ArrayList<>();
       gateways.forEach(gateway -> summaries.add(gateway.estimator.createSummary()));

@@ -24,7 +24,7 @@ final class SimulatedGateway {
   /** Whether the gateway ends its worker's blocks itself, as the only one there. */
   boolean isAlone = true;
 
-  /** Whether it is fitted twice a second, among the baselines of good clocks on its first path. */
+  /** Whether it is fitted regularly, among the baselines of good clocks on its first path. */
   boolean isFitted;
 
   /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
@@ -116,7 +116,7 @@ final class SimulatedGateway {
   void runUntil(double endS) {
     while (timeS < endS) {
       if (isFitted && timeS >= fitDueS) {
-        fitDueS = timeS + 0.5;
+        fitDueS = timeS + (timeS < 2 ? 0.5 : timeS < 16 ? 2 : 10);
         fitAmongGoodClocks();
       }
       sendFrame();
@@ -158,15 +158,17 @@ final class SimulatedGateway {
     ClockSummary own = estimator.createSummary();
     double peerDelayNs = own.path().halfRoundTripNs();
     List<ClockSummary> summaries = new ArrayList<>(List.of(own));
-    for (int index = 0; index <= 40; index++) {
+    // Without baselines a fit is fast, which tests with many short runs need.
+    long baselineId = own.path().baselineId();
+    for (int index = 0; index <= 20; index++) {
       int id = 0x800 + index;
-      double errorNs = index % 2 == 0 ? 1_500 * (index - 20) : 0;
+      double errorNs = index % 2 == 0 ? 3_000 * (index - 10) : 0;
       double boundNs = Math.abs(errorNs) + 15_000;
       var path =
           new PathEvidence(
               0,
               id,
-              1,
+              baselineId,
               0,
               5_000_000,
               errorNs - 60_000,

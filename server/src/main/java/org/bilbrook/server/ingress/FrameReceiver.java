@@ -6,6 +6,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.StandbyEchoDecoder;
 import org.bilbrook.transport.DatagramHandler;
 import org.bilbrook.transport.DatagramSender;
 
@@ -20,6 +22,7 @@ final class FrameReceiver implements DatagramHandler {
   private final Frame frame = new Frame();
   private final UnsafeBuffer datagram =
       new UnsafeBuffer(new byte[DatagramSender.MAX_DATAGRAM_LENGTH]);
+  private final StandbyEchoDecoder standbyEcho = new StandbyEchoDecoder();
   private final SessionTable sessions;
   private final FrameProcessor processor;
   private final FramePacer pacer;
@@ -51,12 +54,25 @@ final class FrameReceiver implements DatagramHandler {
       if (!session.isEstablished) {
         throw new FormatException("a message arrived before LogonAccepted was sent");
       }
+      if (GatewayMessages.readTemplateId(buffer, offset, length)
+          == StandbyEchoDecoder.TEMPLATE_ID) {
+        readStandbyEcho(session, buffer, offset, length);
+        return;
+      }
       frame.decode(buffer, offset, length);
       processor.processFrame(session, frame, nowNs);
     } catch (FormatException e) {
       sessions.disconnect(
           session, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()), nowNs);
     }
+  }
+
+  private void readStandbyEcho(
+      GatewaySession session, DirectBuffer buffer, int offset, int length) {
+    int blockLength = StandbyEchoDecoder.BLOCK_LENGTH;
+    int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
+    standbyEcho.wrap(buffer, blockOffset, blockLength, StandbyEchoDecoder.SCHEMA_VERSION);
+    session.estimator.addStandbyEcho(standbyEcho.marketTimeNs(), standbyEcho.receiveTimeNs());
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -150,21 +149,12 @@ final class IngressMonitor {
     }
     int gatewayCount = 0;
     GatewaySession slowest = null;
-    List<IngressStatus.DegradedGateway> degradedGateways = new ArrayList<>();
+    List<GatewayClockReport> gateways = GatewayClockReport.createReports(sessions);
     for (GatewaySession session : sessions) {
       gatewayCount += session.isEstablished ? 1 : 0;
       if (session.window.isAwaited
           && (slowest == null || session.window.meanWaitNs > slowest.window.meanWaitNs)) {
         slowest = session;
-      }
-      if (session.clockStatus.isFlagged()) {
-        degradedGateways.add(
-            new IngressStatus.DegradedGateway(
-                session.gatewayId,
-                session.firm.name(),
-                session.clockStatus,
-                session.estimator.getCorrectionNs(),
-                session.estimator.getBoundNs()));
       }
     }
     Map<RefusalReason, Long> refusals = new EnumMap<>(RefusalReason.class);
@@ -196,7 +186,8 @@ final class IngressMonitor {
                 slowest.firm.name(),
                 slowest.pace.transitNs,
                 slowest.window.meanWaitNs),
-        degradedGateways);
+        gateways,
+        gateways.stream().filter(gateway -> gateway.status().isFlagged()).toList());
   }
 
   private boolean tryLog(long nowNs) {

@@ -76,6 +76,10 @@ public final class IngressService {
     metrics.addGauge("gateways", "Logged-on gateways", IngressStatus::gatewayCount);
     metrics.addGauge(
         "degraded_gateways", "Gateways with a flagged clock", it -> it.degradedGateways().size());
+    metrics.addGauge(
+        "outlier_gateways",
+        "Gateways whose correction, round trip or stamp position stands out",
+        it -> it.gateways().stream().filter(gateway -> gateway.outlier() != null).count());
     metrics.addGauge("retained_bytes", "Unresolved fragments", IngressStatus::retainedBytes);
     metrics.addGauge(
         "frame_interval_seconds", "Time between frames", it -> it.frameIntervalNs() * 1e-9);

@@ -2,7 +2,6 @@ package org.bilbrook.server.ingress;
 
 import java.util.List;
 import java.util.Map;
-import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +38,9 @@ public record IngressStatus(
     long windowP50Ns,
     long windowP99Ns,
     @Nullable SlowestGateway slowestGateway,
-    List<DegradedGateway> degradedGateways) {
+    List<GatewayClockReport> gateways,
+    List<GatewayClockReport> degradedGateways) {
 
   /** The gateway that holds slots open for longest, {@code waitNs}, and so sets the window. */
   public record SlowestGateway(int gatewayId, String firm, long transitNs, long waitNs) {}
-
-  /** A gateway whose clock is flagged. */
-  public record DegradedGateway(
-      int gatewayId, String firm, ClockStatus status, long correctionNs, long boundNs) {}
 }

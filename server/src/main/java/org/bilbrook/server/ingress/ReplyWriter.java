@@ -107,7 +107,10 @@ final class ReplyWriter {
     connection.send(
         scratch,
         0,
-        new StandbyAcceptedEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
+        new StandbyAcceptedEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .marketTimeNs(marketClock.getTimeNs())
+            .limit());
   }
 
   void sendUseStream(Connection connection) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -17,7 +18,7 @@ import org.bilbrook.transport.Connection;
  * journal/gateway-handover.md.
  */
 final class StandbyTable {
-  private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(1000);
+  private static final long HEARTBEAT_INTERVAL_NS = GatewayClockEstimator.STANDBY_INTERVAL_NS;
 
   /** Each handover stalls the market, so all workers invite at multiples of this market time. */
   private static final long ROUND_NS = MILLISECONDS.toNanos(500);

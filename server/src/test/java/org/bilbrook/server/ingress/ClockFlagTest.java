@@ -3,9 +3,11 @@ package org.bilbrook.server.ingress;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,19 @@ class ClockFlagTest {
     assertFalse(restarted.clockNotices.isEmpty());
     assertTrue(restarted.clockNotices.getFirst().isDegraded());
     assertTrue(summarizePenalties(logonTimeNs, 0, 400).getMin() > MIN_PENALTY_NS);
+  }
+
+  @Test
+  void statusListsEveryGatewayAndNamesOutlier() {
+    fixture.runMilliseconds(2000);
+    gateway.clockErrorNs -= 300_000;
+    fixture.runMilliseconds(1000);
+
+    List<GatewayClockReport> reports = fixture.workers[0].getStatus().gateways();
+    assertEquals(3, reports.size());
+    assertEquals(GatewayClockReport.Outlier.CORRECTION, reports.getFirst().outlier());
+    assertEquals(-300_000, (double) reports.getFirst().correctionNs(), 20_000);
+    assertNull(reports.get(1).outlier());
   }
 
   /** Returns the penalties of gateway 0's orders in an interval after {@code originNs}. */

@@ -109,7 +109,7 @@ class FrameTimingTest {
 
   private List<ClockStatus> getFlaggedStatuses() {
     return fixture.workers[0].getStatus().degradedGateways().stream()
-        .map(IngressStatus.DegradedGateway::status)
+        .map(GatewayClockReport::status)
         .toList();
   }
 }

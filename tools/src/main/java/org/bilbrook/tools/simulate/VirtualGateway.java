@@ -1,10 +1,10 @@
 package org.bilbrook.tools.simulate;
-import org.bilbrook.core.clock.GatewayClockEstimator;
 
 import java.util.List;
 import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
+import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.GatewaySchedule;

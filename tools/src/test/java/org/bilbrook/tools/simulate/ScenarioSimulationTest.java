@@ -1,7 +1,4 @@
 package org.bilbrook.tools.simulate;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.bilbrook.tools.simulate.ScenarioSimulation.RAW_RULE;
 import static org.bilbrook.tools.simulate.ScenarioSimulation.SERVICE_RULE;
@@ -12,6 +9,9 @@ import org.bilbrook.tools.scenario.ScenarioParser;
 import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
 import org.bilbrook.tools.simulate.SimulationReport.RuleResult;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioSimulationTest {
   private static final String SCENARIO =
@@ -112,7 +112,8 @@ class ScenarioSimulationTest {
             .replace("among_busiest = 10", "among_busiest = 20");
 
     SimulationReport report =
-        ScenarioSimulation.runWithoutBaselines(ScenarioParser.parseScenario(scenario + clocks, "test.toml"));
+        ScenarioSimulation.runWithoutBaselines(
+            ScenarioParser.parseScenario(scenario + clocks, "test.toml"));
 
     assertTrue(report.getRule(SERVICE_RULE).winRatios().max() < 1.3, report.toString());
   }
@@ -142,11 +143,19 @@ class ScenarioSimulationTest {
   /** A reduced form of the {@code sweep} command. */
   @ParameterizedTest
   @CsvSource({
-    "30, ACCURATE, LOOSE, 200, 0, 0", "30, ACCURATE, TIGHT, 40, 0, 100", "10, MIXED, NONE, 1000, 0, 1500",
-    "30, MIXED, NONE, 10, 200, 1500", "4, ACCURATE, NONE, 200, -60, 0"
+    "30, ACCURATE, LOOSE, 200, 0, 0",
+    "30, ACCURATE, TIGHT, 40, 0, 100",
+    "10, MIXED, NONE, 1000, 0, 1500",
+    "30, MIXED, NONE, 10, 200, 1500",
+    "4, ACCURATE, NONE, 200, -60, 0"
   })
   void serviceIsAsAccurateAsRawStampsAndNotOverconfident(
-      int gatewayCount, MarketKind.Clocks clocks, MarketKind.Bounds bounds, int spanUs, int skewUs, int linkSpanUs) {
+      int gatewayCount,
+      MarketKind.Clocks clocks,
+      MarketKind.Bounds bounds,
+      int spanUs,
+      int skewUs,
+      int linkSpanUs) {
     var kind = new MarketKind(gatewayCount, clocks, bounds, spanUs, skewUs, false, linkSpanUs);
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 5);
