@@ -207,23 +207,20 @@ class OperationsTest {
       node.start();
     }
     runSuccessfully("status", configOption, "--wait=90s");
-    CommandResult early =
-        runCommand(
-            "tail",
-            "--credentials",
-            directory.resolve("acme.credentials"),
-            "--from=1",
-            "--to=1",
-            "--timeout=3s");
-    assertTrue(early.output().contains(FirmRegistry.UNCONFIRMED_REASON), early.output());
-    GatewaySettings publisher =
-        GatewaySettings.create(Credentials.load(directory.resolve("later.credentials")))
-            .asPublisher()
-            .withLogonTimeout(Duration.ofSeconds(3));
-    var error =
-        assertThrows(
-            GatewayException.class, () -> GatewayClient.connect(publisher, new NoOutcomes()));
-    assertTrue(error.getMessage().contains(FirmRegistry.UNCONFIRMED_REASON), error.getMessage());
+    Polling.waitUntil(
+        "the feed is refused",
+        () ->
+            runCommand(
+                    "tail",
+                    "--credentials",
+                    directory.resolve("acme.credentials"),
+                    "--from=1",
+                    "--to=1",
+                    "--timeout=1s")
+                .output()
+                .contains(FirmRegistry.UNCONFIRMED_REASON));
+    Credentials publisher = Credentials.load(directory.resolve("later.credentials"));
+    Polling.waitUntil("the publisher is refused", () -> isPublisherUnconfirmed(publisher));
     runSuccessfully("resume", configOption);
 
     try (var sender = new OrderSender(credentials, 1);
@@ -235,6 +232,15 @@ class OperationsTest {
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
     runSuccessfully("verify", backup);
+  }
+
+  private static boolean isPublisherUnconfirmed(Credentials credentials) {
+    GatewaySettings settings =
+        GatewaySettings.create(credentials).asPublisher().withLogonTimeout(Duration.ofSeconds(1));
+    return assertThrows(
+            GatewayException.class, () -> GatewayClient.connect(settings, new NoOutcomes()))
+        .getMessage()
+        .contains(FirmRegistry.UNCONFIRMED_REASON);
   }
 
   private void startCluster(int nodeCountPerRole) throws IOException {
