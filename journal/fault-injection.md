@@ -39,3 +39,25 @@ The copy stalled the service because all three replicas share one disk here. Wri
 peak rate held commits for 706 ms: a write took 20 to 27 ms instead of 0.2, behind the write-back's requests. No order was
 refused and no election took place. The service cannot get ahead of that queue without a real-time I/O priority, which
 needs a privilege. With a disk for each replica, the other two commit meanwhile.
+
+## Partitions
+
+The first partition held every message and delivered it at the end, as TCP would. A leader that acknowledged without a
+majority then passed: its followers read the missing entries from their sockets after it had lost its disk.
+
+| Option | Verdict |
+|---|---|
+| Discard the messages and keep the connection | No stream has gaps, so this would test a fault that cannot occur. Not built |
+| Firewall rules | They need root, and the kernel retransmits too. The scripts for separate hosts had them, and were removed |
+| **Read nothing, and reset each affected connection at the end** | Kept. Neither side learns anything while the partition lasts |
+
+A fault with `toward` applies at the victim, because a throttle must limit the sum of its links. The victim names a
+peer by the address that it connects to, or by the peer's certificate. A peer without one gets the only role that can
+connect there. The cost is that the victim must keep accepting, so a blocked peer still completes its handshake.
+
+A link's delay applies at the receiver instead. It can then report the exact receive time, whereas a sender's late timer
+would look like asymmetry. Throttled connections take turns of 16 KiB. With turns of a whole message, one 2 MB batch at
+2 MB/s would hold every heartbeat for a second, which TCP flows on one link do not do.
+
+The topology no longer depends on the faults. With two ingresses, the first run of `grey-failures.toml` then hit both
+and had no healthy gateway, so the draw of victims spares one node of each role.

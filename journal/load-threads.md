@@ -86,3 +86,17 @@ is unresolved. `every-fault.toml` failed that way twice, with no violation: once
 machine, and once on two cores shared with other jobs. In the second run the three replicas needed 24.6 s from their
 restart to the first outcome; one took 14 s to load an almost empty log, most of it JVM start. An earlier run on six cores
 passed with a restart of 7.3 s. [A full restart on two cores](small-host-restart.md) has the fix.
+
+## Threaded clients
+
+Four gateways and two participants use the clients that have their own thread, in a second process. An order's stamp is
+its scheduled time, but an application thread wakes at least 50 µs after that. A frame that leaves in between promises
+that no earlier stamp follows.
+
+| Option | Verdict |
+|---|---|
+| Let `submit` stamp the order, and call that its true time | Races of 15 µs would no longer be races, and a slow client would slow the schedule. Not built |
+| Submit only from the client's thread | Leaves out the handoff between threads, which is what differs from the embedded client. Not built |
+| **The application thread submits, and a frame's clock reading first submits what is due** | Kept |
+
+Their events reach the checker over a Unix domain socket every 10 ms, in the format of the recordings.
