@@ -32,6 +32,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** A client of a degraded relay tries another after one to two of these. */
   private static final long MOVE_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** After a failed move, a client stays for this long, however degraded its relay is. */
+  private static final long FAILED_MOVE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
+
   /** An own thread polls instead of blocking when a held batch is due within this time. */
   private static final long POLLING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -54,6 +57,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   private @Nullable RelaySession session;
   private @Nullable RelaySession standby;
+  private @Nullable RelayMove move;
+  private long earliestMoveTimeNs;
   private long lastCloseTimeNs;
   private long holdEndTimeNs;
   private long nextDeadlineNs;
@@ -97,6 +102,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
             events);
     nextDeadlineNs = network.getClock().nanoTime();
     disconnectTimeNs = nextDeadlineNs;
+    earliestMoveTimeNs = nextDeadlineNs;
     holdEndTimeNs = nextDeadlineNs;
     lastCloseTimeNs = nextDeadlineNs;
   }
@@ -172,6 +178,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 1;
     }
     long batchNumber = context.history().getNextBatchNumber();
+    if (move != null && move.hasFailed() && state == FeedState.REPLAYING) {
+      undoMove(move.getOrigin(), nowNs);
+    }
     if (session == null) {
       session = openSession(relay, false);
     }
@@ -216,9 +225,12 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       double delayFactor =
           1 + Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) / 1000.0;
       double elapsedNs = (nowNs - lastCloseTimeNs) / delayFactor;
-      if (active.isDegraded() && elapsedNs > MOVE_RETRY_DELAY_NS) {
+      if (active.isDegraded()
+          && elapsedNs > MOVE_RETRY_DELAY_NS
+          && nowNs - earliestMoveTimeNs >= 0) {
         Endpoint backup = relays.selectBackup(relay);
         standby = backup.node().equals(relay.node()) ? null : openSession(backup, true);
+        move = new RelayMove(move == null ? relay : move.getOrigin());
       } else if (!relay.equals(relays.getPreferred()) && elapsedNs > RETURN_DELAY_NS) {
         standby = openSession(relays.getPreferred(), true);
       }
@@ -227,6 +239,22 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       standby.close("the relay is slow or has no leader");
     }
     return standby == null ? RETURN_DELAY_NS : standby.runTimers(nowNs);
+  }
+
+  private void undoMove(Endpoint origin, long nowNs) {
+    String reason = "the feed fell further behind after the move from " + origin.node();
+    move = null;
+    earliestMoveTimeNs = nowNs + FAILED_MOVE_BACKOFF_NS;
+    closeStandby(reason);
+    RelaySession active = session;
+    if (active != null && !relay.equals(origin)) {
+      session = null;
+      active.close(reason);
+      relay = origin;
+      lastRelay = origin;
+      disconnectTimeNs = nowNs;
+      setState(FeedState.CONNECTING, reason);
+    }
   }
 
   private void closeStandby(String reason) {
@@ -280,6 +308,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       if (isStopped) {
         return;
       }
+      if (move != null
+          && (!relay.equals(move.getOrigin()) || (standby != null && standby.isLoggedOn()))) {
+        move.recordLag(delivery.getDeliveryTimeNs() - delivery.getBatch().getBaseTimeNs());
+      }
       try {
         listener.onBatch(delivery);
         nextSequence = context.history().getNextSequence();
@@ -315,6 +347,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         session = streaming;
         standby = null;
         relay = streaming.getRelay();
+        move =
+            move == null || relay.equals(move.getOrigin()) ? null : new RelayMove(move.getOrigin());
         lastCloseTimeNs = network.getClock().nanoTime();
       }
       FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
@@ -333,6 +367,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       lastCloseTimeNs = network.getClock().nanoTime();
       if (wasActive) {
         session = null;
+        move = null;
         lastCloseReason = getRelayName() + ": " + reason;
         selectNextRelay(closed);
         setState(FeedState.CONNECTING, lastCloseReason);

@@ -246,6 +246,24 @@ class FeedFaultTest {
   }
 
   @Test
+  void undoesAMoveToARelayWhosePathCannotCarryTheFeed() throws IOException {
+    startTree(1, LocalTopology.createDefault().withRelays(3, 1), 3);
+    tree.simulation.setDelay("replica-1", "relay-1", 6 * MILLISECOND_NS, 0);
+    tree.runBatches(2500);
+    RecordingParticipant participant = tree.participants.get(0);
+    assertNotEquals("relay-1", participant.client.getRelayName());
+
+    tree.payloadLength = 2000;
+    tree.simulation.setDelay("relay-2", "participant-0", 100 * MILLISECOND_NS, 0);
+    tree.simulation.setDelay("relay-3", "participant-0", 100 * MILLISECOND_NS, 0);
+    tree.runBatches(3000);
+
+    assertEquals("relay-1", participant.client.getRelayName());
+    assertEquals(FeedState.LIVE, participant.client.getState());
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void movesParticipantsOfRelayWhoseDownlinkIsTooSlow() throws IOException {
     startDefaultTree();
     // With 256 KiB in flight, each connection carries a third of the feed.
