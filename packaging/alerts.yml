@@ -93,6 +93,29 @@ groups:
           summary: "{{ $labels.instance }} marks more than 1% of its deliveries late"
           runbook: docs/operations.md#bilbrooklatedeliveries
 
+      - alert: BilbrookParticipantsLost
+        expr: sum by (instance) (increase(bilbrook_relay_lost_participants_total[2m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lost {{ $value }} feeds in two minutes"
+          runbook: docs/operations.md#bilbrookparticipantslost
+
+      - alert: BilbrookRelaySlow
+        expr: max(bilbrook_release_excluded_relays) > 0 or max(bilbrook_relay_slow_parent) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An edge relay or a parent relay is slower than its peers"
+          runbook: docs/operations.md#bilbrookrelayslow
+
+      - alert: BilbrookPathOutlier
+        expr: sum(bilbrook_relay_path_outliers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} feeds have a path delay far above their zone's median"
+          runbook: docs/operations.md#bilbrookpathoutlier
+
       - alert: BilbrookParticipantsLate
         expr: sum(bilbrook_relay_late_participants) > 0
         for: 5m

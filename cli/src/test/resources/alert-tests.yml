@@ -28,6 +28,12 @@ tests:
       # BilbrookLateDeliveries
       - {series: 'bilbrook_relay_deliveries_total{instance="relay-1"}', values: '0+1000x61'}
       - {series: 'bilbrook_relay_late_deliveries_total{instance="relay-1"}', values: '0+1x20 20+100x40'}
+      # BilbrookParticipantsLost
+      - {series: 'bilbrook_relay_lost_participants_total{instance="relay-1"}', values: '0x20 10+10x40'}
+      # BilbrookRelaySlow
+      - {series: 'bilbrook_relay_slow_parent', values: '0x20 1x40'}
+      # BilbrookPathOutlier
+      - {series: 'bilbrook_relay_path_outliers', values: '0x20 1x40'}
       # BilbrookParticipantsLate
       - {series: 'bilbrook_relay_late_participants', values: '0x20 1x40'}
       # BilbrookReplicaClocksMoved
