@@ -13,13 +13,16 @@ final class FrameIntervalController {
   static final double TARGET_UTILIZATION = 0.65;
 
   /** The share of the time for which several firms may be late together. */
-  private static final double TARGET_LATENESS_SHARE = 0.1;
+  private static final double TARGET_LATENESS_SHARE = 0.15;
 
   /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
-  private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+  private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(100);
 
   /** Below this share of {@code max_frames_per_second}, frames are not the cause of any load. */
-  private static final double MIN_FRAME_RATE_SHARE = 0.15;
+  private static final double MIN_FRAME_RATE_SHARE = 0.25;
+
+  /** The largest of several noisy loads is biased upward, so each is first averaged this long. */
+  private static final double SMOOTHING_PERIOD_COUNT = 16;
 
   private static final double MAX_LOAD = 3;
   private static final double GAIN = 0.06;
@@ -29,6 +32,8 @@ final class FrameIntervalController {
 
   private final IngressSettings settings;
   private long requiredIntervalNs;
+  private double utilization;
+  private double latenessShare;
   private boolean isBusy;
   private long busyStartNs;
   private long cycleEndNs;
@@ -73,10 +78,13 @@ final class FrameIntervalController {
       long sharedLatenessNs,
       long nowNs) {
     double periodNs = (double) Math.max(1, nowNs - periodStartNs);
+    utilization += (busyNs / periodNs - utilization) / SMOOTHING_PERIOD_COUNT;
+    latenessShare +=
+        (Math.min(1, sharedLatenessNs / periodNs) - latenessShare) / SMOOTHING_PERIOD_COUNT;
     double load = framesPerSecond / settings.maxFramesPerSecond();
     if (load > MIN_FRAME_RATE_SHARE) {
-      load = Math.max(load, busyNs / periodNs / TARGET_UTILIZATION);
-      load = Math.max(load, sharedLatenessNs / periodNs / TARGET_LATENESS_SHARE);
+      load = Math.max(load, utilization / TARGET_UTILIZATION);
+      load = Math.max(load, latenessShare / TARGET_LATENESS_SHARE);
       load = Math.max(load, (double) backlogAgeNs / TARGET_BACKLOG_AGE_NS);
     }
     requiredIntervalNs =

@@ -61,7 +61,7 @@ public record IngressSettings(
     return new IngressSettings(
         factor * MICROSECONDS.toNanos(500),
         factor * MILLISECONDS.toNanos(1),
-        factor == 1 ? 60_000 : 2500 * coreCount,
+        factor == 1 ? 100_000 : 2500 * coreCount,
         factor * MILLISECONDS.toNanos(1),
         // Below the leader's eviction timeout, which a longer stall would trigger.
         MILLISECONDS.toNanos(factor == 1 ? 50 : 150),

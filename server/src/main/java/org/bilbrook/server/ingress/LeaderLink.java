@@ -166,9 +166,9 @@ final class LeaderLink {
     return mustEvacuate && getConnection() != null;
   }
 
-  /** Returns the market's frame interval, or this worker's own if that is longer. */
+  /** Returns the market's frame interval, or this worker's own until a leader has set one. */
   long getFrameIntervalNs() {
-    return Math.max(requiredFrameIntervalNs, marketFrameIntervalNs);
+    return marketFrameIntervalNs > 0 ? marketFrameIntervalNs : requiredFrameIntervalNs;
   }
 
   void setRequiredFrameIntervalNs(long intervalNs) {

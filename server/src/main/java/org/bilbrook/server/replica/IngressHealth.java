@@ -20,7 +20,8 @@ final class IngressHealth {
    */
   private static final int TOLERANCE_IN_COMMIT_TIMES = 5;
 
-  private static final long PEAK_TIME_CONSTANT_NS = 2_000_000_000; private static final long MIN_HOLD_DOWN_NS = 5_000_000_000L;
+  private static final long PEAK_TIME_CONSTANT_NS = 2_000_000_000;
+  private static final long MIN_HOLD_DOWN_NS = 5_000_000_000L;
   private static final long DOUBTFUL_CLOCK_DELAY_NS = 1_000_000_000;
 
   private static final long USUAL_LOAD_PERIOD_NS = 20_000_000_000L;
@@ -35,7 +36,8 @@ final class IngressHealth {
     final String name;
     final PeerHealth.Node node;
     final List<Source> sources = new ArrayList<>();
-    double bytesPerNs; long peakDelayNs;
+    double bytesPerNs;
+    long peakDelayNs;
     boolean isConnected;
 
     Ingress(String name, PeerHealth.Node node) {
@@ -79,7 +81,9 @@ final class IngressHealth {
   void updateSources(long elapsedNs, long usualCommitNs, boolean wasLeaderIdle) {
     health.setToleranceNs(
         Math.max(
-            windowNs / TOLERANCES_PER_EVICTION_TIMEOUT, TOLERANCE_IN_COMMIT_TIMES * usualCommitNs) + findSecondHighestPeakNs());
+                windowNs / TOLERANCES_PER_EVICTION_TIMEOUT,
+                TOLERANCE_IN_COMMIT_TIMES * usualCommitNs)
+            + findSecondHighestPeakNs());
     isAnyExcluded = false;
     for (int index = 0; index < ingresses.size(); index++) {
       isAnyExcluded |= ingresses.get(index).isConnected && ingresses.get(index).node.isExcluded();
@@ -99,18 +103,21 @@ final class IngressHealth {
     }
   }
 
-  /** A delay that two ingresses have recently had, as while their code is cold, is not one's fault. */
-private long findSecondHighestPeakNs() {
-long highestNs = 0; long secondHighestNs = 0;
-for (int index = 0; index < ingresses.size(); index++) {
-long peakNs = ingresses.get(index).peakDelayNs;
-secondHighestNs = Math.max(secondHighestNs, Math.min(highestNs, peakNs));
-highestNs = Math.max(highestNs, peakNs);
-}
-return secondHighestNs;
-}
+  /**
+   * A delay that two ingresses have recently had, as while their code is cold, is not one's fault.
+   */
+  private long findSecondHighestPeakNs() {
+    long highestNs = 0;
+    long secondHighestNs = 0;
+    for (int index = 0; index < ingresses.size(); index++) {
+      long peakNs = ingresses.get(index).peakDelayNs;
+      secondHighestNs = Math.max(secondHighestNs, Math.min(highestNs, peakNs));
+      highestNs = Math.max(highestNs, peakNs);
+    }
+    return secondHighestNs;
+  }
 
-/** Returns the ingress's delay, or -1 if it is not connected. */
+  /** Returns the ingress's delay, or -1 if it is not connected. */
   private long measureIngress(Ingress ingress, long elapsedNs) {
     long delayNs = -1;
     long receivedLength = 0;
@@ -124,7 +131,10 @@ return secondHighestNs;
       receivedLength += source.receivedLength;
       source.receivedLength = 0;
     }
-    ingress.isConnected = delayNs >= 0; ingress.peakDelayNs = Math.max(delayNs, ingress.peakDelayNs - ingress.peakDelayNs * elapsedNs / PEAK_TIME_CONSTANT_NS);
+    ingress.isConnected = delayNs >= 0;
+    ingress.peakDelayNs =
+        Math.max(
+            delayNs, ingress.peakDelayNs - ingress.peakDelayNs * elapsedNs / PEAK_TIME_CONSTANT_NS);
     if (!ingress.isConnected) {
       ingress.node.clearDelay();
     } else if (isAnyExcluded && !ingress.node.isExcluded() && delayNs < 2 * windowNs) {

@@ -48,8 +48,8 @@ class FramePacerTest {
 
   @Test
   void lengthensIntervalOnlyDuringBacklog() {
-    backlogAgeNs = 100 * MILLISECOND_NS;
-    assertEquals(6.7e6, settleInterval(100, 1000, _ -> 100), 5e5);
+    backlogAgeNs = 200 * MILLISECOND_NS;
+    assertEquals(4e6, settleInterval(100, 1000, _ -> 100), 5e5);
     backlogAgeNs = 0;
     assertEquals(1e6, settleInterval(100, 1000, _ -> 100), 1e3);
   }
@@ -57,7 +57,7 @@ class FramePacerTest {
   @Test
   void lengthensIntervalWhileManyFirmsAreLate() {
     sharedLatenessNs = PERIOD_NS / 2;
-    assertEquals(7e6, settleInterval(100, 1000, _ -> 100), 5e5);
+    assertEquals(4e6, settleInterval(100, 1000, _ -> 100), 5e5);
     sharedLatenessNs = 0;
     assertEquals(1e6, settleInterval(100, 1000, _ -> 100), 1e3);
   }
