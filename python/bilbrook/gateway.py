@@ -165,7 +165,9 @@ class Gateway:
             self._epoch = epoch
             self._has_logged_on.set()
         elif epoch != self._epoch:
-            raise ServiceError(f"the log was restored: its epoch is {epoch}, expected {self._epoch}")
+            raise ServiceError(
+                f"the log was restored: its epoch is {epoch}, expected {self._epoch}"
+            )
         elif not (
             first_unconfirmed_sequence - 1 <= self._confirmed_sequence
             and self._confirmed_sequence < next_sequence <= self._next_sequence

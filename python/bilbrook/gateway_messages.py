@@ -78,8 +78,10 @@ def encode_logon(
     epoch: int,
     is_publisher: bool,
 ) -> bytes:
-    block = struct.pack("<qqH??q", instance_id, attempt, gateway_id, epoch != 0, is_publisher, epoch)
-    return _encode_message( LOGON, block, encode_text(firm) + encode_text(token))
+    block = struct.pack(
+        "<qqH??q", instance_id, attempt, gateway_id, epoch != 0, is_publisher, epoch
+    )
+    return _encode_message(LOGON, block, encode_text(firm) + encode_text(token))
 
 
 def encode_standby(

@@ -99,7 +99,9 @@ class IngressConnector:
                 is_preferred = link.endpoint_index == _PREFERRED_INDEX
                 link.connection.send(self._callbacks.encode_standby(is_preferred))
             while True:
-                message = await link.connection.receive(link.silence_timeout_s, messages.SCHEMA_VERSION)
+                message = await link.connection.receive(
+                    link.silence_timeout_s, messages.SCHEMA_VERSION
+                )
                 self._process_message(link, message)
         except CONNECTION_ERRORS as error:
             if link is self._active:

@@ -43,14 +43,18 @@ def fuzz_parser(
 
 
 def read_batch_vector() -> bytes:
-    ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:], relay_session.VERSION)
+    ciphertext = decode_message(
+        relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:], relay_session.VERSION
+    )
     key = read_key_vector()
     return Ciphertext(ciphertext.data).decrypt_batch(key.key, key.digest)
 
 
 def test_decodes_mutated_outcomes() -> None:
     def decode_outcomes(data: bytes) -> None:
-        outcomes = messages.decode_outcomes(decode_message(messages.SCHEMA_ID, data, messages.SCHEMA_VERSION).data)
+        outcomes = messages.decode_outcomes(
+            decode_message(messages.SCHEMA_ID, data, messages.SCHEMA_VERSION).data
+        )
         # One refusal block can cover 2**31 orders.
         collections.deque(itertools.islice(outcomes, 100))
 

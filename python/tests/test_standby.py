@@ -27,7 +27,9 @@ class ScriptedConnection:
         self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
 
     def send(self, framed_message: bytes) -> None:
-        self._requests.put_nowait(decode_message(messages.SCHEMA_ID, framed_message[4:], messages.SCHEMA_VERSION))
+        self._requests.put_nowait(
+            decode_message(messages.SCHEMA_ID, framed_message[4:], messages.SCHEMA_VERSION)
+        )
 
     async def receive(self, _timeout_s: float, _version: int) -> Message:
         if isinstance(reply := await self._replies.get(), Exception):

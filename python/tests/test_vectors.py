@@ -46,7 +46,9 @@ def test_encodes_frame() -> None:
 
 
 def test_decodes_outcomes() -> None:
-    message = decode_message(messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:], messages.SCHEMA_VERSION)
+    message = decode_message(
+        messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:], messages.SCHEMA_VERSION
+    )
 
     assert list(messages.decode_outcomes(message.data)) == [
         Acknowledgement(1, 100, 40_000),
@@ -56,7 +58,9 @@ def test_decodes_outcomes() -> None:
 
 
 def test_decrypts_and_decodes_batch() -> None:
-    ciphertext = decode_message(relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:], relay_session.VERSION)
+    ciphertext = decode_message(
+        relay_session.SCHEMA_ID, read_vector("feed", "Ciphertext")[4:], relay_session.VERSION
+    )
     key = read_key_vector()
 
     plaintext = Ciphertext(ciphertext.data).decrypt_batch(key.key, key.digest)
