@@ -24,6 +24,7 @@ final class FragmentQueue {
 
   private static final int MAX_QUEUED_BYTES = 512 * 1024;
   private static final int MAX_FREE_COUNT = 128;
+  private static final int MAX_CAPACITY_RATIO = 16;
 
   private static final class Fragment {
     final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(INITIAL_CAPACITY);
@@ -31,6 +32,11 @@ final class FragmentQueue {
     long number;
     long sealTimeNs;
     int length;
+
+    /** A buffer that a surge has grown would make each later fragment count as that large. */
+    boolean isOversized() {
+      return buffer.capacity() > MAX_CAPACITY_RATIO * Math.max(length, INITIAL_CAPACITY);
+    }
 
     long getRetainedBytes() {
       return buffer.capacity() + (long) summaries.size() * ClockSummary.ENCODED_LENGTH;
@@ -152,7 +158,7 @@ final class FragmentQueue {
       Fragment fragment = fragments.removeFirst();
       retainedBytes -= fragment.getRetainedBytes();
       resolvedLength += fragment.length;
-      if (free.size() < MAX_FREE_COUNT) {
+      if (free.size() < MAX_FREE_COUNT && !fragment.isOversized()) {
         free.addLast(fragment);
       }
     }
