@@ -41,3 +41,18 @@ leader that cannot be told from overload.
 If no edge relay reports for 2 s, orders are refused as `HALTED`. Holding them instead would fill the
 ingresses' memory and trade them seconds late. The time exceeds that of a transfer, so a leader that
 alone is cut off refuses nothing.
+
+## On real processes
+
+The four leader faults of `grey-failures.toml`, for 5 s each at 10,000 orders a second, in one run on a
+host with a load average of 80. The leader changed once for each fault, and never otherwise.
+
+| Fault | Outage, ms | Refused as `WINDOW_CLOSED` |
+|---|---|---|
+| Reaches no ingress | 1,160 | 4,563 |
+| Reaches no relay | 336 | 177 |
+| Runs a tenth of the time | 427 | 759 |
+| 80 ms for each sync | 131 | 264 |
+
+The host's own stalls refused 5,075 orders in the warm-up, so the refusals say little. An earlier run
+had 1,570 ms and 15,944 in the first row, because the leader evicted every ingress before it was replaced.

@@ -110,3 +110,8 @@ So the reference takes its rate from the hosts' real-time clocks, and closes the
 5 ppm instead of 100. A constant offset is harmless once the estimator follows any size, but a ramp of
 100 µs a second is not. After a restart of all replicas, the surviving nodes' time wins over the wall
 clocks; before, clocks that were 8 h ahead stepped it for good.
+
+On a busy host, one of two starts left market time 1.4 to 3.7 ms ahead of the wall clocks, probably
+because the median came from cold probes. We tried starting from the first replica's own clock whenever
+the probes allow it. With 6 ms of one-way delay on that replica, the majority then ended 3 ms out, so it
+was not kept. Such an offset is logged, refuses nothing, and takes about ten minutes to close.

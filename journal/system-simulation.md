@@ -102,3 +102,17 @@ have them. The load is about 1,500 orders a second from five gateways. A gateway
 left its reported bound is exempt from the true-time check for the rest of the run, although the
 promise exempts it only until it is flagged. Published probabilities are not checked here. The early
 release check takes the latest market time of any synchronized node, so it tolerates their disagreement.
+
+## Production wiring, small limits and lasting faults
+
+The simulation wired its nodes itself, required progress only after every repair, and never had enough
+orders in flight to meet a limit. It now starts nodes through their service classes, except the log's
+threads and the control service. Each seed draws its limits, one in eight has surges of 1 MB against
+1 MiB of retained memory, and half leave one node faulty and require trading.
+
+| Found | By |
+|---|---|
+| Gateways retried only an ingress that heard the replicas but could not reach them | The lasting fault, 1 of 120 seeds |
+| A throttled ingress stalled the whole market | The lasting fault, 1 of 120 seeds |
+| An ingress that had lost only the leader kept its gateways | A scripted run |
+| After a surge, reused fragment buffers kept their capacity, which counted as retained memory, and a light load was refused as `OVERLOADED` for good | Small limits, 1 of 300 seeds |
