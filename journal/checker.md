@@ -110,6 +110,12 @@ A limit on every single declared bound was rejected after reading the ingress: a
 800 ms, also for a healthy gateway that moves, and so does a wide causal bracket in a session's first second. The limit
 therefore applies to the majority of a gateway's orders.
 
+**Two wrong assumptions.** A run with `separate_clocks`, paths of up to 4 ms and one-way delays of 20 ms gave 14,496
+`early_release`, 1,861 `late_accepted` and 3 `declared_bound`. The checker took market time for true time, and `max_window` for
+the largest error of a correction. Deliveries preceded their release time by several milliseconds of true time from the first batch on, and
+half of a round trip is an error that no probe shows. The benchmark now reads market time from the replicas, and both limits
+grow with the injected delays. On a real network with such delays they can still report a correct service.
+
 **Planting without a switch.** Decorators around the log and the disk reach two of the bugs. The other four are single
 conditions inside the ingress and the relay, so `PlantedBugTest` rewrites those classes with the JDK's class-file API and puts
 them first on the class path. It fails if the method is gone. By default a relay holds a key for under 1 ms, which a busy test

@@ -39,6 +39,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private final ReportAssembler audits;
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
+  private long marketTimeLeadNs;
   private volatile boolean isInputComplete;
   private volatile boolean isFeedComplete;
   private volatile boolean isStopped;
@@ -107,6 +108,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     runFailures.add(description);
   }
 
+  /** Sets how far market time was measured to be ahead of the offset that the run describes. */
+  public void setMarketTimeLeadNs(long leadNs) {
+    marketTimeLeadNs = leadNs;
+  }
+
   /** Processes the remaining events. Call once, after every recording thread has been joined. */
   public Report finish() throws IOException {
     getGatewayQueues().forEach(GatewayEventQueue::flush);
@@ -124,7 +130,8 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     ReleaseTimeCheck releaseTimes = audits.deliveries().getReleaseTimes();
     shards.forEach(
         shard -> releaseTimes.addAcknowledgements(shard.getGateways().getFirstAcknowledgements()));
-    return audits.assembleReport(releaseTimes.checkBatches(), List.copyOf(runFailures));
+    return audits.assembleReport(
+        releaseTimes.checkBatches(marketTimeLeadNs), List.copyOf(runFailures));
   }
 
   @Override

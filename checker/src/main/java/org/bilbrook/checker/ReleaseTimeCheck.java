@@ -90,7 +90,7 @@ final class ReleaseTimeCheck {
   }
 
   /** Checks every batch once all events are recorded, and returns how many could be checked. */
-  long checkBatches() {
+  long checkBatches(long marketTimeLeadNs) {
     long checkedCount = 0;
     for (long number = batches.getStart(); number < batches.getEnd(); number++) {
       long offsetTimeNs = batches.getField(number, OFFSET_TIME);
@@ -101,7 +101,7 @@ final class ReleaseTimeCheck {
         checkBatch(
             number,
             run.marketTimeOffsetNs() - run.timeUncertaintyNs(),
-            run.marketTimeOffsetNs() + run.timeUncertaintyNs());
+            run.marketTimeOffsetNs() + run.timeUncertaintyNs() + marketTimeLeadNs);
         checkedCount++;
       } else if (offsetTimeNs != NEVER) {
         long slewNs =

@@ -36,8 +36,18 @@ public record RunDescription(
   /** The time of an event that does not occur. */
   public static final long NEVER = Long.MAX_VALUE;
 
-  /** The service's {@code spread_target} and {@code max_window}. */
-  public record Settings(long spreadTargetNs, long maxWindowNs) {}
+  /**
+   * The service's {@code spread_target} and {@code max_window}, and the delays of its network.
+   *
+   * @param maxInjectedRoundTripNs the most that the run adds between a gateway and a replica. No
+   *     probe can tell half of it from clock error
+   */
+  public record Settings(long spreadTargetNs, long maxWindowNs, long maxInjectedRoundTripNs) {
+    /** Describes a run without injected delays. */
+    public Settings(long spreadTargetNs, long maxWindowNs) {
+      this(spreadTargetNs, maxWindowNs, 0);
+    }
+  }
 
   /**
    * One gateway's health and clock events.

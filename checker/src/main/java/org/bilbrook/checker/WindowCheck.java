@@ -17,6 +17,7 @@ final class WindowCheck {
   private final RunPeriods periods;
   private final ViolationLog violations;
   private final long maxWindowNs;
+  private final long maxAsymmetryNs;
   private final long[] orderCounts;
   private final long[] looseBoundCounts;
 
@@ -28,6 +29,7 @@ final class WindowCheck {
     this.periods = new RunPeriods(run);
     this.violations = violations;
     maxWindowNs = run.settings().maxWindowNs();
+    maxAsymmetryNs = run.settings().maxInjectedRoundTripNs() / 2;
     orderCounts = new long[run.gateways().size()];
     looseBoundCounts = new long[orderCounts.length];
   }
@@ -36,8 +38,14 @@ final class WindowCheck {
     if (order.isExemptFromTrueTime) {
       return;
     }
-    // A clock whose error exceeds max_window is refused, so no correct placement is further back.
-    long limitNs = maxWindowNs + order.reportedBoundNs + order.penaltyNs + run.timeUncertaintyNs();
+    // A clock whose visible error exceeds max_window is refused, so no correct placement is further
+    // back.
+    long limitNs =
+        maxWindowNs
+            + maxAsymmetryNs
+            + order.reportedBoundNs
+            + order.penaltyNs
+            + run.timeUncertaintyNs();
     if (order.trueTimeNs + limitNs < closedThroughNs) {
       violations.addViolation(
           Violation.LATE_ACCEPTED,
@@ -55,7 +63,7 @@ final class WindowCheck {
         && order.reportedBoundNs > 0
         && order.trueTimeNs - run.loadStartNs() > LEARNING_DURATION_NS) {
       orderCounts[order.gatewayId]++;
-      if (order.declaredBoundNs > limitNs + order.reportedBoundNs
+      if (order.declaredBoundNs > limitNs + order.reportedBoundNs + maxAsymmetryNs
           && !periods.isInFaultWindow(order.trueTimeNs)) {
         looseBoundCounts[order.gatewayId]++;
       }
@@ -69,8 +77,7 @@ final class WindowCheck {
       if (orderCount >= MIN_ORDER_COUNT && 2 * looseBoundCounts[gatewayId] > orderCount) {
         violations.addViolation(
             Violation.DECLARED_BOUND,
-            "%d of %d orders of healthy gateway %d have a bound above twice the reported one plus"
-                + " max_window",
+            "%d of %d orders of healthy gateway %d have a loose bound",
             looseBoundCounts[gatewayId],
             orderCount,
             gatewayId);

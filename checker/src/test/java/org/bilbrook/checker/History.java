@@ -100,6 +100,8 @@ final class History {
   long hiddenMarketOffsetNs;
   @Nullable ExactChecks exactChecks;
   @Nullable Path sampleFile;
+  RunDescription.Settings settings = SETTINGS;
+  long marketTimeLeadNs;
   private final long[] nextGatewaySequences = new long[GATEWAY_COUNT];
 
   /** Returns an entry whose residual is uniform within 16 µs of {@code centerNs}. */
@@ -176,7 +178,7 @@ final class History {
         gateways,
         participants,
         faults,
-        SETTINGS,
+        settings,
         hiddenMarketOffsetNs == 0 ? 0 : RunDescription.UNKNOWN_OFFSET,
         timeUncertaintyNs,
         exactChecks);
@@ -186,6 +188,7 @@ final class History {
     try (var checker = new PromiseChecker(describeRun(), sampleFile)) {
       recordFeed(checker.getFeedRecorder(), checker.createDeliveryRecorder());
       recordGateways(checker.createGatewayRecorder());
+      checker.setMarketTimeLeadNs(marketTimeLeadNs);
       return checker.finish();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -166,6 +166,9 @@ class ViolationDetectionTest {
     history.releaseBatch(late);
 
     assertViolation("late_accepted", 1);
+
+    history.settings = new RunDescription.Settings(2 * MS, 5 * MS, 2 * MS);
+    assertEquals(Map.of(), history.findViolations());
   }
 
   @Test
@@ -415,6 +418,9 @@ class ViolationDetectionTest {
     order.outcomeTimeNs = batch.releaseTimeNs - 51 * US;
 
     assertViolation("early_release", 1);
+
+    history.marketTimeLeadNs = US;
+    assertEquals(Map.of(), history.findViolations());
   }
 
   @Test

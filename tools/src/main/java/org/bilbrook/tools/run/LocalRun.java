@@ -15,6 +15,7 @@ import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
@@ -159,8 +160,16 @@ public final class LocalRun {
       var faults = new FaultTimeline(description.faults());
       try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
         HostReport hostReport;
+        long marketTimeLeadNs;
         // The probe's logons load the relays, so it ends with the warm-up.
         try (load;
+            var marketTime =
+                new MarketTimeSampler(
+                    cluster.getAdminClient(),
+                    scenario.service().hasSeparateClocks()
+                        ? cluster.getConfig().getNodes(NodeRole.REPLICA)
+                        : List.of(),
+                    clock);
             var _ =
                 new EarlyRequestProbe(
                     Objects.requireNonNull(clients.participants().get(0)),
@@ -169,9 +178,15 @@ public final class LocalRun {
                     plan.measurementStartNs())) {
           load.startRecording(checker);
           hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
+          marketTimeLeadNs = marketTime.finishSampling();
         }
+        checker.setMarketTimeLeadNs(marketTimeLeadNs);
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
+        if (marketTimeLeadNs != 0) {
+          summaryLines.add(
+              "Market time led true time by at most " + marketTimeLeadNs / 1000 + " us");
+        }
         summaryLines.addAll(misbehavingClients.stopClients());
         return new RunResult(
             scenario,

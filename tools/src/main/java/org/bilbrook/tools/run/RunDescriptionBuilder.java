@@ -63,10 +63,40 @@ public final class RunDescriptionBuilder {
             .mapToObj(this::describeParticipant)
             .toList(),
         faultPlan.entries().stream().map(this::describeFault).toList(),
-        settings,
+        new RunDescription.Settings(
+            settings.spreadTargetNs(), settings.maxWindowNs(), computeMaxInjectedRoundTripNs()),
         marketTimeOffsetNs,
         timeUncertaintyNs,
         null);
+  }
+
+  private long computeMaxInjectedRoundTripNs() {
+    Scenario scenario = workload.getScenario();
+    double pathNs =
+        scenario.clockGroups().stream()
+            .mapToDouble(
+                group ->
+                    group.uplinkDelayNs().high()
+                        + group.downlinkDelayNs().high()
+                        + 2 * group.flowDelayNs().high())
+            .max()
+            .orElse(0);
+    List<Fault> delays =
+        scenario.faults().stream().filter(fault -> fault.kind() == Fault.Kind.DELAY).toList();
+    double faultNs = 0;
+    for (Fault latest : delays) {
+      faultNs =
+          Math.max(
+              faultNs,
+              delays.stream()
+                  .filter(
+                      fault ->
+                          fault.startNs() <= latest.startNs()
+                              && latest.startNs() < fault.getEndNs())
+                  .mapToDouble(Fault::magnitude)
+                  .sum());
+    }
+    return Math.round(pathNs + 2 * scenario.service().linkDelayNs().high() + faultNs);
   }
 
   private RunDescription.Gateway describeGateway(int gatewayId) {
