@@ -101,7 +101,7 @@ final class DatagramPath {
     }
   }
 
-  private void doubleBackoff() {
+  void doubleBackoff() {
     backoffNs = Math.min(MAX_BACKOFF_NS, 2 * backoffNs);
   }
 }

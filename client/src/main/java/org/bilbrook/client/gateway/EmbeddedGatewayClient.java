@@ -332,7 +332,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
     @Override
     public void onStreamRequested(long receiveTimeNs) {
-      sender.switchToStream(0, receiveTimeNs);
+      sender.onStreamRequested(receiveTimeNs);
     }
 
     @Override
