@@ -138,6 +138,10 @@ A hard switch to frames on demand would make such a feedback loop oscillate, so 
 rises continuously once the interval exceeds the margin. The first version counted the 20 ms heartbeats as load. No interval
 can lower that part, so after a burst of logons the interval stayed at 14 ms where 3 ms was enough.
 
+At the peak rate on a noisy machine the interval then rose to 13 to 17 ms. Each worker compounded its own increases every
+10 ms, a decrease needed all workers and a round trip, and the largest of five noisy loads is biased upward. Workers now scale
+only the leader's interval, by loads averaged over 160 ms.
+
 ## A cold start
 
 A new session held every open slot until its first frame. While 600 gateways logged on to cold

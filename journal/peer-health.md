@@ -44,3 +44,12 @@ moved nobody before. Now every gateway has moved within 1 s, and no order is ref
 
 An excluded ingress still accepts a logon on a standby connection, since its peer may just have failed. A modified client
 can use that to keep the market waiting for a slow ingress.
+
+## False exclusions
+
+The first version had a fixed tolerance of 4 ms, which passed every simulated case and was wrong on real processes.
+
+| Run at 2 million orders a second, without faults | What happened | Change |
+|---|---|---|
+| 50 hosts, where lags of 5 to 40 ms are normal | Two of five ingresses were excluded, one was readmitted and excluded again within 11 ms, and 1.7% of the orders were refused | The tolerance is at least five median commit times. While one ingress is excluded, another needs 500 ms of lag, and load readmits nobody |
+| One 32-core machine | Six of six runs excluded an ingress, with lags of 10 to 36 ms, probably while its code was cold | The tolerance grows by the second highest recent peak among the ingresses. The one run afterwards excluded nothing |

@@ -100,9 +100,12 @@ final class FrameSender {
   }
 
   /** Each request costs a resend, so a path that only delays datagrams is backed off from too. */
-void onStreamRequested(long nowNs) { datagrams.doubleBackoff(); switchToStream(0, nowNs); }
+  void onStreamRequested(long nowNs) {
+    datagrams.doubleBackoff();
+    switchToStream(0, nowNs);
+  }
 
-/** Suspends datagrams, and makes a frame due with the orders that they may not have delivered. */
+  /** Suspends datagrams, and makes a frame due with the orders that they may not have delivered. */
   void switchToStream(long minDurationNs, long nowNs) {
     if (datagrams.isActive()) {
       orders.rewindTo(firstUnreceivedSequence);
