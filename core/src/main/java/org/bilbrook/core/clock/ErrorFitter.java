@@ -100,7 +100,10 @@ final class ErrorFitter {
       for (ClockSummary summary : group.members()) {
         double delayNs = summary.path().halfRoundTripNs();
         double vote = 1.0 / gatewayCounts.getOrDefault(summary.path().firmId(), 1L);
-        double variance = Math.min(groupVariance, 1 + 4 * delayNs * delayNs);
+        double variance =
+            Math.min(
+                Math.max(groupVariance, group.computeDistanceVariance(summary)),
+                1 + 4 * delayNs * delayNs);
         gateways.add(
             new Gateway(summary, new ErrorModel(summary, delayNs - minDelayNs), vote, variance));
       }

@@ -36,9 +36,12 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
       long candidateNs = findConsensusNs(paths, anchorNs, offsetNs);
       int hostVote =
           Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
-      if (countVotes(paths, candidateNs) + hostVote > countVotes(paths, offsetNs)
-          && countVotes(dropSupporters(paths, offsetNs), candidateNs) * 2
-              > countVotes(paths, candidateNs)) {
+      // While wide intervals support both offsets, only a large move is worth its wider bounds.
+      long voteCount = countVotes(paths, candidateNs);
+      boolean isMoveNeeded =
+          2 * countVotes(dropSupporters(paths, offsetNs), candidateNs) > voteCount
+              || Math.abs(candidateNs - offsetNs) > paths.get(0).maxWindowNs() / 8;
+      if (isMoveNeeded && voteCount + hostVote > countVotes(paths, offsetNs)) {
         offsetNs = candidateNs;
       }
     }

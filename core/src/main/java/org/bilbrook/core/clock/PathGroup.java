@@ -13,6 +13,9 @@ import org.apache.commons.math3.distribution.ChiSquaredDistribution;
  */
 record PathGroup(List<ClockSummary> members, double variance) {
   private static final int MIN_SIZE = 3;
+  private static final Comparator<ClockSummary> BY_DELAY =
+      Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs());
+  private static final double DISTANCE_VARIANCE_RATIO = 1.5;
   private static final double MIN_VARIANCE = Numbers.square(300);
 
   /** The probability that evenly spread round trips yield a group by chance. */
@@ -23,12 +26,15 @@ record PathGroup(List<ClockSummary> members, double variance) {
    */
   static List<PathGroup> findGroups(List<ClockSummary> summaries) {
     List<ClockSummary> remaining = new ArrayList<>(summaries);
-    remaining.sort(Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs()));
+    remaining.sort(BY_DELAY);
     List<PathGroup> groups = new ArrayList<>();
     while (remaining.size() >= MIN_SIZE) {
       groups.add(removeTightestGroup(remaining));
     }
-    remaining.forEach(each -> groups.add(new PathGroup(List.of(each), Double.POSITIVE_INFINITY)));
+    remaining.forEach(
+        each ->
+            groups.add(new PathGroup(new ArrayList<>(List.of(each)), Double.POSITIVE_INFINITY)));
+    mergeOutliers(groups);
     double clockVariance = Numbers.square(ErrorModel.TYPICAL_ERROR_NS);
     groups.sort(
         Comparator.comparingDouble(
@@ -53,6 +59,37 @@ record PathGroup(List<ClockSummary> members, double variance) {
     int freedom = Math.max(1, members.size() - 1);
     var distribution = new ChiSquaredDistribution(null, freedom);
     return variance * freedom / distribution.inverseCumulativeProbability(probability);
+  }
+
+  /**
+   * Returns the variance of an asymmetry that is as large as a member's distance from its peers.
+   */
+  double computeDistanceVariance(ClockSummary summary) {
+    return DISTANCE_VARIANCE_RATIO
+        * Numbers.square(summary.path().halfRoundTripNs() - getMedianDelayNs());
+  }
+
+  /**
+   * The outliers of tight groups are left over as one loose group, whose variance is only the
+   * distance between those groups. This returns each of them to the nearest larger group.
+   */
+  private static void mergeOutliers(List<PathGroup> groups) {
+    for (PathGroup source : groups) {
+      int minSize = MIN_SIZE * source.members.size();
+      for (ClockSummary summary : List.copyOf(source.members)) {
+        groups.stream()
+            .filter(group -> group.members.size() >= minSize && group.variance < source.variance)
+            .min(Comparator.comparingDouble(group -> group.computeDistanceVariance(summary)))
+            .filter(group -> group.computeDistanceVariance(summary) < 4 * source.variance)
+            .ifPresent(
+                group -> {
+                  source.members.remove(summary);
+                  group.members.add(summary);
+                  group.members.sort(BY_DELAY);
+                });
+      }
+    }
+    groups.removeIf(group -> group.members.isEmpty());
   }
 
   /** Removes the run with the least variance among those that no other round trip is near to. */
@@ -90,7 +127,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
       }
     }
     List<ClockSummary> members = sorted.subList(bestStart, bestEnd);
-    var group = new PathGroup(List.copyOf(members), bestVariance);
+    var group = new PathGroup(new ArrayList<>(members), bestVariance);
     members.clear();
     return group;
   }

@@ -243,6 +243,36 @@ class MarketFitTest {
     assertTrue(meanErrorUs < 3, "mean error " + meanErrorUs);
   }
 
+  @Test
+  void reportsCountWhileUncertainMarketTimeIsAheadOfUtc() {
+    addGateways(12, 45);
+    utcOffsetNs = -1_900_000;
+    for (SimulatedGateway gateway : gateways) {
+      gateway.nodeBoundNs = 2_000_000;
+      stepClock(gateway, -1_900);
+    }
+    runWarmUp();
+
+    gateways.forEach(
+        gateway -> assertEquals(60_000, (double) gateway.estimator.getBoundNs(), 20_000));
+  }
+
+  /** Large frames or another client make a round trip a little longer than its peers'. */
+  @Test
+  void gatewaysJustOutsideTightGroupsAreCorrected() {
+    addGateways(66, -1);
+    for (SimulatedGateway gateway : gateways) {
+      int id = gateway.gatewayId;
+      double delayUs = (id % 3 == 0 ? 40 : 70) + (id < 4 ? 3 + id % 2 : 0);
+      gateway.uplinkUs = timeS -> delayUs;
+      gateway.downlinkUs = timeS -> delayUs;
+    }
+    runWarmUp();
+    runUntil(8);
+
+    assertHealthy(gateways, 5);
+  }
+
   /** The clock is 400 µs early, which looks like a path of 460 µs in each direction. */
   @Test
   void uplinkLimitCapsLeadThatLongPathHides() {
