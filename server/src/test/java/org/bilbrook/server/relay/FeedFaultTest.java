@@ -246,6 +246,22 @@ class FeedFaultTest {
   }
 
   @Test
+  void toleratesALagOfTwoSecondsUnderAWideSpreadTarget() throws IOException {
+    startTree(
+        1,
+        LocalTopology.createDefault()
+            .withRelays(3, 1)
+            .withSetting("release.spread_target", "\"20ms\""),
+        3);
+
+    tree.simulation.setDelay("replica-1", "relay-1", 100 * MILLISECOND_NS, 0);
+    tree.runBatches(2000);
+
+    assertEquals("relay-1", tree.participants.get(0).client.getRelayName());
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void undoesAMoveToARelayWhosePathCannotCarryTheFeed() throws IOException {
     startTree(1, LocalTopology.createDefault().withRelays(3, 1), 3);
     tree.simulation.setDelay("replica-1", "relay-1", 6 * MILLISECOND_NS, 0);

@@ -16,6 +16,7 @@ import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -64,9 +65,11 @@ public final class LeaderMonitor implements ScheduledAgent {
     sampleTimeNs = clock.nanoTime();
     slowLeaderClock = new TimeoutClock(sampleTimeNs);
     sampler = new HealthSampler(context, sampleTimeNs);
+    // The spread target is the operator's statement of how noisy the hosts and the network are.
+    long minToleranceNs = context.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs() * 5 / 2;
     for (HealthMeasure measure : HealthMeasure.values()) {
-      comparisons.put(
-          measure, new PeerHealth(measure.getToleranceNs(), LAG_WINDOW_NS, HOLD_DOWN_NS));
+      long toleranceNs = Math.max(minToleranceNs, measure.getToleranceNs());
+      comparisons.put(measure, new PeerHealth(toleranceNs, LAG_WINDOW_NS, HOLD_DOWN_NS));
     }
     ownHealth = new ReplicaHealth();
     for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {

@@ -21,7 +21,11 @@ import org.bilbrook.server.node.release.TreeTiming;
  * Compares the edge relays' reports: what the schedule must allow for, and which relays are slow.
  */
 final class EdgeMonitor {
-  private static final long LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A wide spread target means noisy hosts, on which a short lag costs less than a move. */
+  private static final int LAG_WINDOW_PER_SPREAD_TARGET = 250;
+
   private static final long HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** After this time without a report, a relay is no longer waited for. */
@@ -50,7 +54,8 @@ final class EdgeMonitor {
 
   EdgeMonitor(TreeNode node) {
     spreadTargetNs = node.settings().spreadTargetNs();
-    health = new PeerHealth(spreadTargetNs, LAG_WINDOW_NS, HOLD_DOWN_NS);
+    long windowNs = Math.max(MIN_LAG_WINDOW_NS, LAG_WINDOW_PER_SPREAD_TARGET * spreadTargetNs);
+    health = new PeerHealth(spreadTargetNs, windowNs, HOLD_DOWN_NS);
     for (NodeConfig relay : node.cluster().getEdgeRelays()) {
       edgesByName.put(relay.name(), new Edge(relay.name(), health.addNode()));
     }
