@@ -24,5 +24,6 @@ loss. That leaves one recovery path, for a lost datagram, a blocked port and a n
 - A frame whose orders straddled two chunks of the client's buffer became two datagrams. The simulation reordered them, which
   sent every gateway back to the stream five times a second. A frame now starts a new chunk unless a whole datagram fits.
 - Between real hosts one path degraded and did not recover. The cause is not known. Only loss lengthened the backoff, so a path
-  that merely delays datagrams was retried at once, each time with a resend. Every request for the stream now lengthens it.
+  that merely delays datagrams was retried at once, each time with a resend. Every request for the stream now lengthens it. A path test could also
+  overtake a congested stream, so that the next datagram left a gap and the whole queue was sent again. Such a test now fails.
 - A worker's own stall overflows its socket, where TCP lost nothing. No gateway counts as late for 10 ms after such a stall.

@@ -36,7 +36,8 @@ final class DatagramPath {
   private @Nullable DatagramCipher cipher;
   private State state = State.SUSPENDED;
   private long lastNumber;
-  private long firstTestNumber;
+  private long testNumber;
+  private long testSequence;
   private int lostCount;
   private long backoffNs = MIN_BACKOFF_NS;
   private long testDueNs;
@@ -66,22 +67,31 @@ final class DatagramPath {
       lostCount = status.lostDatagramCount();
       doubleBackoff();
     }
-    if (state == State.TESTING && status.datagramNumber() >= firstTestNumber) {
-      state = State.ACTIVE;
+    if (state != State.TESTING || status.datagramNumber() < testNumber) {
+      return;
+    }
+    // Datagrams that overtake a congested stream leave a gap, whose repair congests it further.
+    boolean hasOvertaken = status.nextGatewaySequence() < testSequence;
+    state = hasOvertaken ? State.SUSPENDED : State.ACTIVE;
+    if (hasOvertaken) {
+      doubleBackoff();
     }
   }
 
-  /** Sends an empty datagram if the path is due to be tested. */
-  void testPath(Connection connection, long nowNs) {
+  /**
+   * Sends an empty datagram if the path is due to be tested. The orders below {@code sentSequence}
+   * must arrive before it.
+   */
+  void testPath(Connection connection, long sentSequence, long nowNs) {
     if (state == State.ACTIVE || nowNs - testDueNs < 0) {
       return;
     }
     if (state == State.TESTING) {
       doubleBackoff();
-    } else {
-      state = State.TESTING;
-      firstTestNumber = lastNumber + 1;
     }
+    state = State.TESTING;
+    testNumber = lastNumber + 1;
+    testSequence = sentSequence;
     testDueNs = nowNs + backoffNs;
     sendFrame(connection, 0);
   }

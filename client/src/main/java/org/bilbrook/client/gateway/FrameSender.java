@@ -166,8 +166,9 @@ final class FrameSender {
     if (datagrams.isActive()) {
       sendAsDatagram(connection, probe, confirmedSequence, nowNs);
     } else {
+      long sentSequence = orders.getRunFirstSequence();
       sendOnStream(connection, probe, confirmedSequence, nowNs);
-      datagrams.testPath(connection, nowNs);
+      datagrams.testPath(connection, sentSequence, nowNs);
     }
   }
 

@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiFunction;
+import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,28 @@ class DatagramTest {
     assertEquals(10, fixture.workers[0].getStatus().streamRequestCount());
     fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
     assertUnharmed();
+  }
+
+  /** The stream carries about 0.5 of the 0.8 MB/s, so datagrams would overtake its frames. */
+  @Test
+  void sendsOnlyPathTestsBesideCongestedStream() {
+    fixture.simulation.setSocketBufferLength(2048);
+    fixture.simulation.setDelay("gateway0", "ingress0", 4 * MILLISECOND_NS, 0);
+    fixture.gateways.getFirst().setOrderRate(20_000);
+    setFilter((host, bytes) -> host.equals("gateway0") ? List.of() : List.of(bytes));
+    fixture.runMilliseconds(30);
+    Set<Integer> lengths = new HashSet<>();
+    setFilter(
+        (host, bytes) -> {
+          if (host.equals("gateway0")) {
+            lengths.add(bytes.length);
+          }
+          return List.of(bytes);
+        });
+    fixture.runMilliseconds(800);
+
+    assertEquals(Set.of(DatagramCipher.OVERHEAD_LENGTH), lengths);
+    fixture.drainAndVerify();
   }
 
   private void setFilter(BiFunction<String, byte[], List<byte[]>> filter) {
