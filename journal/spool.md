@@ -40,4 +40,21 @@ Blocking saves 0.85 cores for each relay. It polls.
   0.6 ms, and the extra batches kept them behind. Every session counts now.
 - Embedded clients share a digest only while they are within the cache's 16 MiB of each other. With 16 clients catching
   up, SHA-256 took 3,900 profile samples of their two threads. With a cache of 128 MiB it took 2,300, and the relay's
-  socket writes became the limit; the time to catch up did not improve (17.2 and 18.1 s).
+  socket writes became the limit; the time to catch up did not improve (17.2 and 18.1 s). It was reverted.
+
+## Catching up at the peak rate still fails on one machine
+
+32 cores, 32 participants on four threads, two relays with two workers each. One run each. The virtual CPUs waited for their
+host for 38 to 286 s in each run.
+
+| Cache | Scenario | Result |
+|---|---|---|
+| 16 MiB | `surge.toml` | The other 24 stayed live, with a p99 of 178 ms. The 8 that were away for 3 s needed 21.6 s, until the surge ended |
+| 16 MiB | Peak; 8 and then all 32 away for 10 s | Not finished after 150 s |
+| 128 MiB | `surge.toml` | 21.8 s, and the others were briefly not live |
+| 128 MiB | Peak; 8 away for 10 s | They advanced at about 0.6 of the feed. Everyone was 1 to 2 s behind before the fault |
+| 128 MiB | Peak; all away for 10 s | They advanced at a quarter of the feed |
+
+In the last three runs the participants' receive queues were full, so the clients' threads were the limit: each takes 700 MB/s
+while live, and a client that is apart from the others adds its own SHA-256 at 1.6 GB/s. Next to try: more participant
+threads, and a GMAC under the session's secret instead of the digest while catching up.

@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  * its own key's, and decrypts.
  */
 public final class BatchDecryptor {
-  /** Clients that are this far apart still share each digest, which is most of their cost. */
-  private static final long RETAINED_CIPHERTEXT_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 64);
+  /** More than the socket buffers by which clients that catch up together are apart. */
+  private static final long RETAINED_CIPHERTEXT_BYTES = 16 << 20;
 
   final MessageSeal seal = new MessageSeal();
   final FeedCodec codec = new FeedCodec();

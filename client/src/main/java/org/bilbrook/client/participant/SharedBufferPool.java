@@ -10,11 +10,7 @@ import org.jspecify.annotations.Nullable;
  * journal/fanout-cost.md. A buffer that is never released is left to the garbage collector.
  */
 final class SharedBufferPool {
-  private static final int INDEX_LENGTH = 8192;
-
-  /** While no client is behind, only this share of the limit is used, which stays in the cache. */
-  private static final int LIVE_RETENTION_DIVISOR = 16;
-
+  private static final int INDEX_LENGTH = 1024;
   private static final int MAX_SPARE_COUNT = 16;
 
   private final @Nullable SharedBuffer[] buffersById = new SharedBuffer[INDEX_LENGTH];
@@ -22,10 +18,6 @@ final class SharedBufferPool {
   private final ArrayDeque<SharedBuffer> retained = new ArrayDeque<>();
   private final long maxRetainedBytes;
   private long retainedBytes;
-  private long highestId;
-
-  /** Until {@link #highestId} reaches this, some client counts as behind. */
-  private long laggingUntilId = INDEX_LENGTH;
 
   SharedBufferPool() {
     this(0);
@@ -49,12 +41,9 @@ final class SharedBufferPool {
       buffer.referenceCount++;
       retained.addLast(buffer);
       retainedBytes += length;
-      laggingUntilId = id < highestId ? highestId + INDEX_LENGTH : laggingUntilId;
-      highestId = Math.max(highestId, id);
     }
     buffer.referenceCount++;
-    int divisor = highestId < laggingUntilId ? 1 : LIVE_RETENTION_DIVISOR;
-    while (retainedBytes > maxRetainedBytes / divisor || retained.size() > INDEX_LENGTH / divisor) {
+    while (retainedBytes > maxRetainedBytes || retained.size() > INDEX_LENGTH) {
       SharedBuffer oldest = retained.removeFirst();
       retainedBytes -= oldest.getLength();
       releaseBuffer(oldest);
