@@ -25,5 +25,7 @@ loss. That leaves one recovery path, for a lost datagram, a blocked port and a n
   sent every gateway back to the stream five times a second. A frame now starts a new chunk unless a whole datagram fits.
 - Between real hosts one path degraded and did not recover. The cause is not known. Only loss lengthened the backoff, so a path
   that merely delays datagrams was retried at once, each time with a resend. Every request for the stream now lengthens it. A path test could also
-  overtake a congested stream, so that the next datagram left a gap and the whole queue was sent again. Such a test now fails.
+  overtake a congested stream, so that the next datagram left a gap and the whole queue was sent again. Such a test now fails,
+  and orders that were written to the stream are never resent. A simulated stream with room for about 10,500 orders carried
+  8,452 before, and 10,451 now.
 - A worker's own stall overflows its socket, where TCP lost nothing. No gateway counts as late for 10 ms after such a stall.

@@ -211,6 +211,8 @@ final class FrameSender {
       sentLength += runLength;
     }
     connection.flush();
+    // The stream delivers these orders, or the session ends.
+    recordReceivedBelow(orders.getRunFirstSequence());
     isCaughtUp = isComplete;
     scheduleNextFrame(nowNs, sentLength, isComplete);
   }

@@ -105,7 +105,7 @@ class DatagramTest {
 
   /** The stream carries about 0.5 of the 0.8 MB/s, so datagrams would overtake its frames. */
   @Test
-  void sendsOnlyPathTestsBesideCongestedStream() {
+  void wastesNoCapacityOfCongestedStream() {
     fixture.simulation.setSocketBufferLength(2048);
     fixture.simulation.setDelay("gateway0", "ingress0", 4 * MILLISECOND_NS, 0);
     fixture.gateways.getFirst().setOrderRate(20_000);
@@ -122,6 +122,9 @@ class DatagramTest {
     fixture.runMilliseconds(800);
 
     assertEquals(Set.of(DatagramCipher.OVERHEAD_LENGTH), lengths);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    int outcomeCount = gateway.refusals.size() + gateway.sequencesByGatewaySequence.size();
+    assertTrue(outcomeCount > 10_000, "resent orders left room for " + outcomeCount);
     fixture.drainAndVerify();
   }
 
