@@ -19,6 +19,18 @@ loss. That leaves one recovery path, for a lost datagram, a blocked port and a n
 | A replay window that accepts reordering | Not built. Frames are an interval apart, and an overtaken one is repaired like a lost one |
 | `recvmmsg` | Not built. The transport runs on Java 17, and a native socket cannot wake the NIO selector |
 
+## Why they are off by default
+
+Orders acknowledged between 50 real hosts. The versions also differ in other changes, so the cause is not isolated.
+
+| Frames | At 500,000 a second | At 2 million |
+|---|---|---|
+| **TLS** | 99.9999% | 99.9995% |
+| Datagrams, up to 60,000 a second for each worker | 99.95 to 99.9999% | One path collapsed |
+| Datagrams, up to 100,000 | 98.96 to 99.93% | 95.4 to 99.3% |
+
+No run showed a gain. The repeated resends described below were fixed after these runs, so the comparison should be repeated.
+
 ## What went wrong
 
 - A frame whose orders straddled two chunks of the client's buffer became two datagrams. The simulation reordered them, which

@@ -41,19 +41,19 @@ final class ReplyWriter {
   private final ExpandableArrayBuffer outcomesHeader = new ExpandableArrayBuffer();
   private final MarketClock marketClock;
   private final FramePacer pacer;
-  private final int silenceTimeoutMs;
+  private final int silenceTimeoutMs; private final boolean areDatagramsEnabled;
   private @Nullable RandomGenerator keySource;
 
   ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
     this.marketClock = marketClock;
-    this.pacer = pacer;
+    this.pacer = pacer; areDatagramsEnabled = settings.datagrams();
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
   }
 
   /** Gives each later session of a gateway a datagram key from {@code keySource}. */
   void offerDatagrams(RandomGenerator keySource) {
-    this.keySource = keySource;
+    this.keySource = areDatagramsEnabled ? keySource : null;
   }
 
   /** Adds an outcome block to the next reply. */

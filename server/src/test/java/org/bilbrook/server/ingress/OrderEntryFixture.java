@@ -74,7 +74,9 @@ final class OrderEntryFixture {
     runUntil(() -> List.of(workers).stream().allMatch(worker -> worker.getStatus().isReady()));
   }
 
-  static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) {
+  static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) { return createSettings(maxFramesPerSecond, maxRetainedBytes, SETTINGS.datagrams()); }
+
+static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes, boolean hasDatagrams) {
     return new IngressSettings(
         SETTINGS.slotNs(),
         SETTINGS.frameIntervalNs(),
@@ -82,7 +84,7 @@ final class OrderEntryFixture {
         SETTINGS.slackNs(),
         SETTINGS.maxSharedStallNs(),
         SETTINGS.silenceTimeoutNs(),
-        maxRetainedBytes);
+        maxRetainedBytes, hasDatagrams);
   }
 
   static InetSocketAddress createAddress(String host) {

@@ -196,13 +196,13 @@ class SessionRecoveryTest {
   }
 
   static LongStream provideSeeds() {
-    return LongStream.rangeClosed(1, 12);
+    return LongStream.rangeClosed(1, 18);
   }
 
   @ParameterizedTest
   @MethodSource("provideSeeds")
   void resolvesEveryOrderUnderRandomFaults(long seed) {
-    var faulty = new OrderEntryFixture(seed, 2, SETTINGS);
+    var faulty = new OrderEntryFixture(seed, 2, OrderEntryFixture.createSettings(SETTINGS.maxFramesPerSecond(), SETTINGS.maxRetainedBytes(), seed > 12));
     faulty.startTrading(4, 1000);
     faulty.logOn(PUBLISHER_ID, GatewaySettings::asPublisher).setOrderRate(1000);
     for (int count = 0; count < 10; count++) {
