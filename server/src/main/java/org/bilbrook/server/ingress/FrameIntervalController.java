@@ -13,7 +13,7 @@ final class FrameIntervalController {
   static final double TARGET_UTILIZATION = 0.65;
 
   /** The share of the time for which several firms may be late together. */
-  private static final double TARGET_LATENESS_SHARE = 0.15;
+  private static final double TARGET_LATENESS_SHARE = 0.05;
 
   /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
   private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(100);

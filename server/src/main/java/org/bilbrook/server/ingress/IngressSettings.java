@@ -21,7 +21,10 @@ import org.bilbrook.server.node.config.HostSize;
  *     leader's {@code eviction_timeout}. An ingress leaves a replica after twice this
  * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
  *     workers. The heaviest senders are refused from half of it on
- * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Off, because more orders were refused with them between hosts with a congested network. Turn it on where the network has spare capacity and the workers' CPU sets the frame interval; see journal/datagram-frames.md
+ * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Off,
+ *     because more orders were refused with them between hosts with a congested network. Turn it on
+ *     where the network has spare capacity and the workers' CPU sets the frame interval; see
+ *     journal/datagram-frames.md
  */
 public record IngressSettings(
     long slotNs,
@@ -30,7 +33,8 @@ public record IngressSettings(
     long slackNs,
     long maxSharedStallNs,
     long silenceTimeoutNs,
-    long maxRetainedBytes, boolean datagrams) {
+    long maxRetainedBytes,
+    boolean datagrams) {
   public static final IngressSettings DEFAULTS = createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
   private static final int SMALL_HOST_FACTOR = 4;
@@ -67,6 +71,7 @@ public record IngressSettings(
         // Below the leader's eviction timeout, which a longer stall would trigger.
         MILLISECONDS.toNanos(factor == 1 ? 50 : 150),
         factor * MILLISECONDS.toNanos(150),
-        384L << 20, false);
+        384L << 20,
+        false);
   }
 }

@@ -41,12 +41,14 @@ final class ReplyWriter {
   private final ExpandableArrayBuffer outcomesHeader = new ExpandableArrayBuffer();
   private final MarketClock marketClock;
   private final FramePacer pacer;
-  private final int silenceTimeoutMs; private final boolean areDatagramsEnabled;
+  private final int silenceTimeoutMs;
+  private final boolean areDatagramsEnabled;
   private @Nullable RandomGenerator keySource;
 
   ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
     this.marketClock = marketClock;
-    this.pacer = pacer; areDatagramsEnabled = settings.datagrams();
+    this.pacer = pacer;
+    areDatagramsEnabled = settings.datagrams();
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
   }

@@ -210,7 +210,8 @@ class AdmissionLimitsTest {
             500 * MILLISECOND_NS,
             SETTINGS.maxSharedStallNs(),
             SETTINGS.silenceTimeoutNs(),
-            SETTINGS.maxRetainedBytes(), SETTINGS.datagrams());
+            SETTINGS.maxRetainedBytes(),
+            SETTINGS.datagrams());
     var tolerant = new OrderEntryFixture(1, 1, settings);
     tolerant.startTrading(2, 2000);
     for (int delayMs = 10; delayMs <= 400; delayMs += 10) {

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frames as datagrams, on a path that treats them badly. All durations are virtual. */
 class DatagramTest {
-  private final OrderEntryFixture fixture = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(100_000, 384L << 20, true));
+  private final OrderEntryFixture fixture =
+      new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(100_000, 384L << 20, true));
   private final Random random = fixture.simulation.getRandom();
 
   @BeforeEach

@@ -20,7 +20,8 @@ class FramePacerTest {
           MILLISECOND_NS,
           0,
           100 * MILLISECOND_NS,
-          1 << 20, false);
+          1 << 20,
+          false);
 
   private final FrameIntervalController controller = new FrameIntervalController(SETTINGS, 0);
   private final FramePacer pacer = new FramePacer(SETTINGS, 0);

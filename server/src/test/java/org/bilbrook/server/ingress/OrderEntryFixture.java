@@ -74,9 +74,12 @@ final class OrderEntryFixture {
     runUntil(() -> List.of(workers).stream().allMatch(worker -> worker.getStatus().isReady()));
   }
 
-  static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) { return createSettings(maxFramesPerSecond, maxRetainedBytes, SETTINGS.datagrams()); }
+  static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes) {
+    return createSettings(maxFramesPerSecond, maxRetainedBytes, SETTINGS.datagrams());
+  }
 
-static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBytes, boolean hasDatagrams) {
+  static IngressSettings createSettings(
+      int maxFramesPerSecond, long maxRetainedBytes, boolean hasDatagrams) {
     return new IngressSettings(
         SETTINGS.slotNs(),
         SETTINGS.frameIntervalNs(),
@@ -84,7 +87,8 @@ static IngressSettings createSettings(int maxFramesPerSecond, long maxRetainedBy
         SETTINGS.slackNs(),
         SETTINGS.maxSharedStallNs(),
         SETTINGS.silenceTimeoutNs(),
-        maxRetainedBytes, hasDatagrams);
+        maxRetainedBytes,
+        hasDatagrams);
   }
 
   static InetSocketAddress createAddress(String host) {

@@ -105,13 +105,15 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
   @Test
   void allocatesNothingPerOrder() {
     measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE);
-    long lowBytes = measureAllocatedBytes(LOW_ORDERS_PER_CYCLE);
     acknowledgedCount = 0;
     long highBytes = measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE);
+    long orderCount = acknowledgedCount;
+    // The low rate comes last, because it frees buffers that the high rate allocates once.
+    long lowBytes = measureAllocatedBytes(LOW_ORDERS_PER_CYCLE);
 
-    assertEquals(HIGH_ORDERS_PER_CYCLE, (double) acknowledgedCount / CYCLE_COUNT, 30);
+    assertEquals(HIGH_ORDERS_PER_CYCLE, (double) orderCount / CYCLE_COUNT, 30);
     // The smallest object has 16 bytes.
-    assertTrue(highBytes - lowBytes < acknowledgedCount, highBytes + " bytes against " + lowBytes);
+    assertTrue(highBytes - lowBytes < orderCount, highBytes + " bytes against " + lowBytes);
   }
 
   @Override

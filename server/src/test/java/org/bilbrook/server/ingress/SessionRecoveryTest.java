@@ -202,7 +202,12 @@ class SessionRecoveryTest {
   @ParameterizedTest
   @MethodSource("provideSeeds")
   void resolvesEveryOrderUnderRandomFaults(long seed) {
-    var faulty = new OrderEntryFixture(seed, 2, OrderEntryFixture.createSettings(SETTINGS.maxFramesPerSecond(), SETTINGS.maxRetainedBytes(), seed > 12));
+    var faulty =
+        new OrderEntryFixture(
+            seed,
+            2,
+            OrderEntryFixture.createSettings(
+                SETTINGS.maxFramesPerSecond(), SETTINGS.maxRetainedBytes(), seed > 12));
     faulty.startTrading(4, 1000);
     faulty.logOn(PUBLISHER_ID, GatewaySettings::asPublisher).setOrderRate(1000);
     for (int count = 0; count < 10; count++) {
