@@ -27,3 +27,5 @@ Every market now has a fit, so the 3 s timeout for small markets is gone.
   `MarketOffsetTest` then found disjoint intervals in 2 of 108 seeds, up to 1.9 ms apart, and passed with it restored.
 - Eight of twelve firms stepped by 37 s. The vote ignored them, but their workers took the step for a common
   shift, and flagged the other four. A gateway beyond `max_window` now has no vote there either.
+- With market time milliseconds ahead of UTC and wide brackets, all firms supported the old offset, and its uncertainty kept
+  every report untrusted. A move toward UTC by over an eighth of `max_window` is now made too.

@@ -2,6 +2,59 @@
 
 ## Problem
 
+Between virtual machines, a drift to 500 µs was often never flagged. We recorded every probe of two runs on seven hosts,
+with exact clocks and no bounds: A had 100 gateways and 100,000 orders a second on one host, and B three times as much.
+The earlier estimator, described below, turned raw stamps' 100% into 61% and 59%.
+
+| Deviation of a gateway's offset from its worker's median, over 2 s, µs | A | B |
+|---|---|---|
+| Each direction's minimum | 44 | 79 |
+| The lower quartile of 50 ms minima | 30 | 60 |
+| Means, net of the peers in each block, and weighted | 32 | 61 |
+| **50 ms minima, net of the peers in each block, and weighted by the peers' agreement** | **25** | **52** |
+| The same, unweighted | 30 | 211 |
+
+The worker's median itself moved by 46 and 124 µs. The half round trip had the same deviation as the offset in every
+window, so it serves as a control: it has the path's noise, and no clock.
+
+## Choice
+
+All gateways of a worker end their blocks together, and the median over the firms is removed. One Kalman filter follows
+the rest, and its time constant grows with the noise. That replaces five fitted horizons, their selector and the
+worker's own error estimator. The package is not shorter: about 3,600 lines against 3,120, with the standby flow, the
+vote and the uplink limit.
+
+| Replays with injected drifts of 62.5 µs/s; three draws each | False flags, A; B | Median detection, s, A; B |
+|---|---|---|
+| Blocks weighted mainly by their own round trip | 2-6; 10-19 | 0.9-2.5; 2.7-4.6 |
+| Mainly by the peers' agreement | 0; 0 | 0.9-2.1; 3.1-4.0 |
+| The same, keeping suspect blocks out of the baseline | 0; 1 | 0.9-2.1; 3.0-3.6 |
+| **The second row, with six deviations for shifts under 200 µs** | 0; not run | 1.5-2.8; not run |
+
+B's noise does not allow detection within 3 s. Five live runs of `drift.toml` with the second row's rule detected the
+drift after 2.4, 1.5, 0.4, 2.2 and 0 s, with win ratios of 0.05 to 0.67. Their logs show two false flags, one of them 2.4 s
+after a logon. That led to the last row, and to a higher threshold for a young baseline.
+
+## Failures
+
+- Weighting by a block's own round trip also shrinks the control's variance: the noise was put at 58 µs when it was 97.
+- A slewing clock shortens a block's round trip, so a ramp looked like a route change. Raising every short block to the
+  floor then collapsed the scatter, and moved 15 of 100 good clocks. Only blocks below the route's range are raised.
+- A mean of block minima is biased by one-sided queueing, the more so for a quiet gateway. Regressing the offset on the
+  round trip removes that: 4.7 to 2.1 µs in a simulated market. On recording A it cut the gain from 0.31 to 0.04, so it fades
+  out beyond 50 µs of queueing. The same regression in the filter gave only 2.3 to 2.1 µs, and with a lower floor a false flag.
+- Baselines from a congested start kept the peers in disagreement, so better blocks never outweighed them. They now restart.
+
+## The standby flow
+
+A second two-way exchange would cost three messages. One direction is enough to contradict a shift, so the standby
+ingress's heartbeat carries a timestamp, which the client echoes on its session. It gives no evidence about asymmetry;
+several flows for that purpose were not built.
+
+# The design of e8c3041
+
+## Problem
+
 Races are decided by offset errors of 1 to 2 µs. Probes pass through two polling loops that each
 serve about 100 sockets. In a recording of every probe of a `degrade.toml` run (600 gateways, about
 450 probes a second each, host load average 57 on 32 cores), one gateway's transit times were:

@@ -2,6 +2,54 @@
 
 ## Problem
 
+The earlier prior, described below, had a spike at zero asymmetry. In `sweep`, 54 of 92 kinds of market were ordered
+more than a point worse than by raw stamps, the worst by 29 points.
+
+## Choice
+
+Gateways at one distance form a group, whose round trips' variance is that of its asymmetries. The leader fits each
+worker's centre, each group's skew and the shares of four classes of clock, and sends every gateway's estimate, so no
+posterior is computed on a worker. The correction is the posterior median, because a mean adds error to accurate clocks
+in a mixed market. Groups are runs of sorted round trips that are isolated by more than chance explains. We did not
+build a Gaussian mixture: it can split one wide distribution into narrow parts, which overcorrects.
+
+| `simulate`, the file's seed; race accuracy in % | Raw stamps | Before | After, at 638fb76 less its last tuning |
+|---|---|---|---|
+| `peak.toml`; afterwards at 400,000 orders a second | 57.3 | 83.6 | 83.5 |
+| The same without bounds | 57.3 | 83.4 | 83.1 |
+| `asymmetric.toml` | 65.4 | 84.3 | 80.8 |
+| `no-bound-uneven.toml` | 56.1 | 53.9 | 56.3 |
+| `loose-bound-uneven.toml` | 77.7 | 54.1 | 77.5 |
+| `ptp-uneven-40.toml` | 77.7 | 65.2 | 78.5 |
+| `slow-downlink-firm.toml` | 78.5 | 81.3 | 83.2 |
+
+## Wide tails
+
+Calibrated probabilities are overconfident for races. In `no-bound-uneven.toml` the calibration error was 0.017, yet 37%
+of the race pairs published at 0.9 to 0.999 were wrong: racing orders are close in true time, so a large gap is error.
+The outer four knots on each side now move outward with the unresolved offset. That trades one figure for the other.
+
+| 82 kinds with at most 30 gateways | Kinds that miss a limit | Median calibration error |
+|---|---|---|
+| Extensions of 9, 7, 4 and 1.5 deviations | 15; 11 apart from outliers' confident pairs | 0.148 |
+| The same, with the first two fixes below and a wider published error of small means | 4, on the same terms | 0.161 |
+
+The extensions in use are 9, 7, 5 and 2.5. `sweep --kinds 60 --seed 2`, which was not tuned on, then had 2 misses.
+
+## Failures
+
+- A significance test for a group's skew missed small groups, and lost 6.5 points in a market of ten. The skew now has
+  a prior as wide as the group's distance from the reference group.
+- Following wander beside an unresolved offset lost up to 1.1 points in markets of four, by chance alone. It is now scaled down.
+- One firm with a tiny reported bound moved another's correction by 8 µs. A gateway's weight is now capped.
+- Between real processes, the few gateways just outside the tight groups formed one group with a deviation of 15 to 26 µs,
+  and were hardly corrected. They now join the nearest group, with their own distance as their deviation.
+- Not fixed: on an overloaded host, two groups 33 µs apart merged into one with a deviation of 21 µs, and the gain was 0.04.
+
+# The design of e8c3041
+
+## Problem
+
 A probe measures the clock's offset plus half the difference of the two delays. Only the reported
 bound and the other gateways say which is which.
 

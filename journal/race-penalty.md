@@ -26,3 +26,9 @@ firm a reason to repair its clock.
 The penalty comes from the gateway's residual distribution, not from its flag. A clock whose offset
 moved by 500 µs and is being followed has a narrow residual: in `degrade.toml` it got under 1 µs and
 win ratios of 1.03 to 1.08. A penalty in proportion to its error would have shut it out.
+
+## Jitter under the flag
+
+A gateway that added 50 µs of jitter won twice its share without a flag. Every healthy gateway now gets the penalty at
+which its jitter wins 30% of four-way ties, less 1.5 µs. With 10, 25 and 50 µs of jitter, `ScenarioSimulationTest` has no
+win ratio above 1.3. The degraded rule was not reused, because it would make honest noisy clocks lose most pairs.
