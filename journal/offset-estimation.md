@@ -41,9 +41,25 @@ after a logon. That led to the last row, and to a higher threshold for a young b
 - A slewing clock shortens a block's round trip, so a ramp looked like a route change. Raising every short block to the
   floor then collapsed the scatter, and moved 15 of 100 good clocks. Only blocks below the route's range are raised.
 - A mean of block minima is biased by one-sided queueing, the more so for a quiet gateway. Regressing the offset on the
-  round trip removes that: 4.7 to 2.1 µs in a simulated market. On recording A it cut the gain from 0.31 to 0.04, so it fades
-  out beyond 50 µs of queueing. The same regression in the filter gave only 2.3 to 2.1 µs, and with a lower floor a false flag.
+  round trip removes that: 4.7 to 2.1 µs in a simulated market. On recording A it cut the gain from 0.31 to 0.04, and
+  between real processes it lost too (next section), so it was removed again; ae395e5 has it.
 - Baselines from a congested start kept the peers in disagreement, so better blocks never outweighed them. They now restart.
+
+## Between real processes
+
+The gain on one machine is lower than the earlier estimator's 0.9 to 1.0, although that was measured with frames every 2 ms,
+and was not repeated here. We recorded `peak.toml` on 32 cores, once at each rate, and replayed it. At the full rate the
+service was overloaded, with a median latency of 1 s and gateways moving between ingresses.
+
+| Gain over all gateways | 600,000 a second, frames every 4.8 ms | 2 million, 8 ms |
+|---|---|---|
+| With the regression on the round trip; the live runs' races had 0.85 and 0.35 | 0.80 | 0.40 |
+| The same, extrapolated to the lowest round trip | 0.78 | 0.44 |
+| The same regression in the filter too | 0.79 | 0.40 |
+| **No regression** | **0.83** | **0.53** |
+| No regression, and a baseline that favours the fastest blocks more | 0.85 | 0.51 |
+
+The lower envelope of each direction, which the earlier estimator used, is the option to try next for the baseline.
 
 ## The standby flow
 

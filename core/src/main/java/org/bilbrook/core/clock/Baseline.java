@@ -7,9 +7,6 @@ package org.bilbrook.core.clock;
 final class Baseline {
   private static final int MAX_PERIOD_BLOCK_COUNT = 40;
 
-  /** Beyond this, the floor is known too poorly for the bias to be worth removing. */
-  private static final double MAX_QUEUEING_NS = 50_000;
-
   private final Sums counted = new Sums();
   private final Sums previousPeriod = new Sums();
   private final Sums currentPeriod = new Sums();
@@ -21,10 +18,7 @@ final class Baseline {
     double offset;
     double delay;
     double medianDelay;
-    double floorDelay;
     double commonDelay;
-    double squaredDelay;
-    double delayTimesOffset;
     double variance;
 
     void moveTo(Sums target) {
@@ -33,9 +27,6 @@ final class Baseline {
       target.delay += delay;
       target.medianDelay += medianDelay;
       target.commonDelay += commonDelay;
-      target.floorDelay += floorDelay;
-      target.squaredDelay += squaredDelay;
-      target.delayTimesOffset += delayTimesOffset;
       target.variance += variance;
       clear();
     }
@@ -46,9 +37,6 @@ final class Baseline {
       delay = 0;
       medianDelay = 0;
       commonDelay = 0;
-      floorDelay = 0;
-      squaredDelay = 0;
-      delayTimesOffset = 0;
       variance = 0;
     }
   }
@@ -78,9 +66,6 @@ final class Baseline {
     currentPeriod.delay += weight * delayNs;
     currentPeriod.medianDelay += weight * routes.getFirstMedianNs();
     currentPeriod.commonDelay += weight * commonDelayNs;
-    currentPeriod.floorDelay += weight * routes.getFirstUnqueuedDelayNs();
-    currentPeriod.squaredDelay += weight * delayNs * delayNs;
-    currentPeriod.delayTimesOffset += weight * delayNs * offsetNs;
     currentPeriod.variance += weight * weight * variance;
     double recentWeight = previousPeriod.weight + currentPeriod.weight;
     double share = weight / (counted.weight + recentWeight);
@@ -102,18 +87,6 @@ final class Baseline {
 
   double getOffsetNs() {
     return counted.offset / counted.weight;
-  }
-
-  /**
-   * Returns the part of the offset that is due to queueing. How offset and delay vary together
-   * shows which direction queues more, and the delay's distance from its floor shows how much.
-   */
-  double computeQueueingBiasNs() {
-    double delayVariance = counted.squaredDelay / counted.weight - Numbers.square(getDelayNs());
-    double covariance = counted.delayTimesOffset / counted.weight - getDelayNs() * getOffsetNs();
-    double slope = Numbers.clampMagnitude(covariance / Math.max(1, delayVariance), 1);
-    double queueingNs = Math.max(0, getDelayNs() - counted.floorDelay / counted.weight);
-    return slope * queueingNs / (1 + Math.pow(queueingNs / MAX_QUEUEING_NS, 4));
   }
 
   double getOffsetVariance() {

@@ -161,7 +161,6 @@ final class OffsetEstimator {
       return PathEvidence.NONE;
     }
     boolean isSettled = shift.isSettled();
-    double biasNs = isSettled ? shift.baseline.computeQueueingBiasNs() : 0;
     double limitNs =
         Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs());
     return new PathEvidence(
@@ -173,9 +172,9 @@ final class OffsetEstimator {
         getMinOffsetNs(),
         getMaxOffsetNs(),
         boundNs,
-        isSettled ? shift.baseline.getOffsetNs() - biasNs : 0,
+        isSettled ? shift.baseline.getOffsetNs() : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? shift.baseline.getDelayNs() - Math.abs(biasNs) + worker.commonDelayNs : 0,
+        isSettled ? shift.baseline.getDelayNs() + worker.commonDelayNs : 0,
         limitNs,
         worker.common.getSteadyOffsetNs(),
         marketBoundNs,

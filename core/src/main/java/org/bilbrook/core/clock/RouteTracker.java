@@ -9,10 +9,6 @@ final class RouteTracker {
   private static final int WINDOW_BLOCK_COUNT = 32;
   private static final int MIN_BLOCK_COUNT = 4;
   private static final double FLOOR_QUANTILE = 0.1;
-
-  /** An exponential distribution's floor quantile, over its distance from the median. */
-  private static final double FLOOR_EXCESS = 0.2;
-
   private static final double MIN_SCATTER_NS = 500;
 
   /** A block belongs to a route within this distance plus {@link #SCATTER_COUNT} scatters. */
@@ -110,11 +106,6 @@ final class RouteTracker {
 
   double getFirstMedianNs() {
     return firstRoute.medianNs;
-  }
-
-  /** Returns the first route's delay without queueing, if that is exponentially distributed. */
-  double getFirstUnqueuedDelayNs() {
-    return firstRoute.floorNs - FLOOR_EXCESS * (firstRoute.medianNs - firstRoute.floorNs);
   }
 
   /** Returns the delay of the route's fastest blocks. */

@@ -8,7 +8,7 @@ package org.bilbrook.core.clock;
  * is noise. See journal/offset-estimation.md.
  */
 final class ShiftTracker {
-  /** Typical movement of a healthy clock around its baseline. */
+  /** Movement of a healthy clock around its baseline, at twice the typical deviation. */
   private static final double WANDER_VARIANCE = Numbers.square(5_000);
 
   /** A shift is significant beyond this plus {@link #SIGNIFICANT_SCORE} deviations of noise. */
@@ -193,7 +193,7 @@ final class ShiftTracker {
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
   double getClockShiftVariance() {
-    return isShifted() ? noiseNs * noiseNs : (1 - getClockShare()) * WANDER_VARIANCE;
+    return isShifted() ? noiseNs * noiseNs : (1 - getClockShare()) * WANDER_VARIANCE / 4;
   }
 
   /** Returns the standard deviation of the baseline offset's error. */
