@@ -25,8 +25,8 @@ and a pause cost 3.1 s, because the leader evicted one worker after another.
 - **While it waits for gateways, the leader reads ahead** by up to a million orders. The logons that
   end the stall are behind the fragments of that stall, which flow control would not read.
 
-Safety does not rest on the hold. If a leader change loses it, the leader clamps the resent orders to
-its horizon and widens their bounds, as after any failover.
+Safety does not rest on the hold: without it the leader refuses the resent orders. At first it clamped
+them; see "A leader change during a handover".
 
 Not built: two overlapping sessions for one gateway, which would avoid the stall of a planned move.
 The log would need two session records and a rule to splice them, to save about 20 ms in each round.
@@ -94,6 +94,28 @@ Gateways can be handed over only until the leader evicts their worker. Two failu
   gateway would move, and its new session would fence the orders that the old worker had retained.
 - A shorter `silence_timeout` on small hosts was not tried: it would also shorten the links' timeout, on hosts where a
   starting replica is silent for long. The price is that a paused ingress stops such a market for 600 ms instead of 250.
+
+## A leader change during a handover
+
+A run at 2 million orders a second on separate hosts placed 45,447 orders late. The first followed an order at least 538 ms
+later, with a declared bound of 1,127 ms. The logs show handovers, and a leader change about 0.4 s after them.
+
+The ingress had accepted the resent orders under the leader's hold, which existed only in that leader's memory. The next
+leader read the retained fragments in sequence, advanced its horizon with the earlier ones, and then clamped the resent
+orders, which it did up to 840 ms. That fits the bound: the orders' age, plus about as much again for the clamp. A
+reconnection to the same leader also dropped the hold. We had also suspected the new session's clock estimate, but the
+simulation reproduces the defect with exact clocks: 268 orders were clamped.
+
+| Option | Result |
+|---|---|
+| **The leader refuses a run that is further below its horizon than a tolerance in the run's header** | Safe however the hold is lost. Alone, it refuses the resent orders |
+| **`SourceResume` names the last fragment with resent orders, and the leader holds its horizon until then** | With the first: none refused, none clamped |
+| No tolerance | Not built. Handed times and penalties leave timely orders below the horizon, so an ordinary failover would refuse some |
+| The run's bound as the tolerance | Not built. A resent order's bound includes its age, so it would always pass |
+| The hold in the log | Not built. It changes a stored format, and the ingress already knows which fragments matter |
+
+A gateway that has not resent its orders when its worker resumes with a leader still has them refused. The fix has run only in
+simulation.
 
 ## The Python client
 

@@ -45,10 +45,11 @@
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
     <field name="incarnation" id="2" type="int64" description="Random per process start and epoch; sessions of other incarnations are closed"/>
+    <field name="lastHandoverFragmentNumber" id="3" type="int64" description="The last fragment with orders that were resent in a handover, or 0. The leader holds its horizon until it has received that fragment or a later one"/>
   </sbe:message>
   <sbe:message name="Fragment" id="3" description="At each slot boundary and at least every 10 ms, even if closedThroughNs is unchanged. Runs follow, to the end of the message. Fragments with runs are retained until resolved. The leader may stop reading, so a source sends only while its connection's queue is short">
     <field name="fragmentNumber" id="1" type="int64" description="Increasing, from 1"/>
-    <field name="closedThroughNs" id="2" type="int64" description="No later fragment has an order whose time is below it"/>
+    <field name="closedThroughNs" id="2" type="int64" description="No later fragment has an order whose time is below it, except those resent in a handover"/>
   </sbe:message>
   <sbe:message name="LogonRequest" id="4" description="Repeated after each SourceAccepted until LogonAccepted or SessionClosed answers it">
     <field name="gatewayId" id="1" type="uint16"/>
@@ -74,6 +75,7 @@
     <field name="correctionNs" id="9" type="int64"/>
     <field name="boundNs" id="10" type="int32"/>
     <field name="recordsLength" id="11" type="int32"/>
+    <field name="maxLatenessNs" id="12" type="int32" description="For ORDERS: how far below the horizon a time can be although its window is open. The leader refuses a run with an earlier time"/>
   </sbe:message>
   <sbe:message name="Confirmations" id="7" description="While fragments are backlogged. The confirmations in their runs are then as old as the backlog, and every replica would hold, and copy into each snapshot, all outcomes since">
     <group name="gateways" id="1">

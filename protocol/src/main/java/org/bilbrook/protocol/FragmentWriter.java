@@ -54,16 +54,21 @@ public final class FragmentWriter {
    * baseStampNs} plus its time offset, and its time is that stamp minus {@code correctionNs}.
    *
    * @param boundNs the largest distance between any of these orders' time and its true time
+   * @param maxLatenessNs the leader refuses the run if a time is further below its horizon
    */
   public void addOrders(
       int count,
       long baseStampNs,
       long correctionNs,
       int boundNs,
+      int maxLatenessNs,
       DirectBuffer records,
       int recordsOffset,
       int recordsLength) {
-    run.baseStampNs(baseStampNs).correctionNs(correctionNs).boundNs(boundNs);
+    run.baseStampNs(baseStampNs)
+        .correctionNs(correctionNs)
+        .boundNs(boundNs)
+        .maxLatenessNs(maxLatenessNs);
     addRecords(RunKind.ORDERS, count, records, recordsOffset, recordsLength);
   }
 

@@ -53,6 +53,7 @@ final class FragmentQueue {
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private Fragment open = new Fragment();
   private long nextNumber = 1;
+  private long lastHandoverNumber;
   private long retainedBytes;
   private long sealedLength;
   private long resolvedLength;
@@ -73,6 +74,16 @@ final class FragmentQueue {
   /** Adds a summary to the open fragment, where it replaces an earlier one of its gateway. */
   void addClockSummary(ClockSummary summary) {
     openSummariesByGateway.put(summary.gatewayId(), summary);
+  }
+
+  /** Notes that the last run is part of a handover, so its times can be in closed slots. */
+  void markHandoverOrders() {
+    lastHandoverNumber = nextNumber;
+  }
+
+  /** Returns the number of the last fragment with orders of a handover, or 0. */
+  long getLastHandoverNumber() {
+    return lastHandoverNumber;
   }
 
   /** Returns the memory of the sealed, unresolved fragments. */

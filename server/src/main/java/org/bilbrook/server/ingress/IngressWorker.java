@@ -309,6 +309,11 @@ public final class IngressWorker implements Agent {
     private final List<GatewaySession> dueSessions = new ArrayList<>();
 
     @Override
+    public long getLastHandoverFragmentNumber() {
+      return fragments.getLastHandoverNumber();
+    }
+
+    @Override
     public void onEpochChanged() {
       sessions.closeEpoch(clock.nanoTime());
       fragments.discardFragments();

@@ -77,6 +77,9 @@ final class LeaderLink {
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
 
     void onMarketFit(MarketFit fit);
+
+    /** Returns the fragment for which the next leader must hold its horizon, or 0. */
+    long getLastHandoverFragmentNumber();
   }
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
@@ -270,7 +273,8 @@ final class LeaderLink {
           new SourceResumeEncoder()
               .wrapAndApplyHeader(scratch, 0, headerEncoder)
               .term(bestTerm)
-              .incarnation(incarnation);
+              .incarnation(incarnation)
+              .lastHandoverFragmentNumber(listener.getLastHandoverFragmentNumber());
       best.link.send(scratch, 0, resume.limit());
     }
   }

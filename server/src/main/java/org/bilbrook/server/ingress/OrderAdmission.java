@@ -17,7 +17,10 @@ final class OrderAdmission {
   /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
   private static final int MAX_RUNS_PER_FRAME = 32;
 
-  /** Older resent orders are refused. It must be below {@link BoundLimits#MAX_LATENESS_NS}. */
+  /**
+   * Older resent orders are refused. The age is part of the bound, which {@link BoundLimits}
+   * limits.
+   */
   private static final long MAX_RESENT_AGE_NS = 800_000_000;
 
   private final UnsafeBuffer flooredRecords =
@@ -233,15 +236,21 @@ final class OrderAdmission {
       refuseOrders(session, count, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
+    long maxLatenessNs =
+        session.handover.isResending() ? session.estimator.getResendToleranceNs() : maxWindowNs;
     startRun(session, count)
         .addOrders(
             count,
             frame.baseStampNs + baseOffsetNs,
             frame.baseStampNs - baseTimeNs,
             (int) boundNs,
+            (int) maxLatenessNs,
             isRaised ? flooredRecords : frame.buffer,
             isRaised ? 0 : offset,
             length);
+    if (session.handover.isResending()) {
+      fragments.markHandoverOrders();
+    }
     if (!frame.isWatermark) {
       long floorNs = baseTimeNs + maxOffsetNs - jitterExtentNs - FrameProcessor.WATERMARK_MARGIN_NS;
       session.orderFloorNs = Math.max(session.orderFloorNs, floorNs);

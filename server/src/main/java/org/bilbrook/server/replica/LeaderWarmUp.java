@@ -85,6 +85,7 @@ final class LeaderWarmUp {
             .wrapAndApplyHeader(message, 0, header)
             .term(WarmUpLog.TERM)
             .incarnation(1)
+            .lastHandoverFragmentNumber(0)
             .limit());
   }
 
@@ -156,7 +157,7 @@ final class LeaderWarmUp {
               records, length, random.nextInt(2 * SLOT_NS), payload, 0, payloadLength);
     }
     long baseTimeNs = clock.nanoTime() - SLOT_NS;
-    writer.addOrders(count, baseTimeNs, 0, random.nextInt(SLOT_NS), records, 0, length);
+    writer.addOrders(count, baseTimeNs, 0, random.nextInt(SLOT_NS), SLOT_NS, records, 0, length);
     return count;
   }
 

@@ -183,7 +183,10 @@ final class OrderMerger {
     RefusalReason reason;
     if (kind == RunKind.RESULTS || (kind == RunKind.ORDERS && !isHalted)) {
       scanner.scanRecords(header, recordsOffset, (int) knownCount);
-      reason = kind == RunKind.ORDERS ? scanner.findRefusalReason(header, getHorizonNs()) : null;
+      reason =
+          kind == RunKind.ORDERS
+              ? scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()])
+              : null;
     } else {
       reason =
           kind == RunKind.ORDERS

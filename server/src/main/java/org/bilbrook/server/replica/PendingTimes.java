@@ -11,7 +11,8 @@ import org.bilbrook.protocol.Limits;
  * its gateway's shape offset, plus its penalty; each batch takes the keys below a new horizon.
  *
  * <p>A model change or a failover can leave a key below the previous horizon. It is clamped to that
- * horizon, and the distance widens its gateway's declared bound.
+ * horizon, and the distance widens its gateway's declared bound. {@link RunScanner} limits that
+ * distance.
  */
 final class PendingTimes {
   /**

@@ -46,13 +46,20 @@ final class RunScanner {
     minNewTimeOffsetNs = minTimeOffsetNs;
   }
 
-  /** Returns null unless the scanned orders' declared bound could exceed {@link BoundLimits}. */
-  @Nullable RefusalReason findRefusalReason(RunHeaderDecoder header, long horizonNs) {
+  /**
+   * Returns null unless the window of a scanned order has closed, or the declared bound could
+   * exceed {@link BoundLimits}.
+   *
+   * @param movementNs how far the model can move the gateway's times, which includes its penalty
+   */
+  @Nullable RefusalReason findRefusalReason(
+      RunHeaderDecoder header, long horizonNs, long movementNs) {
     if (header.boundNs() > BoundLimits.MAX_INGRESS_BOUND_NS) {
       return RefusalReason.CLOCK_OUT_OF_RANGE;
     }
     long minTimeNs = header.baseStampNs() - header.correctionNs() + minNewTimeOffsetNs;
-    return minTimeNs < horizonNs - BoundLimits.MAX_LATENESS_NS ? RefusalReason.WINDOW_CLOSED : null;
+    long maxLatenessNs = Math.min(header.maxLatenessNs() + movementNs, BoundLimits.MAX_LATENESS_NS);
+    return minTimeNs < horizonNs - maxLatenessNs ? RefusalReason.WINDOW_CLOSED : null;
   }
 
   int getMaxPayloadLength() {

@@ -341,7 +341,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
         case SourceResumeDecoder.TEMPLATE_ID -> {
           var resume = new SourceResumeDecoder().wrapAndApplyHeader(buffer, offset, header);
           if (resume.term() == current.getTerm()) {
-            sources.onResume(link, resume.term(), resume.incarnation());
+            sources.onResume(link, resume);
           }
         }
         case LogonRequestDecoder.TEMPLATE_ID ->

@@ -20,6 +20,9 @@ final class Source {
   long closedThroughNs = Long.MIN_VALUE;
   int sessionCount;
 
+  /** After a resumption, the last fragment with orders of a handover until it arrives; else 0. */
+  long awaitedFragmentNumber;
+
   /** Whether the leader has stopped reading, to bound its backlog. */
   boolean isPaused;
 
@@ -51,6 +54,11 @@ final class Source {
   /** Returns the link if it is open. */
   @Nullable SourceLink getOpenLink() {
     return link == null || link.getConnection().isClosed() ? null : link;
+  }
+
+  /** Returns the time below which the leader has all orders that the source has accepted. */
+  long getCompleteThroughNs() {
+    return awaitedFragmentNumber > 0 ? 0 : Math.max(0, closedThroughNs);
   }
 
   long getStalledNs() {

@@ -17,6 +17,7 @@ import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
+import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +80,8 @@ final class SourceManager {
     this.counters = counters;
   }
 
-  void onResume(SourceLink link, long term, long incarnation) {
+  void onResume(SourceLink link, SourceResumeDecoder resume) {
+    long incarnation = resume.incarnation();
     Source source = sessions.getSource(link.getSourceId());
     SourceLink previousLink = source.getOpenLink();
     source.setPaused(false);
@@ -92,6 +94,7 @@ final class SourceManager {
       source.closedThroughNs = Long.MIN_VALUE;
     }
     source.link = link;
+    source.awaitedFragmentNumber = resume.lastHandoverFragmentNumber();
     health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
     source.recordProgress();
     for (int gatewayId : sessions.findGatewayIds(source)) {
@@ -103,7 +106,7 @@ final class SourceManager {
         sessions.setSession(gatewayId, session.toClosed());
       }
     }
-    link.sendSourceAccepted(term, sessions.findGatewayIds(source), sessions);
+    link.sendSourceAccepted(resume.term(), sessions.findGatewayIds(source), sessions);
   }
 
   void onLogonRequest(SourceLink link, LogonRequestDecoder message) {
@@ -237,6 +240,9 @@ final class SourceManager {
       offset = recordsOffset + run.recordsLength();
     }
     source.progress.onFragmentReceived(fragmentNumber);
+    if (fragmentNumber >= source.awaitedFragmentNumber) {
+      source.awaitedFragmentNumber = 0;
+    }
     if (fragment.closedThroughNs() > source.closedThroughNs) {
       source.closedThroughNs = fragment.closedThroughNs();
       source.recordProgress();
@@ -253,7 +259,7 @@ final class SourceManager {
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
       if (source.sessionCount > 0) {
-        closedThroughNs = Math.min(closedThroughNs, Math.max(0, source.closedThroughNs));
+        closedThroughNs = Math.min(closedThroughNs, source.getCompleteThroughNs());
       }
     }
     return closedThroughNs;
@@ -371,8 +377,13 @@ final class SourceManager {
   }
 
   private void updateFlowControl(Source source) {
+    if (merger.isFull()) {
+      // Only an advancing horizon frees memory. The awaited orders are then refused as late.
+      source.awaitedFragmentNumber = 0;
+    }
     // The logons and resent orders that end a stall are behind the fragments of that stall.
-    boolean isAwaitingGateways = isAnySourceSuspected || !handovers.isEmpty();
+    boolean isAwaitingGateways =
+        isAnySourceSuspected || !handovers.isEmpty() || source.awaitedFragmentNumber > 0;
     source.setPaused(
         source.sessionCount > 0
             && source.getOpenLink() != null

@@ -169,12 +169,7 @@ class HandoverTest {
     fixture.drainAndVerify();
 
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), late.getRefusalReasons());
-    List<Long> timesNs =
-        fixture.leader.readFeed().stream()
-            .filter(order -> order.gatewayId() == 0)
-            .map(Committed::correctedTimeNs)
-            .toList();
-    assertEquals(timesNs.size(), Set.copyOf(timesNs).size(), "clamped orders share one time");
+    assertNoClampedOrder(0);
   }
 
   @Test
@@ -293,6 +288,56 @@ class HandoverTest {
     fixture.drainAndVerify();
     assertEquals(0, fixture.countRefusals());
     assertEquals(0, fixture.workers[0].getStatus().gatewayCount());
+  }
+
+  @Test
+  void keepsTimeOrderWhenLeaderFailsBeforeResentOrdersCommit() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.leader.crash();
+    fixture.runMilliseconds(100);
+    // The next leader reads the retained fragments over many duty cycles, as it does under load.
+    fixture.simulation.setSocketBufferLength(2048);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
+  @Test
+  void keepsTimeOrderWhenLeaderConnectionIsResetBeforeResentOrdersArrive() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.simulation.partitionOneWay("ingress1", "replica0");
+    fixture.runMilliseconds(10);
+    fixture.simulation.resetConnections("ingress1", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
+  @Test
+  void refusesOrdersThatAreResentAfterLeaderConnectionIsReset() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.setDelay("ingress1", "gateway0", 20 * MILLISECOND_NS, 0);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.simulation.setDelay("ingress1", "gateway0", MILLISECOND_NS / 10, 0);
+    fixture.simulation.partitionOneWay("ingress1", "replica0");
+    fixture.runMilliseconds(10);
+    fixture.simulation.resetConnections("ingress1", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(300);
+
+    fixture.drainAndVerify();
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+    assertNoClampedOrder(0);
   }
 
   @Test
@@ -426,6 +471,15 @@ class HandoverTest {
     fixture.runUntil(() -> second.moveCount > 0);
     second.sendMessage(RawGateway.createLogon(10, 77).putLong(16, 2));
     return second;
+  }
+
+  private void assertNoClampedOrder(int gatewayId) {
+    List<Long> timesNs =
+        fixture.leader.readFeed().stream()
+            .filter(order -> order.gatewayId() == gatewayId)
+            .map(Committed::correctedTimeNs)
+            .toList();
+    assertEquals(timesNs.size(), Set.copyOf(timesNs).size(), "clamped orders share one time");
   }
 
   private void drainWorker(int index) {

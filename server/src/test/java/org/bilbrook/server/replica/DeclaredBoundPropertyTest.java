@@ -79,6 +79,7 @@ class DeclaredBoundPropertyTest {
     var fixture = new SequencerFixture(seed, 1);
     var random = new Random(seed);
     ScriptedSource source = fixture.sources.getFirst();
+    source.maxLatenessNs = Integer.MAX_VALUE;
     fixture.logOn(source, 0);
     Map<OrderId, Long> trueTimesNs = new HashMap<>();
     for (int step = 0; step < 20; step++) {

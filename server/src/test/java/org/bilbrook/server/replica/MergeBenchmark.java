@@ -116,7 +116,7 @@ final class MergeBenchmark {
       long sequence = merger.getNextInputSequence(id);
       writer
           .startRun(id, 1, sequence, sequence - 1)
-          .addOrders(count, slot * SLOT_NS, 0, 20_000, records, 0, length);
+          .addOrders(count, slot * SLOT_NS, 0, 20_000, 0, records, 0, length);
     }
     return writer.getLength();
   }

@@ -44,6 +44,8 @@ final class ScriptedSource implements ConnectionHandler {
   final Map<Long, CloseReason> closeReasonsBySession = new HashMap<>();
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
   HandoverCause handoverCause = HandoverCause.NONE;
+  int maxLatenessNs = 500_000;
+  long lastHandoverFragmentNumber;
   private final Map<Integer, Long> sessionIds = new HashMap<>();
   private final Map<Integer, Long> nextSequences = new HashMap<>();
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
@@ -71,7 +73,8 @@ final class ScriptedSource implements ConnectionHandler {
         0,
         heartbeat.sourceId(sourceId).observedCommitIndex(0).isDraining(Flag.NO).limit());
     var resume = new SourceResumeEncoder().wrapAndApplyHeader(message, 0, header);
-    connection.send(message, 0, resume.term(term).incarnation(1).limit());
+    resume.term(term).incarnation(1).lastHandoverFragmentNumber(lastHandoverFragmentNumber);
+    connection.send(message, 0, resume.limit());
   }
 
   boolean isAccepted() {
@@ -110,7 +113,7 @@ final class ScriptedSource implements ConnectionHandler {
     var records = new ExpandableArrayBuffer();
     OrderId first = startRun(gatewayId, count);
     int length = writeRecords(records, first, count, payloadLength);
-    fragment.addOrders(count, timeNs + 7, 7, boundNs, records, 0, length);
+    fragment.addOrders(count, timeNs + 7, 7, boundNs, maxLatenessNs, records, 0, length);
     return first;
   }
 

@@ -207,6 +207,35 @@ class SequencerTest {
     assertEquals(Map.of(), first.closeReasonsBySession);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void refusesOrderBelowTheHorizonWhateverItsBound(int latenessMs) {
+    OrderId timely = first.addOrder(0, timeNs);
+    fixture.closeAllSlots();
+    OrderId late = second.addOrders(1, timeNs - latenessMs * 1_000_000L, 600_000_000, 1, 8);
+    fixture.closeAllSlots();
+
+    assertEquals(List.of(timely), fixture.readOrderIds());
+    assertEquals(RefusalReason.WINDOW_CLOSED, second.outcomes.get(late).refusalReason());
+  }
+
+  @Test
+  void stopsWaitingForHandoverFragmentWhenMemoryIsFull() {
+    first.lastHandoverFragmentNumber = Long.MAX_VALUE;
+    fixture.replaceLeader(false);
+    fixture.awaitResumption();
+    OrderId order = first.addOrder(0, fixture.getTimeNs());
+    fixture.closeAllSlots();
+    assertEquals(Map.of(), first.outcomes);
+
+    for (int i = 0; i < 60; i++) {
+      first.addOrders(0, fixture.getTimeNs(), 1000, 900, Limits.MAX_PAYLOAD_LENGTH);
+      fixture.closeAllSlots();
+    }
+
+    assertEquals(1, first.outcomes.get(order).sequence());
+  }
+
   @Test
   void gapInGatewaySequenceClosesSession() {
     first.skipSequence(0);

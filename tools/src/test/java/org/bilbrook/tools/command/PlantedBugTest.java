@@ -20,6 +20,7 @@ class PlantedBugTest {
   private static final Path SCENARIO =
       Path.of("src/test/resources/org/bilbrook/tools/command/planted-bugs.toml");
   private static final String INGRESS = "org.bilbrook.server.ingress.";
+  private static final String REPLICA = "org.bilbrook.server.replica.";
   private static final String RELAY = "org.bilbrook.server.relay.";
   private static final long SECOND_NS = 1_000_000_000;
 
@@ -29,11 +30,10 @@ class PlantedBugTest {
   @Test
   void reportsLateOrderUnderWideBoundAndReplayBeforeRelease() throws Exception {
     var mutator = new ClassMutator(classDirectory);
-    mutator.mutateValue(
-        INGRESS + "OrderAdmission",
-        "findRefusalReason",
-        "WINDOW_CLOSED",
-        code -> code.pop().aconst_null());
+    for (String className : List.of(INGRESS + "OrderAdmission", REPLICA + "RunScanner")) {
+      mutator.mutateValue(
+          className, "findRefusalReason", "WINDOW_CLOSED", code -> code.pop().aconst_null());
+    }
     mutator.mutateValue(
         RELAY + "FeedStream",
         "sendReleasedBatches",
