@@ -110,12 +110,28 @@ The second and third runs with 1,000 also had a new frame pacer, so its share in
 isolated. With 50 hosts, at least one had over 30% steal time in every run, and spread is a maximum
 over all of them.
 
-## Not done
+## The striped tree on 40 to 50 hosts
 
-- Relay workers on one host each fetch their own copy of the feed. Sharing one would allow more workers
-  on an edge without more flows, which here decided between spread and rate.
-- Replay does not prefetch or use several replicas at once, so it is limited to one flow.
-- Replay has no lower priority than replication on a replica's link.
-- The fix to the drain has no automated test, which would have to last over 20 s.
-- A subtree that falls behind sends its participants to their backup relays and into replay, which
-  loads the replicas and the other relays further. Nothing limits that.
+Two loads, with `spread_target = "20ms"`: 2 million orders a second to 150 participants, and 500,000 to 1,000. Each row
+is one build, and later builds also had unrelated changes, so no gain is isolated unless the row says so.
+
+| Load | Result | Cause | Change |
+|---|---|---|---|
+| 2 million | 44% acknowledged | In a backlog the leader reads 3 ms ahead, so a batch covered 3.5 ms. Eight of those in a commit of 19 ms fell short of real time | 64 entries in flight |
+| 2 million | 13 attempts to change the leader in 15 s; stopped | The leader's own traffic lengthened its round trips | See `leader-health.md` |
+| 2 million | 31% acknowledged; commit 143 ms | The leader's host sent at most 201 MB/s in a plain TCP test, and 330 are needed | The fastest senders became the replicas |
+| 2 million | The ten edges under one group of parents fell behind for good | Presumably dropped stripes; gaps were fetched one at a time | Stripe backlog and parallel fetches |
+| 2 million | 97.7% acknowledged, and 45,447 orders placed after their window | Two ingresses were excluded for ordinary lag; handovers timed out and the leader changed | The tolerance follows the commit time |
+| 500,000 | In three runs, 1, 7 and 26 of 29 edge hosts fell seconds behind, and stayed there | A brief lag excluded an edge. Its participants moved to remote edges, which filled their host's link and slowed those edges too | A client undoes a move that makes its lag grow by 400 ms |
+| 500,000 | Largest lag 5.4, 7.3 and 5.6 s, on a few hosts | The attempt itself costs seconds | The window for excluding an edge is 250 spread targets |
+| 2 million | 94.5, 99.8 and 87.4% acknowledged | Single gateway hosts' datagram paths; in the third run a needless change of leader | The leader's tolerance is at least 2.5 spread targets |
+| 500,000 | Largest lag 0.12, 0.27 and 0.15 s, but only 99.93, 98.96 and 99.14% acknowledged | Datagram frames every 2.5 ms | |
+| The same build, with `max_frames_per_second = 15000` alone | 99.995, 99.9998 and 100% | | Frames use TLS by default, and the interval lengthens sooner |
+| Both, with those defaults | See `docs/multi-host.md` | | |
+
+Three mechanisms that remove a slow node each made a run without any fault fail. All three had tolerances from one
+machine. A move is free there, and here it costs more than the lag that it avoids.
+
+**Not done.** The leader sends 3.25 copies of the feed, which half of these hosts cannot. A host sent 113 to 836 MB/s,
+with a median of 340, and that changed within minutes. Letting the followers emit the stripes would lower the need to
+about 210 MB/s.
