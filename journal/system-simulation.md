@@ -116,3 +116,7 @@ threads and the control service. Each seed draws its limits, one in eight has su
 | A throttled ingress stalled the whole market | The lasting fault, 1 of 120 seeds |
 | An ingress that had lost only the leader kept its gateways | A scripted run |
 | After a surge, reused fragment buffers kept their capacity, which counted as retained memory, and a light load was refused as `OVERLOADED` for good | Small limits, 1 of 300 seeds |
+
+One false alarm: the checks took the latest clock of any node for market time. A relay that had started
+behind a delay was 1.4 ms ahead and doubtful, so another relay's punctual delivery seemed late. Doubtful
+nodes no longer count, which also makes the check for early release stricter.

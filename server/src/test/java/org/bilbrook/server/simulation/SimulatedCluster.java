@@ -150,11 +150,11 @@ final class SimulatedCluster {
     }
   }
 
-  /** Returns the latest market time of any synchronized node, extrapolated while there is none. */
+  /** Returns the latest market time of the nodes that are not doubtful, or an extrapolation. */
   private long getMarketTimeNs() {
     long latestNs = Long.MIN_VALUE;
     for (ServiceHost service : services) {
-      if (service.isRunning() && service.getMarketClock().isSynchronized()) {
+      if (service.isRunning() && !service.getMarketClock().isDoubtful()) {
         latestNs = Math.max(latestNs, service.getMarketClock().getTimeNs());
       }
     }
