@@ -42,7 +42,7 @@ Blocking saves 0.85 cores for each relay. It polls.
   up, SHA-256 took 3,900 profile samples of their two threads. With a cache of 128 MiB it took 2,300, and the relay's
   socket writes became the limit; the time to catch up did not improve (17.2 and 18.1 s). It was reverted.
 
-## Catching up at the peak rate still fails on one machine
+## Catching up at the peak rate
 
 32 cores, 32 participants on four threads, two relays with two workers each. One run each. The virtual CPUs waited for their
 host for 38 to 286 s in each run.
@@ -55,6 +55,7 @@ host for 38 to 286 s in each run.
 | 128 MiB | Peak; 8 away for 10 s | They advanced at about 0.6 of the feed. Everyone was 1 to 2 s behind before the fault |
 | 128 MiB | Peak; all away for 10 s | They advanced at a quarter of the feed |
 
-In the last three runs the participants' receive queues were full, so the clients' threads were the limit: each takes 700 MB/s
-while live, and a client that is apart from the others adds its own SHA-256 at 1.6 GB/s. Next to try: more participant
-threads, and a GMAC under the session's secret instead of the digest while catching up.
+The participants' receive queues were full, so the clients were the limit. The guesses were the digests, and then the larger
+cache; both were wrong. The benchmark put every participant that a fault names on one thread, which cannot read eight peak
+feeds. With those participants divided among four threads, the 8 of `surge.toml` were live after **2.9 s** (one run). The
+other 24 stayed live, but their spread p99 was still 109 ms, with 16% marked late. The two peak scenarios were not repeated.

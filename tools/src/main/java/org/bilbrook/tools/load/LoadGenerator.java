@@ -75,9 +75,9 @@ public final class LoadGenerator implements AutoCloseable {
   private record Placement(LoadThread<?> thread, SimulatedClient client) {}
 
   /** The live feed of one thread's participants that leaves them the time to catch up. */
-private static final double CATCH_UP_BYTES_PER_SECOND_PER_THREAD = 200e6;
+  private static final double CATCH_UP_BYTES_PER_SECOND_PER_THREAD = 200e6;
 
-private final Workload workload;
+  private final Workload workload;
   private final TrueClock trueClock;
   private final ThreadedClients threadedClients;
   private final boolean hasUnnamedParticipant;
@@ -117,11 +117,18 @@ private final Workload workload;
       ThreadAssignment.assignParticipants(workers, clients.faultyRelays(), participantThreadCount)
           .forEach(indexes -> startParticipantThread(clients, indexes));
       pinnedParticipantThreadCount = participantThreads.size();
-      double namedBytesPerSecond = named.size() * workload.getScenario().withPeakLoad().load().getFeedBytesPerSecond();
-int namedThreadCount = Math.clamp((long) Math.ceil(namedBytesPerSecond / CATCH_UP_BYTES_PER_SECOND_PER_THREAD), 1, Math.max(1, participantThreadCount));
-for (int start = 0, size = Math.ceilDiv(named.size(), namedThreadCount); start < named.size(); start += size) {
-startParticipantThread(clients, named.subList(start, Math.min(named.size(), start + size)));
-}
+      double namedBytesPerSecond =
+          named.size() * workload.getScenario().withPeakLoad().load().getFeedBytesPerSecond();
+      int namedThreadCount =
+          Math.clamp(
+              (long) Math.ceil(namedBytesPerSecond / CATCH_UP_BYTES_PER_SECOND_PER_THREAD),
+              1,
+              Math.max(1, participantThreadCount));
+      for (int start = 0, size = Math.ceilDiv(named.size(), namedThreadCount);
+          start < named.size();
+          start += size) {
+        startParticipantThread(clients, named.subList(start, Math.min(named.size(), start + size)));
+      }
       ThreadAssignment.assignGateways(workload, clients.gateways().keySet(), gatewayThreadCount)
           .forEach(gatewayIds -> startGatewayThread(clients, gatewayIds));
     } catch (RuntimeException e) {
