@@ -18,6 +18,7 @@ final class ClockFlagCheck {
   private boolean isDegraded = true;
   private boolean isDecided;
   private int intervalCount;
+  private int maxPenaltyNs;
   private long lastInterval = Long.MIN_VALUE;
 
   ClockFlagCheck(int gatewayId, RunDescription.Degradation degradation, ViolationLog violations) {
@@ -33,6 +34,7 @@ final class ClockFlagCheck {
       isDecided = false;
       intervalCount = 0;
     }
+    maxPenaltyNs = Math.max(maxPenaltyNs, entry.getPenaltyNs());
     if (isDecided || trueTimeNs < degradation.startNs()) {
       return;
     }
@@ -41,8 +43,9 @@ final class ClockFlagCheck {
       intervalCount++;
     }
     boolean isFlagged = (entry.getFlags() & GatewayModel.FLAG_DEGRADED) != 0;
-    boolean isPenalized = entry.getPenaltyNs() > 0;
-    if (isFlagged == isDegraded && (isPenalized || !isDegraded)) {
+    // A healthy clock's jitter has a small penalty too.
+    boolean isPenalized = entry.getPenaltyNs() > (isDegraded ? 0 : maxPenaltyNs / 4);
+    if (isFlagged == isDegraded && isPenalized == isDegraded) {
       isDecided = true;
     } else if (intervalCount > (isDegraded ? MAX_FLAG_INTERVAL_COUNT : MAX_CLEAR_INTERVAL_COUNT)) {
       isDecided = true;

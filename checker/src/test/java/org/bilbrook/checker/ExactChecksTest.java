@@ -102,13 +102,14 @@ class ExactChecksTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1,100000,false,",
-    "0,0,false,clock_flag",
-    "1,0,false,clock_flag",
-    "1,100000,true,clock_flag"
+    "1,100000,0,5000,",
+    "0,0,0,0,clock_flag",
+    "1,0,0,0,clock_flag",
+    "1,100000,1,0,clock_flag",
+    "1,100000,0,100000,clock_flag"
   })
   void requiresFlagAndPenaltyOnlyWhileClockIsDegraded(
-      int flags, int penaltyNs, boolean isFlagKept, String expectedKey) {
+      int flags, int penaltyNs, int laterFlags, int laterPenaltyNs, String expectedKey) {
     var degradation =
         new RunDescription.Degradation(START_NS + 10 * SECOND, START_NS + 20 * SECOND, true);
     history.exactChecks = new ExactChecks(true, Map.of(0, degradation), null);
@@ -117,8 +118,10 @@ class ExactChecksTest {
       Batch next = history.releaseBatch(history.submitOrder(0, offsetNs));
       if (offsetNs == 11 * SECOND) {
         next.model = History.createModel(500_000, flagged);
-      } else if (offsetNs == 21 * SECOND && !isFlagKept) {
-        next.model = history.firstModel;
+      } else if (offsetNs == 21 * SECOND) {
+        next.model =
+            History.createModel(
+                500_000, Map.of(0, History.createEntry(0, laterFlags, laterPenaltyNs)));
       }
     }
 
