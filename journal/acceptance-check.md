@@ -2,6 +2,8 @@
 
 The benchmark's checker was written together with the service, so both could share a wrong
 assumption. `bilbrook acceptance` was written from the documents and the public clients alone.
+It now shares [one harness](#one-harness) with the benchmark. The script `run-with-faults` no longer exists, and nothing
+replaces its kernel partitions, clock steps and full file systems on separate hosts.
 
 ## Design
 
@@ -191,9 +193,9 @@ little capacity for a catch-up. [The benchmark's](../docs/performance.md) failov
   reconnecting on the same 8 cores, the slowest outcome of a run took 36 to 97 s. The ingress's own TLS
   handshakes with the replicas can time out. On 32 cores it took at most 23 s.
 - **Two disks failed `verify`,** after the first run with five hosts; all others passed. `run-with-faults` had
-  restored both from a copy that it had not synced, 55 s before a power loss. It now syncs the copy.
+  restored both from a copy that it had not synced, 55 s before a power loss. The fix was to sync the copy.
 - **They do not show that the spread target holds across hosts,** or for more than 13 participants; see
-  [late marks](../docs/multi-host.md).
+  [late marks](../docs/multi-host.md#late-marks).
 - In 161 of 2,580,469 batches, deliveries marked on time were more than 2 ms apart, at most 2,684 µs. The
   late mark counts from the release time, and path compensation can deliver before it.
 - In the most uneven pair of any run, one participant was ahead in 77% of the batches.

@@ -5,7 +5,7 @@
 Ciphertext travels over plain TCP, and its AES-GCM key goes to every participant. The tag therefore proved only
 that some holder of the key had made the message. A firm on the path to another could hold back a ciphertext,
 encrypt another batch once its own key had arrived, and have it delivered. The same held on the links between
-relays. `FeedAssemblerTest` plants such a batch, which the client delivered.
+relays. A test planted such a batch, which the client delivered. `FeedVectorTest` now covers it.
 
 ## Cost of the primitives
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The whole path has 4.5 ms at p99, and append-to-commit can have about 1 ms of it. The design chose
+The whole path has 4.5 ms at p99, and append-to-commit can have about 1 ms of it. The first design chose
 SOFAJRaft 1.4.1, on the condition that its thread hand-offs were not the floor.
 
 ## Method

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design says that a leader failover costs time, but no refusal. In nine runs of `faults.toml` a leader's
+A leader failover should cost time, but no refusal. In nine runs of `faults.toml` a leader's
 pause refused 27 to 11,892 orders in four, and a partition up to 25 in two. An ingress's kill refused 29,000
 to 74,000 in six. The simulation refused none, because its hosts never stall and its processes die at once.
 

@@ -1,5 +1,8 @@
 # The first runs on many machines
 
+The runs before [the striped tree](#the-striped-tree-on-40-to-50-hosts) used hedging and a replay cache, which
+[stripes](stripes.md) and [the spool](spool.md) have since replaced.
+
 ## Problem
 
 `full-scale.toml` needs about 90 GB/s to participants. Until these runs, every node had shared one
@@ -85,7 +88,7 @@ the whole bound was rejected: on a good network it would put detection beyond 15
 
 The acceptance check saw 88 to 99.7% of deliveries marked late across hosts. Its recorder runs all
 gateways and nine participants on one host, so we added remote participants to the layout and sampled
-each term of the mark; `docs/multi-host.md` has the table. The relay was rarely late. The link was:
+each term of the mark; `docs/multi-host.md` of commit e8c3041 has the table. The relay was rarely late. The link was:
 nine feeds and all frames share it, and 100 gateways at the default 1 ms saturated the tunnel, after
 which most orders were refused too. That was before the ingress lengthened the interval under
 congestion, and we have not repeated it. The mark was left as it is. Judging by the middle of the

@@ -8,7 +8,7 @@ simulated seeds failed, with changed commits or two leaders in one term.
 
 ## The rules as designed, and what changed
 
-The design had two rules, neither model-checked: admission by a leader that commits an entry with
+The first design had two rules, neither model-checked: admission by a leader that commits an entry with
 the replica's nonce, and, without a leader, reports from every replica.
 
 - **The marker need not carry the nonce.** It only has to be appended after the leader heard it.

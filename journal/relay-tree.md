@@ -1,5 +1,7 @@
 # The shape of the relay tree
 
+[Stripes](stripes.md) have since replaced hedging, and relays now fill their own gaps ([spool](spool.md)).
+
 ## Problem
 
 One thread cannot send to 1,000 participants within 2 ms, and the leader's network cannot feed an
@@ -40,7 +42,7 @@ One edge worker with 8 participants, 44,000 bytes every 500 µs. "Stalling" pare
 - Keys always come from both parents, so a single parent's stall shows only in the ciphertext. Hedging
   halves that tail. It also decides what a parent's death costs: in `FeedFaultTest` no batch is late
   with hedging, and without it the gap is replayed as late. It doubles the traffic between levels, so
-  `hedge_parents` is a switch that is on.
+  `hedge_parents` was a switch, on by default. It is now ignored.
 - A first attempt with 2 edge workers and 2 parents put 8 polling threads on 8 cores. Its figures
   measured the scheduler, and exposed the defect in `slow-readers.md`.
 

@@ -1,5 +1,8 @@
 # Which replaying reader goes first
 
+[The spool](spool.md) has since replaced this design. The replay thread, its cache, its preference among readers and
+`ReplayServerTest` no longer exist.
+
 ## Problem
 
 A reader that is more than about 1.5 s behind at the peak rate drops the live stream, and must replay faster than the

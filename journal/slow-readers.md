@@ -1,5 +1,7 @@
 # Readers that fall behind
 
+[The spool](spool.md) has since replaced the ring and the separate replay path that this entry describes.
+
 ## Problem
 
 The first design gave each subscriber a 1 MiB queue, skipped it when that was full, and let it replay
