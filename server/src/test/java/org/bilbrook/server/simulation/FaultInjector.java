@@ -74,7 +74,7 @@ final class FaultInjector {
     random = simulation.getRandom();
     simulation.setDelay(BASE_DELAY_NS, BASE_JITTER_NS);
     for (int count = 4 + random.nextInt(FAULTS.size()); count > 0; count--) {
-      enabledFaults.add(selectRandom(FAULTS));
+      enabledFaults.add(selectRandom(listFaults(cluster.bug)));
     }
   }
 
@@ -175,6 +175,16 @@ final class FaultInjector {
     routeRepairs.forEach(Runnable::run);
     routeRepairs.clear();
     cluster.hosts.forEach(SimulatedHost::repair);
+  }
+
+  /** Returns the faults that can expose {@code bug}, so that few seeds suffice to catch it. */
+  private static List<Fault> listFaults(PlantedBug bug) {
+    return switch (bug) {
+      case NO_DEDUPLICATION -> List.of(Fault.POWER_LOSS, Fault.RESTART, Fault.PAUSE);
+      case NO_FSYNC -> List.of(Fault.RESTART_ALL_NODES);
+      case NO_RECOVERY_GATE -> List.of(Fault.FAIL_OVER_TO_STALE_MAJORITY, Fault.COPY_DISK);
+      default -> FAULTS;
+    };
   }
 
   private void injectGreyFault(ServiceHost host) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SystemSimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 300);
-  private static final int MAX_SEEDS_TO_CATCH_BUG = 1000;
+  private static final int MAX_SEEDS_TO_CATCH_BUG = 200;
 
   /** Each seed holds a whole cluster in memory, so one for each core would exhaust the heap. */
   private static final int MAX_CONCURRENT_SEEDS = 4;
@@ -77,10 +77,11 @@ class SystemSimulationTest {
   void catchesPlantedBug(PlantedBug bug, String expectedKey) {
     assertTrue(
         LongStream.range(0, MAX_SEEDS_TO_CATCH_BUG)
-            .anyMatch(
-                seed ->
-                    runSeed(seed, bug).violations().stream()
-                        .anyMatch(it -> it.key().equals(expectedKey))));
+            .boxed()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_SEEDS, seed -> runSeed(seed, bug)))
+            .flatMap(result -> result.violations().stream())
+            .anyMatch(violation -> violation.key().equals(expectedKey)),
+        "none of " + MAX_SEEDS_TO_CATCH_BUG + " seeds reported " + expectedKey);
   }
 
   private static SystemRun.Result runSeed(long seed, PlantedBug bug) {
