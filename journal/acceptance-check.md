@@ -95,7 +95,7 @@ on 8 cores refused 25,555.
 
 ## The check of `65d591e`
 
-The 71 runs had no violation; `docs/guarantees.md` has the totals. Three results need an explanation.
+The 71 runs had no violation; [the totals](#results-of-release-010) are below. Three results need an explanation.
 
 **Two of five disks failed `verify` after a run on separate hosts.** Both had been replaced by an unsynced
 `cp -a` 55 s before a power loss. One of them had already noticed a damaged segment during a replay. The disks
@@ -222,3 +222,30 @@ What changed with it:
   which only the simulations now cover.
 - Ciphertexts are altered between the socket and the client, not in a proxy, so the message framing stays intact as before.
 - An acknowledgement may precede the release time by the relay's clock bound, as in the benchmark. That bound is 0 on one host.
+
+## Results before release 0.2.0
+
+These runs shared a few cores of a busy host, so they show behaviour and no timing. None had a violation. They do not
+cover the peak rate or separate hosts.
+
+| Commit | Replicas | Seconds | Seed | Submitted | Acknowledged | Note |
+|---|---|---|---|---|---|---|
+| `a4e788e` | 3 | 40 | 2 | 503,655 | 393,543 | A defect of the tool disabled early requests and forgeries |
+| `a4e788e` | 5 | 60 | 4 | 459,146 | 339,244 | The same |
+| `bfdd3e7` | 3 | 70 | 613510439 | 880,658 | 733,515 | With datagrams, partitions, delays and packet loss |
+| `532c7f3` | 3 | 60 | 667496615 | 753,098 | 295,731 | Three restarts of all replicas |
+| `532c7f3` | 3 | 60 | 667496615 | 719,663 | 2,061 | Void: it shared 8 cores with the next run |
+| `532c7f3` | 5 | 60 | 359268732 | 744,614 | 100,863 | Void |
+| `532c7f3` | 5 | 50 | 105828836 | 616,438 | 25,287 | Void: five replicas took about 19 s to restart on 8 cores |
+
+Operator mistakes were tried on real processes: `log restore` and `log create` on a running replica, a stale copy of
+another replica's directory, `log create` on two replicas, and restores of one replica, of two, and from different
+backups. Each was refused or repaired, or halted trading with a changed history that the clients reported. The log,
+backup, recording and credentials of `e8c3041` opened after a kill.
+
+Two findings came from the benchmark's use of the same checker:
+
+| Finding | Resolution |
+|---|---|
+| `late_accepted` for 45,447 orders on separate hosts, and in simulation seed 5265 | `dff3682` refuses orders below the horizon |
+| With separate clocks and one-way link delays, market time started several milliseconds ahead of true time. The healthy gateways' median bound ratio was 131, with 93,570 inversions of reported bounds and 3 false flags | Not fixed: market time closes the offset at 5 ppm. Since `cb48806` the checker measures market time. The full scenario was not repeated |
