@@ -94,7 +94,9 @@ class LogOperationsTest {
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
     var settings = GatewaySettings.create(credentials, 1).withLogonTimeout(Polling.TIMEOUT);
     try (var gateway = GatewayClient.connect(settings, new NoOutcomes())) {
-      destroyed.forEach(LogOperationsTest::wipeDisk);
+      // Both fail at once; otherwise the first is suspended, and no recovery is needed.
+destroyed.forEach(LocalNode::sendKill);
+destroyed.forEach(LogOperationsTest::wipeDisk);
       for (LocalNode replica : destroyed) {
         replica.start();
       }
