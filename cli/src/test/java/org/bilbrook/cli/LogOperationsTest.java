@@ -95,8 +95,8 @@ class LogOperationsTest {
     var settings = GatewaySettings.create(credentials, 1).withLogonTimeout(Polling.TIMEOUT);
     try (var gateway = GatewayClient.connect(settings, new NoOutcomes())) {
       // Both fail at once; otherwise the first is suspended, and no recovery is needed.
-destroyed.forEach(LocalNode::sendKill);
-destroyed.forEach(LogOperationsTest::wipeDisk);
+      destroyed.forEach(LocalNode::sendKill);
+      destroyed.forEach(LogOperationsTest::wipeDisk);
       for (LocalNode replica : destroyed) {
         replica.start();
       }

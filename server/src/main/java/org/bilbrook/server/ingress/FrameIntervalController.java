@@ -15,6 +15,9 @@ final class FrameIntervalController {
   /** The share of the time for which several firms may be late together. */
   private static final double TARGET_LATENESS_SHARE = 0.05;
 
+  /** Lateness that remains at this multiple of {@code frame_interval} is not caused by frames. */
+  private static final int MAX_LATENESS_STRETCH = 4;
+
   /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
   private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(100);
 
@@ -84,7 +87,9 @@ final class FrameIntervalController {
     double load = framesPerSecond / settings.maxFramesPerSecond();
     if (load > MIN_FRAME_RATE_SHARE) {
       load = Math.max(load, utilization / TARGET_UTILIZATION);
-      load = Math.max(load, latenessShare / TARGET_LATENESS_SHARE);
+      if (intervalNs < MAX_LATENESS_STRETCH * settings.frameIntervalNs()) {
+        load = Math.max(load, latenessShare / TARGET_LATENESS_SHARE);
+      }
       load = Math.max(load, (double) backlogAgeNs / TARGET_BACKLOG_AGE_NS);
     }
     requiredIntervalNs =

@@ -252,4 +252,8 @@ final class FeedStream {
       context.recorder.recordReplay(firmId, firstBatchNumber, batchCount, marketTimeNs);
     }
   }
+
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
 }

@@ -156,6 +156,9 @@ public final class RelayWorker implements Agent {
   }
 
   private void removeSession(ParticipantSession session, String reason) {
+    if (releaser != null) {
+      releaser.getSpool().allowGrowth();
+    }
     sessions.remove(session);
     context.lostParticipantCount.incrementAndGet();
     lastLoss = session.getFirm().name() + ": " + reason;
@@ -182,6 +185,7 @@ public final class RelayWorker implements Agent {
       sessions.forEach(session -> session.revalidateFirm(currentRegistry));
     }
     limitQueuedBytes();
+    reportReaderPositions();
     logLosses(nowNs);
     if (releaser != null) {
       List<ParticipantStatus> participants =
@@ -198,6 +202,12 @@ public final class RelayWorker implements Agent {
   }
 
   /** While the total is above its limit, closes the sessions that hold more than an equal share. */
+  private void reportReaderPositions() {
+    for (int index = 0; releaser != null && index < sessions.size(); index++) {
+      releaser.getSpool().recordReaderPosition(sessions.get(index).stream.getNextBatchNumber());
+    }
+  }
+
   private void limitQueuedBytes() {
     long maxBytes = MAX_RELAY_QUEUED_BYTES / node.config().threadCount();
     long totalBytes = sessions.stream().mapToLong(RelayWorker::getHeldBytes).sum();

@@ -28,6 +28,9 @@ final class Spool {
   /** Keeps a quiet market from growing to {@code spool_bytes}. */
   private static final long MAX_AGE_NS = TimeUnit.MINUTES.toNanos(1);
 
+  /** The spool grows beyond this only for a reader, because new memory is slow to touch. */
+  private static final int BASE_CHUNK_COUNT = 32;
+
   private static final class Chunk {
     final UnsafeBuffer buffer;
     int length;
@@ -56,12 +59,15 @@ final class Spool {
   private volatile long lastCiphertextBatchNumber;
   private volatile long lastAbandonedBatchNumber;
   private volatile long lastEvictedBatchNumber;
+  private volatile long laggingBatchNumber;
+  private volatile long growthEndNs;
 
   Spool(long epoch, long capacityBytes, IntFunction<ByteBuffer> allocator, NanoClock clock) {
     this.epoch = epoch;
     this.allocator = allocator;
     this.clock = clock;
     maxChunkCount = capacityBytes / CHUNK_LENGTH;
+    growthEndNs = clock.nanoTime();
   }
 
   long getEpoch() {
@@ -121,6 +127,18 @@ final class Spool {
         getIndex(entry.batchNumber()),
         entry,
         new SpoolEntry(entry.batchNumber(), entry.key(), null));
+  }
+
+  /** Lets the spool grow for a minute, for a reader that has left or is behind. */
+  void allowGrowth() {
+    growthEndNs = clock.nanoTime() + MAX_AGE_NS;
+  }
+
+  /** Allows growth if a reader at {@code batchNumber} is behind by half of the base size. */
+  void recordReaderPosition(long batchNumber) {
+    if (batchNumber > 0 && batchNumber <= laggingBatchNumber) {
+      allowGrowth();
+    }
   }
 
   /** Provides the next chunk in advance, because allocating it takes milliseconds. */
@@ -213,8 +231,18 @@ final class Spool {
   }
 
   private synchronized boolean evictOldestChunk() {
+    laggingBatchNumber =
+        chunks.reversed().stream()
+            .skip(BASE_CHUNK_COUNT / 2)
+            .mapToLong(chunk -> chunk.maxBatchNumber)
+            .findFirst()
+            .orElse(0);
+    long chunkLimit =
+        clock.nanoTime() - growthEndNs < 0
+            ? maxChunkCount
+            : Math.min(maxChunkCount, BASE_CHUNK_COUNT);
     if (chunks.size() < 2
-        || (chunks.size() < maxChunkCount
+        || (chunks.size() < chunkLimit
             && clock.nanoTime() - chunks.getFirst().writeTimeNs < MAX_AGE_NS)) {
       return false;
     }

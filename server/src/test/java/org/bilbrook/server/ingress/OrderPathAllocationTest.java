@@ -108,6 +108,8 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
     acknowledgedCount = 0;
     long highBytes = measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE);
     long orderCount = acknowledgedCount;
+    // A buffer can grow once in either measurement; an allocation per order is in both.
+    highBytes = Math.min(highBytes, measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE));
     // The low rate comes last, because it frees buffers that the high rate allocates once.
     long lowBytes = measureAllocatedBytes(LOW_ORDERS_PER_CYCLE);
 
