@@ -234,6 +234,7 @@ cover the peak rate or separate hosts.
 | `a4e788e` | 5 | 60 | 4 | 459,146 | 339,244 | The same |
 | `bfdd3e7` | 3 | 70 | 613510439 | 880,658 | 733,515 | With datagrams, partitions, delays and packet loss |
 | `532c7f3` | 3 | 60 | 667496615 | 753,098 | 295,731 | Three restarts of all replicas |
+| `532c7f3` | 5 | 40 | 550900271 | 228,180 | 174,031 | `--one-at-a-time`, two faults |
 | `532c7f3` | 3 | 60 | 667496615 | 719,663 | 2,061 | Void: it shared 8 cores with the next run |
 | `532c7f3` | 5 | 60 | 359268732 | 744,614 | 100,863 | Void |
 | `532c7f3` | 5 | 50 | 105828836 | 616,438 | 25,287 | Void: five replicas took about 19 s to restart on 8 cores |
