@@ -20,7 +20,7 @@ class ArchitectureTest {
               "server",
               "log",
               "client.*", // The package client itself holds the credentials, in the transport
-                          // module.
+              // module.
               "core",
               "transport",
               "checker",

@@ -1,5 +1,8 @@
 package org.bilbrook.tools.load;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.client.participant.Delivery;
@@ -14,11 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One participant's application, which checksums and records every batch. */
 class ParticipantApplication implements FeedListener {
+  /** A replayed batch that arrived before {@link #startRecording}. */
+  private record PendingDelivery(BatchView batch, DeliveryEvent event) {}
+
   private final int index;
   private final ThreadContext context;
   private final ClientTimeline timeline;
   private final ParticipantSettings settings;
   private final DeliveryConverter converter;
+  private final boolean expectsReplay;
+  private final List<PendingDelivery> pendingDeliveries = new ArrayList<>();
 
   private @Nullable DeliveryRecorder recorder;
   private @Nullable FeedTap feedTap;
@@ -33,6 +41,7 @@ class ParticipantApplication implements FeedListener {
     this.timeline = timeline;
     converter = new DeliveryConverter(index);
     nextSequence = startSequence;
+    expectsReplay = startSequence != ParticipantSettings.LIVE_END;
     ParticipantSettings defaults = ParticipantSettings.createDefault();
     settings =
         context
@@ -47,6 +56,11 @@ class ParticipantApplication implements FeedListener {
   void startRecording(DeliveryRecorder newRecorder, FeedTap newFeedTap) {
     recorder = newRecorder;
     feedTap = newFeedTap;
+    for (PendingDelivery pending : pendingDeliveries) {
+      newFeedTap.offerBatch(pending.batch(), pending.event().digest);
+      newRecorder.onDelivered(pending.event());
+    }
+    pendingDeliveries.clear();
   }
 
   static ClientTimeline createTimeline(int index, ThreadContext context) {
@@ -91,6 +105,10 @@ class ParticipantApplication implements FeedListener {
       lastOrderTimeNs = batch.getCorrectedTimeNs(batch.getRecordCount() - 1);
     }
     if (recorder == null || feedTap == null) {
+      if (expectsReplay) {
+        pendingDeliveries.add(copyDelivery(delivery));
+        return;
+      }
       context.reportClientError(
           "participant " + index + " received a batch before the load: the cluster is in use");
       return;
@@ -104,6 +122,19 @@ class ParticipantApplication implements FeedListener {
     feedTap.offerBatch(batch, event.digest);
     context.markUnflushedEvents();
     recorder.onDelivered(event);
+  }
+
+  private PendingDelivery copyDelivery(Delivery delivery) {
+    BatchView batch = delivery.getBatch();
+    var buffer = new UnsafeBuffer(new byte[batch.getLength()]);
+    buffer.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
+    var batchCopy = new BatchView();
+    batchCopy.wrap(buffer, 0, batch.getLength());
+    // A converter reuses its event, so each pending delivery needs its own.
+    return new PendingDelivery(
+        batchCopy,
+        new DeliveryConverter(index)
+            .convertDelivery(delivery, timeline.toTrueTimeNs(delivery.getDeliveryTimeNs()), false));
   }
 
   @Override

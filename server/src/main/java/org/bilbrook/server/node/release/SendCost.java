@@ -1,6 +1,5 @@
 package org.bilbrook.server.node.release;
 
-
 /** A moving average of the duration of one socket write, which a stall moves only slightly. */
 public final class SendCost {
   private static final long INITIAL_COST_NS = 8_000;
