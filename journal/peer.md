@@ -59,3 +59,23 @@ The trials at 9.3 and 11.5 million were marked invalid; `bench` at 11.5 million 
 
 Both systems were slower on the second machine. The peer kept up with 2 million a second there for 3 s but not for a full-length
 run, and the cause was not found. The documented ratio uses its short trials, which favours the peer.
+
+## The same job
+
+The comparisons above sent the peer one message for each order, so their ratios are withdrawn. The peer now batches, deletes old
+segments, has a session for each gateway and delivers through relays. Single runs of 8 to 10 s on 32 vCPUs:
+
+| Design | Orders a second | p50 / p99, ms |
+|---|---|---|
+| One batched session, to the acknowledgement | 2M; 8M | 1.3 / 32; 35 / 109 |
+| A stream for each of 600 sessions, at 15,000 to 100,000 messages a second | 2M | Fell behind, five times |
+| The same, at 15,000 messages and with slower NAKs | 0.5M | 29 / 830 |
+| A stream for each of 60 sessions | 2M | 4.9 / 46 |
+| A stream for each of 8 sessions | 2M with a 60 KiB MTU; 0.5M | 3.0 / 1,399; 1.5 / 11 |
+
+The first guess was a storm of NAKs, of which the leader sent 1.5 million. Slowing them did not help. The driver's receiver reads one
+datagram from a socket and then visits every stream, so its rate falls with the number of streams. The sessions of a thread now
+share one stream in each direction.
+
+**Not done.** That design has only had a functional run. Its message rate and MTU are untuned, and the single session's tail is worse
+than the 4 to 7 ms measured for a separate batched client. Both need work before a ratio is quoted.

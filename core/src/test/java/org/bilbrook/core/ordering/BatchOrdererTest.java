@@ -230,11 +230,11 @@ class BatchOrdererTest {
   }
 
   private static double computeProbability(long first, long second) {
+    // A key already includes the penalty.
     return PairProbability.computeProbabilityFirst(
-        MODEL.getModel(),
-        getGatewayId(first),
+        MODEL.getModel().getEntry(getGatewayId(first)),
         getKeyOffsetNs(first),
-        getGatewayId(second),
+        MODEL.getModel().getEntry(getGatewayId(second)),
         getKeyOffsetNs(second));
   }
 

@@ -36,7 +36,7 @@ final class AeronTuning {
 
   private static final long MIN_LINGER_NS = 50_000;
 
-  /** What the leader carries with the lowest p99. */
+  /** Limits the leader's cost per message; see journal/peer.md. */
   private static final double MAX_MESSAGES_PER_SECOND = 400_000;
 
   private AeronTuning() {}
