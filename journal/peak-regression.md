@@ -31,6 +31,10 @@ that was also building were useless, because pinned threads shared their CPUs wi
 - A cold cluster acknowledges about half of the load for several seconds, and its compilers wait for the five or six shared CPUs.
 - In a backlog, gateways end up on fewer ingresses, handovers time out, and the resent orders deepen the backlog.
 
-**The two changes are not shown to help.** Their only runs, on a third machine with waits of 250 to 312 s in 76 to 89 s, refused 16 to 26%
-and never left the backlog for long. Next: alternate them with `039b1d6`; stop moving gateways during a common backlog; find
-what the warm-ups no longer compile.
+**The two changes are not shown to help.** Three runs, on a third machine with waits of 250 to 312 s in 76 to 89 s, refused 16 to 26%
+and never left the backlog for long. One run on a fourth, otherwise idle machine refused 8%, with a p50 of 1.1 s. No ingress was excluded
+there, so the gateways moved for another reason. Without pinning it was worse (15%, 8.2 s). That run had no allocation stall,
+but one process collected 200 times.
+
+Next: alternate them with `039b1d6`; stop moving gateways during a common backlog; check whether
+the warm-ups still compile the order path.
