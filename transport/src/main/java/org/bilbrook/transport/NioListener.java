@@ -23,6 +23,9 @@ final class NioListener implements Listener {
   /** Keeps a burst of connects from delaying established connections. */
   private static final int MAX_ACCEPTS_PER_POLL = 8;
 
+  /** The kernel caps this at net.core.rmem_max. */
+  private static final int DATAGRAM_BUFFER_LENGTH = 2 << 20;
+
   /** Bounds the file descriptors that peers can hold without completing a TLS handshake. */
   static final int MAX_HANDSHAKE_COUNT = 2048;
 
@@ -62,7 +65,8 @@ final class NioListener implements Listener {
   public boolean receiveDatagrams(DatagramHandler handler) {
     try {
       datagramChannel = DatagramChannel.open();
-      new DatagramReceiver(network, datagramChannel, localAddress, handler);
+      datagramChannel.setOption(StandardSocketOptions.SO_RCVBUF, DATAGRAM_BUFFER_LENGTH);
+      network.registerDatagramChannel(datagramChannel.bind(localAddress), handler);
       return true;
     } catch (IOException e) {
       LOGGER.warn("cannot receive datagrams on {}: {}", localAddress, e.getMessage());

@@ -3,6 +3,7 @@ package org.bilbrook.transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -38,6 +39,7 @@ public final class NioNetwork implements Network {
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
   private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
+  private DatagramReader.Factory datagramReaderFactory = DatagramReader.PORTABLE;
   private long nextMaintenanceTimeNs;
   private long maintenancePassCount;
   private boolean isHandlerErrorLogged;
@@ -70,6 +72,11 @@ public final class NioNetwork implements Network {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open a selector: " + e.getMessage(), e);
     }
+  }
+
+  /** Sets how the listeners that are created later read datagrams. */
+  public void setDatagramReaderFactory(DatagramReader.Factory factory) {
+    datagramReaderFactory = factory;
   }
 
   @Override
@@ -197,6 +204,13 @@ public final class NioNetwork implements Network {
     return channel.configureBlocking(false).register(selector, 0);
   }
 
+  void registerDatagramChannel(DatagramChannel channel, DatagramHandler handler)
+      throws IOException {
+    register(channel)
+        .interestOps(SelectionKey.OP_READ)
+        .attach(datagramReaderFactory.createReader(channel, handler, clock));
+  }
+
   /** Runs {@code completion} in a later poll. Thread-safe. */
   void submitToPoll(Runnable completion) {
     completions.add(completion);
@@ -246,8 +260,8 @@ public final class NioNetwork implements Network {
       Object attachment = readyKeys.get(i).attachment();
       if (attachment instanceof NioConnection connection) {
         connection.processReadiness();
-      } else if (attachment instanceof DatagramReceiver receiver) {
-        receiver.receiveDatagrams();
+      } else if (attachment instanceof DatagramReader reader) {
+        reader.readDatagrams();
       } else {
         ((NioListener) attachment).acceptConnections();
       }

@@ -22,6 +22,7 @@ import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.ingress.IngressConfig;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.ingress.IngressWorker;
+import org.bilbrook.server.node.BatchDatagramReader;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -81,6 +82,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     var warmUp = new IngressWarmUp(material);
     LOG.info("Starting; the lines of this thread describe a private test market");
     try (var network = new NioNetwork(warmUp.clock, Runnable::run)) {
+      network.setDatagramReaderFactory(BatchDatagramReader::createReader);
       warmUp.runMarket(network);
     } catch (Exception e) {
       LOG.warn("The warm-up ended early: {}", e.toString());

@@ -2,6 +2,7 @@ package org.bilbrook.local.node;
 
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.SystemEpochNanoClock;
+import org.bilbrook.server.node.BatchDatagramReader;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.RawMonotonicClock;
 import org.bilbrook.transport.Disk;
@@ -25,6 +26,8 @@ public record NodeHost(
   }
 
   Network createNetwork() {
-    return networkDecorator.apply(new NioNetwork(clock.monotonicClock()));
+    var network = new NioNetwork(clock.monotonicClock());
+    network.setDatagramReaderFactory(BatchDatagramReader::createReader);
+    return networkDecorator.apply(network);
   }
 }

@@ -1,0 +1,26 @@
+package org.bilbrook.transport;
+
+import java.nio.channels.DatagramChannel;
+import org.agrona.concurrent.NanoClock;
+
+/** Passes the datagrams of one non-blocking socket to a {@link DatagramHandler}. */
+public interface DatagramReader {
+  /** More than the socket buffer holds, so that a poll reads all that arrived before it. */
+  int MAX_DATAGRAMS_PER_POLL = 8192;
+
+  /** Makes one system call for each datagram, on any operating system and on Java 17. */
+  Factory PORTABLE = NioDatagramReader::new;
+
+  /** Creates the reader of a socket. */
+  @FunctionalInterface
+  interface Factory {
+    /** The reader takes receive times from {@code clock}, and does not own {@code channel}. */
+    DatagramReader createReader(DatagramChannel channel, DatagramHandler handler, NanoClock clock);
+  }
+
+  /**
+   * Reads until the socket is empty or closed, or {@link #MAX_DATAGRAMS_PER_POLL} have been read. A
+   * datagram is truncated to {@link DatagramSender#MAX_DATAGRAM_LENGTH}, and an error is a loss.
+   */
+  void readDatagrams();
+}

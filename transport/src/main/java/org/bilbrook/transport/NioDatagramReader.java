@@ -1,0 +1,37 @@
+package org.bilbrook.transport;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The {@link DatagramReader} on {@link DatagramChannel#receive}. */
+final class NioDatagramReader implements DatagramReader {
+  private final ByteBuffer input = ByteBuffer.allocateDirect(DatagramSender.MAX_DATAGRAM_LENGTH);
+  private final UnsafeBuffer inputView = new UnsafeBuffer(input);
+  private final DatagramChannel channel;
+  private final DatagramHandler handler;
+  private final NanoClock clock;
+
+  NioDatagramReader(DatagramChannel channel, DatagramHandler handler, NanoClock clock) {
+    this.channel = channel;
+    this.handler = handler;
+    this.clock = clock;
+  }
+
+  @Override
+  public void readDatagrams() {
+    for (int count = 0; count < MAX_DATAGRAMS_PER_POLL && tryReceiveDatagram(); count++) {
+      handler.onDatagram(inputView, input.position(), clock.nanoTime());
+    }
+  }
+
+  private boolean tryReceiveDatagram() {
+    try {
+      return channel.receive(input.clear()) != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
