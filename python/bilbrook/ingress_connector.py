@@ -171,7 +171,7 @@ class IngressConnector:
             self._restart_standby(_PREFERRED_INDEX)
 
     def _start_move(self, link: IngressLink) -> None:
-        # An invitation can cross the logon with which its link became active.
+        # A Move message can cross the logon with which its link became active.
         if not self._active or not self._active.is_logged_on:
             return
         self._is_move_requested |= link is self._active

@@ -27,7 +27,7 @@
     <enum name="HandoverCause" encodingType="uint8">
       <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>
       <validValue name="PREVIOUS_SOURCE" description="A handover only if the previous session's source has failed or is draining">1</validValue>
-      <validValue name="INVITATION" description="The source asked the gateway to move to it">2</validValue>
+      <validValue name="MOVE_REQUEST" description="The source asked the gateway to move to it">2</validValue>
     </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
@@ -96,7 +96,7 @@
     <field name="leaderTimeNs" id="1" type="int64" description="The leader's monotonic time"/>
     <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
     <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
-    <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source invites those that have a standby connection to it">
+    <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source sends Move to those that have a standby connection to it">
       <field name="gatewayId" id="4" type="uint16"/>
     </group>
   </sbe:message>

@@ -34,7 +34,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private final ManyToOneConcurrentArrayQueue<Runnable> tasks =
       new ManyToOneConcurrentArrayQueue<>(TASK_QUEUE_CAPACITY);
   private volatile boolean isRunning = true;
-  private volatile boolean isOnStandby;
+  private volatile boolean isPassive;
 
   private EventLoop(
       String name,
@@ -83,9 +83,9 @@ public final class EventLoop implements Executor, AutoCloseable {
     return isRunning;
   }
 
-  /** Returns whether a {@link StandbyAgent} was on standby in the last duty cycle. Thread-safe. */
-  public boolean isOnStandby() {
-    return isOnStandby;
+  /** Returns whether a {@link PassiveAgent} was passive in the last duty cycle. Thread-safe. */
+  public boolean isPassive() {
+    return isPassive;
   }
 
   /** Stops the loop and, unless called from it, waits for its thread to end. */
@@ -129,7 +129,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       int workCount = runDutyCycle(timeoutNs);
       if (agents.length == 1 && agents[0] instanceof ScheduledAgent scheduledAgent) {
         timeoutNs = scheduledAgent.getIdleTimeoutNs();
-      } else if (idlePolicy == IdlePolicy.BLOCKING || updateStandby()) {
+      } else if (idlePolicy == IdlePolicy.BLOCKING || updatePassiveState()) {
         timeoutNs = controller.selectBlockingTimeoutNs(workCount, clock.nanoTime());
       } else {
         timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());
@@ -137,15 +137,15 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
-  private boolean updateStandby() {
-    boolean hasStandbyAgent = false;
+  private boolean updatePassiveState() {
+    boolean hasPassiveAgent = false;
     for (Agent agent : agents) {
-      hasStandbyAgent |= agent instanceof StandbyAgent standbyAgent && standbyAgent.isOnStandby();
+      hasPassiveAgent |= agent instanceof PassiveAgent passiveAgent && passiveAgent.isPassive();
     }
-    if (isOnStandby != hasStandbyAgent) {
-      isOnStandby = hasStandbyAgent;
+    if (isPassive != hasPassiveAgent) {
+      isPassive = hasPassiveAgent;
     }
-    return hasStandbyAgent;
+    return hasPassiveAgent;
   }
 
   private int runDutyCycle(long timeoutNs) throws Exception {

@@ -279,7 +279,7 @@ final class IngressConnector {
 
     @Override
     public void onMove(IngressLink link) {
-      // An invitation can cross the logon with which this link became active.
+      // A Move message can cross the logon with which this link became active.
       if (link.equals(active) && hasSession()) {
         state = State.MOVING;
         standbyStartNs = clock.nanoTime();

@@ -56,7 +56,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private Endpoint lastRelay;
 
   private @Nullable RelaySession session;
-  private @Nullable RelaySession standby;
+  private @Nullable RelaySession candidate;
   private @Nullable RelayMove move;
   private long earliestMoveTimeNs;
   private long lastCloseTimeNs;
@@ -185,7 +185,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       session = openSession(relay, false);
     }
     nextDeadlineNs = nowNs + RETURN_DELAY_NS;
-    advanceDeadline(nowNs + Math.min(session.runTimers(nowNs), runStandby(session, nowNs)));
+    advanceDeadline(nowNs + Math.min(session.runTimers(nowNs), runCandidate(session, nowNs)));
     return (int) (context.history().getNextBatchNumber() - batchNumber);
   }
 
@@ -219,8 +219,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    * Leaves a degraded relay, and otherwise returns to the preferred one, which keeps the audience
    * evenly spread. Returns the time until it must run again.
    */
-  private long runStandby(RelaySession active, long nowNs) {
-    if (standby == null && active.isLoggedOn() && !isStopped) {
+  private long runCandidate(RelaySession active, long nowNs) {
+    if (candidate == null && active.isLoggedOn() && !isStopped) {
       // Firms move at different times, so that their handshakes do not coincide.
       double delayFactor =
           1 + Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) / 1000.0;
@@ -229,23 +229,23 @@ public final class ParticipantClient implements Agent, AutoCloseable {
           && elapsedNs > MOVE_RETRY_DELAY_NS
           && nowNs - earliestMoveTimeNs >= 0) {
         Endpoint backup = relays.selectBackup(relay);
-        standby = backup.node().equals(relay.node()) ? null : openSession(backup, true);
+        candidate = backup.node().equals(relay.node()) ? null : openSession(backup, true);
         move = new RelayMove(move == null ? relay : move.getOrigin());
       } else if (!relay.equals(relays.getPreferred()) && elapsedNs > RETURN_DELAY_NS) {
-        standby = openSession(relays.getPreferred(), true);
+        candidate = openSession(relays.getPreferred(), true);
       }
     }
-    if (standby != null && standby.isDegraded()) {
-      standby.close("the relay is slow or has no leader");
+    if (candidate != null && candidate.isDegraded()) {
+      candidate.close("the relay is slow or has no leader");
     }
-    return standby == null ? RETURN_DELAY_NS : standby.runTimers(nowNs);
+    return candidate == null ? RETURN_DELAY_NS : candidate.runTimers(nowNs);
   }
 
   private void undoMove(Endpoint origin, long nowNs) {
     String reason = "the feed fell further behind after the move from " + origin.node();
     move = null;
     earliestMoveTimeNs = nowNs + FAILED_MOVE_BACKOFF_NS;
-    closeStandby(reason);
+    closeCandidate(reason);
     RelaySession active = session;
     if (active != null && !relay.equals(origin)) {
       session = null;
@@ -257,14 +257,14 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
   }
 
-  private void closeStandby(String reason) {
-    if (standby != null) {
-      standby.close(reason);
-      standby = null;
+  private void closeCandidate(String reason) {
+    if (candidate != null) {
+      candidate.close(reason);
+      candidate = null;
     }
   }
 
-  private RelaySession openSession(Endpoint endpoint, boolean isStandby) {
+  private RelaySession openSession(Endpoint endpoint, boolean isCandidate) {
     // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
     int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
     // Before its first logon a client has no feed to lose. Leaving a relay that is merely busy with
@@ -273,7 +273,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       timeoutFactor = Math.max(timeoutFactor, FIRST_LOGON_TIMEOUT_FACTOR);
     }
     return new RelaySession(
-        context, endpoint, timeoutFactor * settings.idleTimeout().toNanos(), isStandby);
+        context, endpoint, timeoutFactor * settings.idleTimeout().toNanos(), isCandidate);
   }
 
   private boolean isLoggedOn() {
@@ -289,7 +289,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   private void closeFeed(String reason) {
     isStopped = true;
-    closeStandby(reason);
+    closeCandidate(reason);
     if (session != null) {
       session.close(reason);
     }
@@ -309,7 +309,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         return;
       }
       if (move != null
-          && (!relay.equals(move.getOrigin()) || (standby != null && standby.isLoggedOn()))) {
+          && (!relay.equals(move.getOrigin()) || (candidate != null && candidate.isLoggedOn()))) {
         move.recordLag(delivery.getDeliveryTimeNs() - delivery.getBatch().getBaseTimeNs());
       }
       try {
@@ -342,10 +342,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
     @Override
     public void onStreaming(RelaySession streaming, boolean isReplaying) {
-      if (session != null && streaming.equals(standby)) {
+      if (session != null && streaming.equals(candidate)) {
         session.close("moved to " + streaming.getRelay().node());
         session = streaming;
-        standby = null;
+        candidate = null;
         relay = streaming.getRelay();
         move =
             move == null || relay.equals(move.getOrigin()) ? null : new RelayMove(move.getOrigin());
@@ -360,10 +360,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     @Override
     public void onSessionClosed(RelaySession closed, String reason) {
       boolean wasActive = closed.equals(session);
-      if (!wasActive && !closed.equals(standby)) {
+      if (!wasActive && !closed.equals(candidate)) {
         return;
       }
-      closeStandby(reason);
+      closeCandidate(reason);
       lastCloseTimeNs = network.getClock().nanoTime();
       if (wasActive) {
         session = null;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The control and data connections to one relay worker, and the ordered stream that they carry.
  *
- * <p>A standby session runs beside the active one. It measures its path before it subscribes, and
+ * <p>A candidate session runs beside the active one. It measures its path before it subscribes, and
  * takes over once it is level with the client, so that moving to it makes no batch late.
  */
 final class RelaySession implements ConnectionHandler {
@@ -73,7 +73,7 @@ final class RelaySession implements ConnectionHandler {
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
   private final Endpoint relay;
-  private final boolean isStandby;
+  private final boolean isCandidate;
   private final long logonTimeoutNs;
   private final RelayClock relayClock;
   private final PendingBatches pending;
@@ -95,11 +95,11 @@ final class RelaySession implements ConnectionHandler {
   private boolean isRejected;
   private boolean isTimeoutSuspected;
 
-  RelaySession(Context context, Endpoint relay, long logonTimeoutNs, boolean isStandby) {
+  RelaySession(Context context, Endpoint relay, long logonTimeoutNs, boolean isCandidate) {
     this.context = context;
     this.relay = relay;
     this.logonTimeoutNs = logonTimeoutNs;
-    this.isStandby = isStandby;
+    this.isCandidate = isCandidate;
     history = context.history();
     decryptor = context.decryptor();
     clock = context.network().getClock();
@@ -157,7 +157,7 @@ final class RelaySession implements ConnectionHandler {
     if (!isLoggedOn()) {
       return LOGON_POLL_INTERVAL_NS;
     }
-    if (isStandby && streamBatchNumber == 0 && relayClock.isPathMeasured()) {
+    if (isCandidate && streamBatchNumber == 0 && relayClock.isPathMeasured()) {
       startStream();
     }
     return relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
@@ -215,7 +215,7 @@ final class RelaySession implements ConnectionHandler {
         data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
     recordProgress(receiveTimeNs);
     relayClock.sendProgress(control, history.getNextBatchNumber(), receiveTimeNs);
-    if (!isStandby) {
+    if (!isCandidate) {
       history.onLogon(epoch);
       startStream();
     }
@@ -276,7 +276,7 @@ final class RelaySession implements ConnectionHandler {
       boolean isReplaying = heartbeat.flags().replayed();
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
-          && !(isStandby && isReplaying)) {
+          && !(isCandidate && isReplaying)) {
         context.observer().onStreaming(this, isReplaying);
       }
     }

@@ -19,7 +19,7 @@ final class DegradationDetector {
   private static final long RECOVERY_NS = 1_000_000_000;
 
   /** How long after a refutation declared bounds still allow for a false report. */
-  private static final long PROBATION_NS = 60_000_000_000L;
+  private static final long WIDE_BOUND_DURATION_NS = 60_000_000_000L;
 
   /** Threshold of the cumulative-sum test on squared residuals, in units of the squared limit. */
   private static final double DEVIATION_THRESHOLD = 40;
@@ -34,7 +34,7 @@ final class DegradationDetector {
   private long lastExcessTimeNs;
   private long lastNoisyTimeNs;
   private boolean isRefuted;
-  private boolean isOnProbation;
+  private boolean hasRecentRefutation;
   private boolean isNoisy;
 
   DegradationDetector(double maxDeviationNs) {
@@ -54,12 +54,12 @@ final class DegradationDetector {
       refutationScore = Math.min(REFUTATION_COUNT, refutationScore + 1);
       if (isRefuted || refutationScore > REFUTATION_COUNT - 0.5) {
         isRefuted = true;
-        isOnProbation = true;
+        hasRecentRefutation = true;
         lastExcessTimeNs = nowNs;
       }
     } else if (isMarketOffsetKnown) {
       isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
-      isOnProbation &= nowNs - lastExcessTimeNs < PROBATION_NS;
+      hasRecentRefutation &= nowNs - lastExcessTimeNs < WIDE_BOUND_DURATION_NS;
     }
     if (estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT) {
       testDeviation(estimator, nowNs);
@@ -70,7 +70,7 @@ final class DegradationDetector {
   void restoreState(ClockStatus status) {
     isRefuted = status == ClockStatus.BOUND_REFUTED;
     isNoisy = status == ClockStatus.HIGH_DEVIATION;
-    isOnProbation |= status.isDegraded();
+    hasRecentRefutation |= status.isDegraded();
     previousTimeNs = 0;
   }
 
@@ -84,7 +84,7 @@ final class DegradationDetector {
 
   /** Returns whether declared bounds must hold even if the reported bound is false. */
   boolean isReportInDoubt() {
-    return isOnProbation || isNoisy;
+    return hasRecentRefutation || isNoisy;
   }
 
   private boolean isOutsideBound(OffsetEstimator estimator) {

@@ -25,7 +25,7 @@ public final class GatewayClockEstimator {
   private static final double MIN_STEP_NS = 10_000;
 
   private static final double STAMP_POSITION_GAIN = 1.0 / 64;
-  private static final double ORDER_RATE_HORIZON_NS = 500e6;
+  private static final double ORDER_RATE_TIME_CONSTANT_NS = 500e6;
 
   /** The one-way delay is the least of the last one to two of these periods. */
   private static final long DELAY_PERIOD_NS = 1_000_000_000;
@@ -91,7 +91,7 @@ public final class GatewayClockEstimator {
         && Math.abs(previousErrorNs) < (double) settings.maxWindowNs()) {
       estimator.inheritError(previousErrorNs);
     }
-    decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_HORIZON_NS / 1e9;
+    decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_TIME_CONSTANT_NS / 1e9;
     status = summary.status();
   }
 
@@ -247,7 +247,7 @@ public final class GatewayClockEstimator {
         underlyingStatus,
         createKnots(),
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
-        decayedOrderCount * 1e9 / ORDER_RATE_HORIZON_NS,
+        decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         estimator.createEvidence(firmId));
   }
@@ -286,7 +286,7 @@ public final class GatewayClockEstimator {
 
   private void advanceTime(long receiveTimeNs) {
     if (hasProbe) {
-      decayedOrderCount /= 1 + Math.max(0, receiveTimeNs - nowNs) / ORDER_RATE_HORIZON_NS;
+      decayedOrderCount /= 1 + Math.max(0, receiveTimeNs - nowNs) / ORDER_RATE_TIME_CONSTANT_NS;
     }
     hasProbe = true;
     nowNs = receiveTimeNs;
@@ -374,9 +374,9 @@ public final class GatewayClockEstimator {
             : 0;
     // One reading does not refute a report, but it may follow a step. The orders before the step
     // can be handed the times of those after it, so their bound must not wait for the flag.
-    double surpriseNs = Math.abs(estimator.getReadingJitterNs()) + errorChangeNs;
-    if (surpriseNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
-      radiusNs += surpriseNs + getExtentNs();
+    double predictionErrorNs = Math.abs(estimator.getReadingJitterNs()) + errorChangeNs;
+    if (predictionErrorNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
+      radiusNs += predictionErrorNs + getExtentNs();
     }
     // A report is relative to the gateways' time and a bracket to market time. Until the offset
     // between those is known, only a bound that covers both is comparable with every other.

@@ -107,7 +107,7 @@ class GatewayClockEstimatorTest {
     assertEquals(0, gateway.violationCount);
   }
 
-  /** Wander selects a short horizon, which the backlog then fills entirely. */
+  /** Wander selects a short time constant, which the backlog then fills entirely. */
   @Test
   void backlogDoesNotFlagWanderingDisciplinedClock() {
     for (long seed = 0; seed < 10; seed++) {

@@ -34,7 +34,7 @@ public final class FeedCodec {
   /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
   public static final int MAX_INLINE_LENGTH = 8 << 10;
 
-  /** Value of a released watermark before a leader has published one. */
+  /** Value of a release position before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();

@@ -126,7 +126,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
     Firm firm = authorizeGateway(connection, logon, nowNs);
     if (firm != null) {
-      Handover.State invitation = standbys.getInvitation(connection, logon.gatewayId(), nowNs);
+      Handover.State requestedState =
+          standbys.getRequestedState(connection, logon.gatewayId(), nowNs);
       // A logon on a standby connection means that the gateway's other ingress has failed.
       if (!standbys.remove(connection) && isExcluded) {
         rejectConnection(
@@ -137,7 +138,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       connection.setHandler(
           new SessionHandler(
               sessions.openSession(
-                  connection, logon, firm, getLimits(logon, nowNs), invitation, nowNs)));
+                  connection, logon, firm, getLimits(logon, nowNs), requestedState, nowNs)));
     }
   }
 

@@ -89,8 +89,8 @@ final class GatewaySession {
       GatewayLimits limits,
       GatewayClockEstimator estimator,
       GatewayWindow window,
-      Handover.State invitation) {
-    handover = new Handover(invitation);
+      Handover.State requestedState) {
+    handover = new Handover(requestedState);
     this.connection = connection;
     this.logon = logon;
     this.gatewayId = logon.gatewayId();

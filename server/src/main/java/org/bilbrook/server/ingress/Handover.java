@@ -4,8 +4,8 @@ package org.bilbrook.server.ingress;
  * A session's part in its gateway's move between workers. See journal/gateway-handover.md.
  *
  * <pre>
- * UNINVITED, RETURNING, EVACUATING --the leader holds its horizon--> RESENDING
- * UNINVITED, RETURNING, EVACUATING --it does not-------------------> SETTLED
+ * UNREQUESTED, RETURNING, EVACUATING --the leader holds its horizon--> RESENDING
+ * UNREQUESTED, RETURNING, EVACUATING --it does not-------------------> SETTLED
  * RESENDING --an order was late before the move--------------------> RESENDING_LATE
  * RESENDING, RESENDING_LATE --watermark, timeout or new leader-----> SETTLED
  * SETTLED --this worker is stopping or excluded--------------------> LEAVING
@@ -14,10 +14,10 @@ package org.bilbrook.server.ingress;
 final class Handover {
   /** The first three are the states of a pending logon. */
   enum State {
-    UNINVITED,
-    /** Invited back to its preferred worker. */
+    UNREQUESTED,
+    /** Requested to return to its preferred worker. */
     RETURNING,
-    /** Invited away from a slow, failing or stopping worker. */
+    /** Requested to leave a slow, failing or stopping worker. */
     EVACUATING,
     RESENDING,
     RESENDING_LATE,

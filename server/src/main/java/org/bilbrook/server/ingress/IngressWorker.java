@@ -40,7 +40,7 @@ public final class IngressWorker implements Agent {
   private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
 
   /** Behind a longer backlog, a handover would stall the market for long. */
-  private static final long MAX_INVITING_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
+  private static final long MAX_HEALTHY_BACKLOG_AGE_NS = MILLISECONDS.toNanos(50);
 
   // A stall of this thread can overflow its datagram socket. No gateway is late until it has had
   // time to resend.
@@ -260,9 +260,8 @@ public final class IngressWorker implements Agent {
     if (isAdmitted) {
       standbys.recordLeaderContact(leader.getLastMessageTimeNs());
     }
-    boolean isHealthy =
-        isAdmitted && fragments.getBacklogAgeNs(nowNs) < MAX_INVITING_BACKLOG_AGE_NS;
-    standbys.inviteGateways(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
+    boolean isHealthy = isAdmitted && fragments.getBacklogAgeNs(nowNs) < MAX_HEALTHY_BACKLOG_AGE_NS;
+    standbys.requestReturns(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
   }
 
   private void updatePace(List<GatewaySession> openSessions, long nowNs) {
@@ -321,7 +320,7 @@ public final class IngressWorker implements Agent {
 
     @Override
     public void onGatewayDisplaced(int gatewayId, long nowNs) {
-      standbys.inviteDisplacedGateway(gatewayId, nowNs);
+      standbys.requestEvacuation(gatewayId, nowNs);
     }
 
     @Override

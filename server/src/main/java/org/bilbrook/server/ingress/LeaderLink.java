@@ -245,9 +245,9 @@ final class LeaderLink {
     if (session.isPublisher()) {
       return HandoverCause.NONE;
     }
-    return session.handover.getState() == Handover.State.UNINVITED
+    return session.handover.getState() == Handover.State.UNREQUESTED
         ? HandoverCause.PREVIOUS_SOURCE
-        : HandoverCause.INVITATION;
+        : HandoverCause.MOVE_REQUEST;
   }
 
   private void selectLeader() {

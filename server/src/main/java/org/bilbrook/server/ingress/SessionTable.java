@@ -94,7 +94,7 @@ final class SessionTable {
       Logon logon,
       Firm firm,
       GatewayLimits limits,
-      Handover.State invitation,
+      Handover.State requestedState,
       long nowNs) {
     var session =
         new GatewaySession(
@@ -105,7 +105,7 @@ final class SessionTable {
             limits,
             clocks.createEstimator(logon.gatewayId(), firm.id()),
             closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)),
-            invitation);
+            requestedState);
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
 

@@ -91,7 +91,7 @@ final class SlotCloser {
    */
   boolean closeSlots(long deadlineNs, long nowNs) {
     long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);
-    long horizonNs = nowNs;
+    long closableThroughNs = nowNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
@@ -104,21 +104,22 @@ final class SlotCloser {
           lateWindows.add(window);
         }
       } else if (window.allowanceNs == 0 || isInGrace) {
-        horizonNs = Math.min(horizonNs, window.watermarkNs);
+        closableThroughNs = Math.min(closableThroughNs, window.watermarkNs);
       } else {
         long expiredThroughNs = drainTimeNs - window.allowanceNs;
-        horizonNs = Math.min(horizonNs, Math.max(window.watermarkNs, expiredThroughNs));
+        closableThroughNs =
+            Math.min(closableThroughNs, Math.max(window.watermarkNs, expiredThroughNs));
       }
     }
     if (!lateWindows.isEmpty()) {
-      horizonNs = Math.min(horizonNs, chargeLateWindows(drainTimeNs));
+      closableThroughNs = Math.min(closableThroughNs, chargeLateWindows(drainTimeNs));
       lateWindows.clear();
     }
     previousDrainTimeNs = drainTimeNs;
-    if (horizonNs < closedThroughNs + settings.slotNs()) {
+    if (closableThroughNs < closedThroughNs + settings.slotNs()) {
       return false;
     }
-    closedThroughNs = horizonNs - horizonNs % settings.slotNs();
+    closedThroughNs = closableThroughNs - closableThroughNs % settings.slotNs();
     return true;
   }
 
@@ -137,7 +138,7 @@ final class SlotCloser {
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
-    long horizonNs = Long.MAX_VALUE;
+    long closableThroughNs = Long.MAX_VALUE;
     for (int index = 0; index < lateWindows.size(); index++) {
       GatewayWindow window = lateWindows.get(index);
       long latenessNs = drainTimeNs - window.dueNs;
@@ -149,12 +150,12 @@ final class SlotCloser {
               && window.stallChargeNs <= maxWindowNs
               && latenessNs <= Math.max(maxWindowNs, settings.maxSharedStallNs());
       if (window.isAwaited) {
-        horizonNs = Math.min(horizonNs, window.watermarkNs);
+        closableThroughNs = Math.min(closableThroughNs, window.watermarkNs);
       } else {
         monitor.recordExpiredWait(window.logon, latenessNs, lateFirmCount);
       }
     }
-    return horizonNs;
+    return closableThroughNs;
   }
 
   private int countLateFirms() {

@@ -13,8 +13,8 @@ import org.bilbrook.transport.Connection;
 
 /**
  * A worker's authenticated connections without a session, at most one for each gateway. After an
- * outage it invites the gateways that prefer this worker to move back. Any gateway can claim that,
- * and a handover stalls the market, so each is invited at most once for each outage. See
+ * outage it requests the gateways that prefer this worker to move back. Any gateway can claim that,
+ * and a handover stalls the market, so each gets at most one Move for each outage. See
  * journal/gateway-handover.md.
  */
 final class StandbyTable {
@@ -24,7 +24,7 @@ final class StandbyTable {
   private static final long ROUND_NS = MILLISECONDS.toNanos(500);
 
   /** Doubles in each round, so that a restarted process compiles its code under a light load. */
-  private static final int FIRST_ROUND_INVITATION_COUNT = 4;
+  private static final int FIRST_ROUND_MOVE_COUNT = 4;
 
   /** Long enough for every client to retry its preferred worker, and for all rounds. */
   private static final long RETURN_PERIOD_NS = MILLISECONDS.toNanos(30_000);
@@ -38,8 +38,8 @@ final class StandbyTable {
     final Firm firm;
 
     long heartbeatDueNs;
-    long invitationEndNs;
-    Handover.State invitation = Handover.State.UNINVITED;
+    long moveDeadlineNs;
+    Handover.State requestedState = Handover.State.UNREQUESTED;
 
     Standby(Connection connection, StandbyRequest request, Firm firm) {
       this.connection = connection;
@@ -50,13 +50,13 @@ final class StandbyTable {
 
   private final ReplyWriter replies;
   private final List<Standby> standbys = new ArrayList<>();
-  private final BitSet invitedGatewayIds = new BitSet();
+  private final BitSet requestedGatewayIds = new BitSet();
   private final long minOutageNs;
   private long leaderContactTimeNs;
   private long returnStartNs;
   private long roundNumber;
   private boolean wasHealthyInRound;
-  private int invitationLimit = FIRST_ROUND_INVITATION_COUNT;
+  private int moveLimit = FIRST_ROUND_MOVE_COUNT;
 
   StandbyTable(ReplyWriter replies, IngressSettings settings, long nowNs) {
     this.replies = replies;
@@ -79,7 +79,7 @@ final class StandbyTable {
     }
     var standby = new Standby(connection, request, firm);
     standby.heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
-    standby.invitationEndNs = nowNs;
+    standby.moveDeadlineNs = nowNs;
     standbys.add(standby);
     replies.sendStandbyAccepted(connection);
   }
@@ -89,30 +89,30 @@ final class StandbyTable {
     return standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
-  /** Returns the invitation that a logon of {@code gatewayId} on {@code connection} answers. */
-  Handover.State getInvitation(Connection connection, int gatewayId, long nowNs) {
+  /** Returns the initial state for a logon of {@code gatewayId} on {@code connection}. */
+  Handover.State getRequestedState(Connection connection, int gatewayId, long nowNs) {
     for (Standby standby : standbys) {
       if (standby.connection.equals(connection)
           && standby.request.gatewayId() == gatewayId
-          && nowNs - standby.invitationEndNs < 0) {
-        return standby.invitation;
+          && nowNs - standby.moveDeadlineNs < 0) {
+        return standby.requestedState;
       }
     }
-    return Handover.State.UNINVITED;
+    return Handover.State.UNREQUESTED;
   }
 
-  /** Invites a gateway away from its worker, unless it has an invitation already. */
-  void inviteDisplacedGateway(int gatewayId, long nowNs) {
+  /** Requests a gateway to leave its worker, unless a request is pending. */
+  void requestEvacuation(int gatewayId, long nowNs) {
     for (Standby standby : standbys) {
-      if (standby.request.gatewayId() == gatewayId && nowNs - standby.invitationEndNs >= 0) {
-        sendInvitation(standby, Handover.State.EVACUATING, nowNs);
+      if (standby.request.gatewayId() == gatewayId && nowNs - standby.moveDeadlineNs >= 0) {
+        sendMove(standby, Handover.State.EVACUATING, nowNs);
       }
     }
   }
 
-  private void sendInvitation(Standby standby, Handover.State invitation, long nowNs) {
-    standby.invitation = invitation;
-    standby.invitationEndNs = ROUND_NS + nowNs;
+  private void sendMove(Standby standby, Handover.State requestedState, long nowNs) {
+    standby.requestedState = requestedState;
+    standby.moveDeadlineNs = ROUND_NS + nowNs;
     replies.sendMove(standby.connection);
   }
 
@@ -130,13 +130,13 @@ final class StandbyTable {
   void recordLeaderContact(long timeNs) {
     if (timeNs - leaderContactTimeNs >= minOutageNs) {
       returnStartNs = timeNs + RETURN_DELAY_NS;
-      invitedGatewayIds.clear();
+      requestedGatewayIds.clear();
     }
     leaderContactTimeNs = timeNs;
   }
 
-  /** Sends the invitations of a new round, if {@code isHealthy} held throughout the last one. */
-  void inviteGateways(boolean isHealthy, long marketTimeNs, long nowNs) {
+  /** Sends the requests of a new round, if {@code isHealthy} held throughout the last one. */
+  void requestReturns(boolean isHealthy, long marketTimeNs, long nowNs) {
     wasHealthyInRound &= isHealthy;
     long currentRoundNumber = marketTimeNs / ROUND_NS;
     if (currentRoundNumber == roundNumber) {
@@ -144,8 +144,8 @@ final class StandbyTable {
     }
     boolean isReturnPeriod = nowNs - returnStartNs >= 0 && nowNs - returnStartNs < RETURN_PERIOD_NS;
     if (wasHealthyInRound && currentRoundNumber == roundNumber + 1 && isReturnPeriod) {
-      boolean isLimitReached = sendInvitations(nowNs) == invitationLimit;
-      invitationLimit = isLimitReached ? 2 * invitationLimit : FIRST_ROUND_INVITATION_COUNT;
+      boolean isLimitReached = sendMoves(nowNs) == moveLimit;
+      moveLimit = isLimitReached ? 2 * moveLimit : FIRST_ROUND_MOVE_COUNT;
     }
     roundNumber = currentRoundNumber;
     wasHealthyInRound = isHealthy;
@@ -167,17 +167,17 @@ final class StandbyTable {
     }
   }
 
-  private int sendInvitations(long nowNs) {
-    int invitedCount = 0;
-    for (int index = 0; index < standbys.size() && invitedCount < invitationLimit; index++) {
+  private int sendMoves(long nowNs) {
+    int moveCount = 0;
+    for (int index = 0; index < standbys.size() && moveCount < moveLimit; index++) {
       Standby standby = standbys.get(index);
       int gatewayId = standby.request.gatewayId();
-      if (standby.request.isPreferred() && !invitedGatewayIds.get(gatewayId)) {
-        invitedGatewayIds.set(gatewayId);
-        sendInvitation(standby, Handover.State.RETURNING, nowNs);
-        invitedCount++;
+      if (standby.request.isPreferred() && !requestedGatewayIds.get(gatewayId)) {
+        requestedGatewayIds.set(gatewayId);
+        sendMove(standby, Handover.State.RETURNING, nowNs);
+        moveCount++;
       }
     }
-    return invitedCount;
+    return moveCount;
   }
 }

@@ -239,7 +239,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     drainStart.run();
     if (!Poller.waitUntil(drainCondition, DRAIN_TIMEOUT)) {
       LOG.warn(
-          "{} could not hand over all of its work within {} ms",
+          "{} could not transfer all of its work within {} ms",
           node.name(),
           DRAIN_TIMEOUT.toMillis());
     }

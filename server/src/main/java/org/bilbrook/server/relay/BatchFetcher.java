@@ -25,7 +25,7 @@ final class BatchFetcher implements Agent {
   private static final int READ_AHEAD_BATCH_COUNT = 2048;
 
   /** A gap is also requested from the next source when its request has taken this long. */
-  private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
+  private static final long PARALLEL_FETCH_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
 
   private final TreeNode node;
   private final RelayState state;
@@ -148,7 +148,7 @@ final class BatchFetcher implements Agent {
           && current.isGap
           && current.batchNumber <= batchNumber
           && batchNumber <= current.lastBatchNumber
-          && link.getBusyDurationNs(nowNs) < HEDGE_DELAY_NS) {
+          && link.getBusyDurationNs(nowNs) < PARALLEL_FETCH_DELAY_NS) {
         return true;
       }
     }
@@ -159,7 +159,7 @@ final class BatchFetcher implements Agent {
   private int rankLink(FetchLink link, Fetch fetch, long nowNs) {
     NodeConfig source = link.getSource();
     int tier = source.role() == NodeRole.RELAY ? 0 : source.name().equals(state.leaderName) ? 2 : 1;
-    boolean isStalled = fetch.isGap && link.getBusyDurationNs(nowNs) >= HEDGE_DELAY_NS;
+    boolean isStalled = fetch.isGap && link.getBusyDurationNs(nowNs) >= PARALLEL_FETCH_DELAY_NS;
     return 2 * (isStalled ? 3 : tier) + (link.getFetch() == null ? 0 : 1);
   }
 

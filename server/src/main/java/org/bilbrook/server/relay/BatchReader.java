@@ -13,7 +13,7 @@ final class BatchReader {
   /** After failures for this long, the participant is sent to another relay. */
   private static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Longer than a deposed leader, whose watermark is stale, goes on sending heartbeats. */
+  /** Longer than a deposed leader, whose release position is stale, goes on sending heartbeats. */
   private static final long END_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private final Spool spool;
@@ -56,7 +56,9 @@ final class BatchReader {
     return result;
   }
 
-  /** Returns whether a watermark of {@code leaderTimeNs} covers all that preceded the logon. */
+  /**
+   * Returns whether a release position of {@code leaderTimeNs} covers all that preceded the logon.
+   */
   boolean isEndConfirmed(long leaderTimeNs) {
     return leaderTimeNs - logonMarketTimeNs > END_CONFIRMATION_NS;
   }

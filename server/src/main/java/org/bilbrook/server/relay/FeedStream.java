@@ -95,8 +95,9 @@ final class FeedStream {
   }
 
   /**
-   * Returns whether {@code batchNumber} is sent at its release time. The watermark may advance just
-   * before a send window, so a stream that lacks only the last released batch is included.
+   * Returns whether {@code batchNumber} is sent at its release time. The release position may
+   * advance just before a send window, so a stream that lacks only the last released batch is
+   * included.
    */
   boolean isLiveFor(long batchNumber, long releasedBatchNumber) {
     return isCaughtUp(releasedBatchNumber - 1) && nextBatchNumber <= batchNumber;

@@ -25,7 +25,7 @@ final class Fetch {
   final long lastBatchNumber;
   final long sequence;
 
-  /** The watermark at the time of the request; no later batch is fetched. */
+  /** The release position at the time of the request; no later batch is fetched. */
   final long releasedBatchNumber;
 
   /** The market time at which the leader had released no later batch. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each key to a worker's live participants at its release time, and advances the released
- * watermark. A batch that is already late for everyone is skipped here, and goes out as backlog.
+ * release position. A batch that is already late for everyone is skipped here, and goes out as
+ * backlog.
  */
 final class KeyReleaser {
   /** The thread polls instead of sleeping when a key is due within this time. */
@@ -68,7 +69,7 @@ final class KeyReleaser {
         nowNs = marketClock.getTimeNs();
       }
     }
-    advanceWatermark(nowNs);
+    advanceReleasePosition(nowNs);
     return plannedEntry == null
         ? data.sendNext(nextBatchNumber, Long.MAX_VALUE)
         : sendDueKeys(plannedEntry, nowNs);
@@ -147,7 +148,7 @@ final class KeyReleaser {
     nextBatchNumber++;
   }
 
-  private void advanceWatermark(long nowNs) {
+  private void advanceReleasePosition(long nowNs) {
     nextUnreleasedBatchNumber =
         Math.max(nextUnreleasedBatchNumber, nextBatchNumber - Spool.MAX_BATCH_COUNT);
     while (nextUnreleasedBatchNumber < nextBatchNumber && marketClock.isSynchronized()) {

@@ -103,7 +103,7 @@ public final class RelayService {
         labels);
     metrics.addGauge(
         "relay_released_batch_number",
-        "Released watermark",
+        "Release position",
         () -> worker.getStatus().releasedBatchNumber(),
         labels);
   }

@@ -165,8 +165,8 @@ final class Spool {
     releasedBatchNumber.accumulateAndGet(batchNumber, Math::max);
   }
 
-  /** Records the leader's watermark as of the market time {@code timeNs}. */
-  void setLeaderWatermark(long batchNumber, long timeNs) {
+  /** Records the leader's release position as of the market time {@code timeNs}. */
+  void setLeaderReleasePosition(long batchNumber, long timeNs) {
     advanceReleased(batchNumber);
     leaderBatchNumber = batchNumber;
     leaderTimeNs = timeNs;

@@ -7,7 +7,7 @@ import org.bilbrook.server.node.release.TreeTiming;
 /**
  * A relay worker's entry in the {@code relay} section of the node's status.
  *
- * @param releasedBatchNumber the relay's released watermark
+ * @param releasedBatchNumber the relay's release position
  * @param participantCount feeds that are logged on
  * @param participantCapacity feeds that the worker can serve at the present rate
  * @param participants the state of each feed

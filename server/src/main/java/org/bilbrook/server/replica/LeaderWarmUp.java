@@ -124,7 +124,7 @@ final class LeaderWarmUp {
             .clientInstanceId(1)
             .attempt(attempt)
             .isReconnect(Flag.NO)
-            .handoverCause(HandoverCause.INVITATION)
+            .handoverCause(HandoverCause.MOVE_REQUEST)
             .limit());
   }
 

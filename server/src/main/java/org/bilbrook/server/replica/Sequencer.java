@@ -33,7 +33,7 @@ import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.StandbyAgent;
+import org.bilbrook.transport.PassiveAgent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * and runs a {@link Leadership} while the replica leads. Only the {@link ConfigurationStore}
  * methods and {@link #setHalted} may be called from other threads.
  */
-public final class Sequencer implements StandbyAgent, LogListener, ConfigurationStore {
+public final class Sequencer implements PassiveAgent, LogListener, ConfigurationStore {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final long HEARTBEAT_INTERVAL_NS = 50_000_000;
 
@@ -193,7 +193,7 @@ public final class Sequencer implements StandbyAgent, LogListener, Configuration
   }
 
   @Override
-  public boolean isOnStandby() {
+  public boolean isPassive() {
     return !isLeader;
   }
 

@@ -271,7 +271,7 @@ final class SourceManager {
     hasNewFragment = false;
   }
 
-  /** Measures each source's lag, and tells the healthy sources which gateways to invite. */
+  /** Measures each source's lag, and tells the healthy sources which gateways must move. */
   void sendStatuses(long nowNs) {
     List<Source> sources = sessions.getSources();
     displacedGatewayIds.clear();
@@ -361,7 +361,7 @@ final class SourceManager {
    * A handover stalls the market, so only the service can be its cause, never the gateway alone.
    */
   private static boolean isHandoverDue(LogonRequest request, Source previousSource) {
-    return request.handoverCause() == HandoverCause.INVITATION
+    return request.handoverCause() == HandoverCause.MOVE_REQUEST
         || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE && previousSource.isLeaving());
   }
 

@@ -370,7 +370,7 @@ class HandoverTest {
   }
 
   @Test
-  void invitesGatewayOnceForEachOutage() {
+  void requestsReturnOnceForEachOutage() {
     var gateway = new RawGateway(fixture);
     gateway.sendMessage(RawGateway.createStandby(0));
     fixture.runMilliseconds(5000);
@@ -384,7 +384,7 @@ class HandoverTest {
   }
 
   @Test
-  void invitesNoGatewayWithoutOutage() {
+  void requestsNoReturnWithoutOutage() {
     fixture.runMilliseconds(34_000);
     var gateway = new RawGateway(fixture);
     gateway.sendMessage(RawGateway.createStandby(0));
@@ -396,7 +396,7 @@ class HandoverTest {
 
   @Test
   void refusesOrderThatIsBackdatedAcrossDelayedHandover() {
-    RawGateway gateway = requestInvitedLogon();
+    RawGateway gateway = logOnAfterMoveRequest();
     fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
     long stampNs = fixture.marketClock.getTimeNs();
     fixture.runMilliseconds(70);
@@ -409,7 +409,7 @@ class HandoverTest {
 
   @Test
   void endsHandoverOfGatewayThatDisconnectsBeforeItsLogonIsAccepted() {
-    requestInvitedLogon().connection.closeAfterFlush("the gateway left");
+    logOnAfterMoveRequest().connection.closeAfterFlush("the gateway left");
     fixture.runMilliseconds(300);
 
     assertNoRefusal(fixture, 15, "ingress0", "ingress1");
@@ -417,7 +417,7 @@ class HandoverTest {
 
   @Test
   void endsHandoverOfGatewayThatDisconnectsBeforeItResends() {
-    RawGateway gateway = requestInvitedLogon();
+    RawGateway gateway = logOnAfterMoveRequest();
     fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
     gateway.connection.close("the gateway left");
     fixture.runMilliseconds(300);
@@ -461,7 +461,7 @@ class HandoverTest {
   }
 
   /** Gateway 10 logs on, claims on a second connection to prefer the worker, and moves there. */
-  private RawGateway requestInvitedLogon() {
+  private RawGateway logOnAfterMoveRequest() {
     fixture.startTrading(2, 1000);
     var first = new RawGateway(fixture);
     first.sendMessage(RawGateway.createLogon(10, 77));

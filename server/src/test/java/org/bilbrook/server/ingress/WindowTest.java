@@ -269,29 +269,30 @@ class WindowTest {
     assertEquals(1.5e6, (double) market.workers[1].getStatus().frameIntervalNs(), 5e4);
   }
 
-  /** A stall is detected from overdue idle frames, so it takes the gateways of a crowded worker. */
+  /** A stall is detected from overdue idle frames, so it takes the gateways of a loaded worker. */
   @Test
   void acceptsOrdersOfIdleGatewaysAcrossSharedStall() {
-    var crowded = new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(3100, 1 << 24));
-    crowded.startTrading(60, 0);
-    crowded.runMilliseconds(3000);
-    long previousFrameCount = crowded.workers[0].getStatus().frameCount();
-    crowded.runMilliseconds(1000);
-    long frameCount = crowded.workers[0].getStatus().frameCount() - previousFrameCount;
+    var loadedFixture =
+        new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(3100, 1 << 24));
+    loadedFixture.startTrading(60, 0);
+    loadedFixture.runMilliseconds(3000);
+    long previousFrameCount = loadedFixture.workers[0].getStatus().frameCount();
+    loadedFixture.runMilliseconds(1000);
+    long frameCount = loadedFixture.workers[0].getStatus().frameCount() - previousFrameCount;
     assertTrue(frameCount > 60 * 40 && frameCount < 60 * 60, frameCount + " frames");
 
-    crowded.gateways.getFirst().submitOrder(0);
+    loadedFixture.gateways.getFirst().submitOrder(0);
     // The allowance of 4.2 ms and a slot, and then up to 3 ms until the frame that is answered.
-    crowded.runMilliseconds(9);
-    assertEquals(0, crowded.gateways.getFirst().client.getOutstandingCount());
-    crowded.gateways.forEach(gateway -> gateway.network.setPaused(true));
-    crowded.runMilliseconds(3);
-    crowded.gateways.getLast().submitOrder(0);
-    crowded.runMilliseconds(15);
-    crowded.gateways.forEach(gateway -> gateway.network.setPaused(false));
-    crowded.drainAndVerify();
+    loadedFixture.runMilliseconds(9);
+    assertEquals(0, loadedFixture.gateways.getFirst().client.getOutstandingCount());
+    loadedFixture.gateways.forEach(gateway -> gateway.network.setPaused(true));
+    loadedFixture.runMilliseconds(3);
+    loadedFixture.gateways.getLast().submitOrder(0);
+    loadedFixture.runMilliseconds(15);
+    loadedFixture.gateways.forEach(gateway -> gateway.network.setPaused(false));
+    loadedFixture.drainAndVerify();
 
-    assertEquals(0, crowded.countRefusals());
+    assertEquals(0, loadedFixture.countRefusals());
   }
 
   @Test

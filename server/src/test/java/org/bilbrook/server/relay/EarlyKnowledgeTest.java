@@ -179,7 +179,7 @@ class EarlyKnowledgeTest {
   }
 
   @Test
-  void watermarkThatGatesAcknowledgementsFollowsTheRelease() {
+  void releasePositionThatGatesAcknowledgementsFollowsTheRelease() {
     tree.commitBatch(tree.proposeBatch());
 
     tree.simulation.runUntil(() -> tree.leader.getReleasedBatchNumber() == 201, SECOND_NS);

@@ -361,7 +361,7 @@ class FeedFaultTest {
   }
 
   @Test
-  void continuesWithoutGapWhenHedgedParentDies() throws IOException {
+  void continuesWithoutGapWhenRedundantParentDies() throws IOException {
     startTree(1, LocalTopology.createDefault().withRootRelays(2).withRelays(2, 2), 4);
 
     tree.killNode("root-relay-1");

@@ -90,7 +90,7 @@ class FeedReplayTest {
   }
 
   @Test
-  void acceptsReleasedSequenceWhileRootRelaysRepeatStaleWatermark() throws IOException {
+  void acceptsReleasedSequenceWhileRootRelaysRepeatStaleReleasePosition() throws IOException {
     tree =
         new SimulatedTree(
             1, directory.resolve("two-levels"), LocalTopology.createDefault().withRootRelays(2));

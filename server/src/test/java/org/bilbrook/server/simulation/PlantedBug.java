@@ -5,7 +5,7 @@ enum PlantedBug {
   NONE,
   /** The leader applies each entry when it appends it, and sends its outcomes at once. */
   ACKNOWLEDGE_BEFORE_COMMIT,
-  /** Outcomes are sent at commit, without waiting for the released watermark. */
+  /** Outcomes are sent at commit, without waiting for the release position. */
   ACKNOWLEDGE_BEFORE_RELEASE,
   /** A batch's key is sent when the batch is proposed. */
   KEY_BEFORE_COMMIT,

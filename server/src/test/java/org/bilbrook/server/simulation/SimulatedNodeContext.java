@@ -47,7 +47,7 @@ final class SimulatedNodeContext implements NodeContext {
     marketClock = TimeService.start(this, host::getRealTimeNs, HostClock.UNKNOWN_KERNEL);
   }
 
-  /** Starts the handover that SIGTERM starts. */
+  /** Starts the drain that SIGTERM starts. */
   void startDrain() {
     drainStart.run();
   }

@@ -56,7 +56,7 @@ public final class TreeBenchmark {
     /** Five root relays, for four data stripes and their parity. */
     STRIPED,
     /** Like {@link #TWO_LEVELS}, with root relays that stall for 1 ms about 20 times a second. */
-    STALLING_HEDGED,
+    STALLING_TWO_PARENTS,
     STALLING_SINGLE_PARENT,
     /** All participants pause for 3 s after the warm-up, and must catch up under load. */
     PAUSED_PARTICIPANTS
@@ -100,7 +100,7 @@ public final class TreeBenchmark {
     boolean isSingleParent =
         variant == Variant.TWO_LEVELS_SINGLE_PARENT || variant == Variant.STALLING_SINGLE_PARENT;
     boolean hasRoots =
-        isSingleParent || variant == Variant.TWO_LEVELS || variant == Variant.STALLING_HEDGED;
+        isSingleParent || variant == Variant.TWO_LEVELS || variant == Variant.STALLING_TWO_PARENTS;
     LocalTopology topology =
         LocalTopology.createDefault()
             .withRelays(load.workerCount(), 1)
@@ -196,7 +196,8 @@ public final class TreeBenchmark {
   private void startRelay(NodeConfig relay, FirmRegistry registry) {
     boolean isStalling =
         relay.parents().isEmpty()
-            && (variant == Variant.STALLING_HEDGED || variant == Variant.STALLING_SINGLE_PARENT);
+            && (variant == Variant.STALLING_TWO_PARENTS
+                || variant == Variant.STALLING_SINGLE_PARENT);
     Relay.start(
         () -> createNode(relay),
         () -> registry,

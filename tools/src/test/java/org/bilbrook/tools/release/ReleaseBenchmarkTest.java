@@ -11,7 +11,7 @@ class ReleaseBenchmarkTest {
       new ReleaseLoad(3, 1, 20_000, 2_000_000, 50_000_000, 200_000_000);
 
   @ParameterizedTest
-  @EnumSource(names = {"TRUSTED_HOLD", "AFTER_COMMIT", "STALLING_HEDGED"})
+  @EnumSource(names = {"TRUSTED_HOLD", "AFTER_COMMIT", "STALLING_TWO_PARENTS"})
   void treeDeliversEveryBatch(TreeBenchmark.Variant variant) throws Exception {
     assertTrue(TreeBenchmark.runBenchmark(LOAD, variant).contains("batches; spread"));
   }

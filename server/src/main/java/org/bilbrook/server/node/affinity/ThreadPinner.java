@@ -45,8 +45,8 @@ public final class ThreadPinner implements AutoCloseable {
 
   private record LoopThread(Executor loop, BitSet cpus) {
     /** Such a thread is off the order path, however busy it is. */
-    boolean isOnStandby() {
-      return loop instanceof EventLoop eventLoop && eventLoop.isOnStandby();
+    boolean isPassive() {
+      return loop instanceof EventLoop eventLoop && eventLoop.isPassive();
     }
   }
 
@@ -172,7 +172,7 @@ public final class ThreadPinner implements AutoCloseable {
     Map<Integer, BitSet> pinnedCpus = new HashMap<>();
     loopThreadsById.forEach(
         (threadId, thread) -> {
-          if (!isSuspended && !thread.isOnStandby()) {
+          if (!isSuspended && !thread.isPassive()) {
             pinnedCpus.put(threadId, thread.cpus());
           }
         });

@@ -27,8 +27,8 @@ public interface BatchDistributor extends Agent {
   void onCommitted(long batchNumber, long logIndex);
 
   /**
-   * Returns the released watermark: nothing about a later batch may reach a firm. It never
-   * decreases, and advances only while this replica leads or has just led.
+   * Returns the release position: nothing about a later batch may reach a firm. It never decreases,
+   * and advances only while this replica leads or has just led.
    */
   long getReleasedBatchNumber();
 

@@ -36,7 +36,7 @@ public final class LeaderMonitor implements ScheduledAgent {
   private static final long HOLD_DOWN_NS = SECONDS.toNanos(5);
   private static final List<HealthMeasure> MEASURES = List.of(HealthMeasure.values());
 
-  /** A leader whose probes are this late may be unable to hand over, or even to report. */
+  /** A leader whose probes are this late may be unable to transfer, or even to report. */
   private static final long CONGESTED_DELAY_NS = MILLISECONDS.toNanos(100);
 
   /** A follower that is further behind could not catch up before the transfer times out. */
@@ -166,7 +166,7 @@ public final class LeaderMonitor implements ScheduledAgent {
     return isSlow && (hasFailed || !holdDown.isActive());
   }
 
-  /** Suspects a leader that has been slow or congested for a whole window without handing over. */
+  /** Suspects a leader that has been slow or congested for a whole window without a transfer. */
   private void updateSuspicion(boolean isLeaderSlow, LogStatus status, long nowNs) {
     if (!isLeaderSlow) {
       slowLeaderClock.restartAt(nowNs);
@@ -174,7 +174,9 @@ public final class LeaderMonitor implements ScheduledAgent {
     long term = slowLeaderClock.checkExpiry(nowNs, LAG_WINDOW_NS) ? status.term() : 0;
     if (term != 0 && term != warnedTerm) {
       warnedTerm = term;
-      LOG.warn("Seeking another leader: {} is slow and has not handed over", status.leaderName());
+      LOG.warn(
+          "Seeking another leader: {} is slow and has not transferred the leadership",
+          status.leaderName());
     }
     log.setSuspectedTerm(term);
   }

@@ -11,7 +11,7 @@ import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.TreeNode;
-import org.bilbrook.transport.StandbyAgent;
+import org.bilbrook.transport.PassiveAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +86,9 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
   /** Returns the agent that must run on the thread of the network given to the constructor. */
   public Agent createReleaseAgent() {
-    return new StandbyAgent() {
+    return new PassiveAgent() {
       @Override
-      public boolean isOnStandby() {
+      public boolean isPassive() {
         return !coordinator.isLeading();
       }
 

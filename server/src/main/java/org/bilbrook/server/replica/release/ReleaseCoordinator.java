@@ -20,7 +20,7 @@ import org.bilbrook.server.node.time.MarketClock;
 
 /**
  * The root of the relay tree, on a replica's release thread: encrypts proposed batches, sends each
- * key after its commit, and maintains the released watermark.
+ * key after its commit, and maintains the release position.
  */
 final class ReleaseCoordinator {
   /** The highest log index that a relay has seen committed in {@code epoch}. */
@@ -149,7 +149,7 @@ final class ReleaseCoordinator {
     if (isHoldOffPending && marketClock.isSynchronized()) {
       startHoldOff();
     }
-    int workCount = advanceWatermark();
+    int workCount = advanceReleasePosition();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextTimerTimeNs >= 0) {
       nextTimerTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
@@ -158,7 +158,10 @@ final class ReleaseCoordinator {
     return workCount;
   }
 
-  /** Returns 0 while the watermark is of another epoch than {@code currentEpoch}. Thread-safe. */
+  /**
+   * Returns 0 while the release position is of another epoch than {@code currentEpoch}.
+   * Thread-safe.
+   */
   long getReleasedBatchNumber(long currentEpoch) {
     return epoch == currentEpoch ? releasedBatchNumber : 0;
   }
@@ -243,7 +246,7 @@ final class ReleaseCoordinator {
     pendingReleases.addLong(batchNumber);
   }
 
-  private int advanceWatermark() {
+  private int advanceReleasePosition() {
     if (pendingReleases.isEmpty()
         || marketClock.getTimeNs() - marketClock.getBoundNs() < pendingReleases.peekLong()) {
       return 0;

@@ -36,7 +36,7 @@ public final class ReleaseService {
     NodeMetrics metrics = context.getMetrics();
     metrics.addGauge(
         "release_batch_number",
-        "Released watermark as of this replica's last leadership",
+        "Release position as of this replica's last leadership",
         distributor::getReleasedBatchNumber);
     metrics.addGauge(
         "release_min_batch_interval_seconds",

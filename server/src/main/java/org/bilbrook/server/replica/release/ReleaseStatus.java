@@ -6,7 +6,7 @@ import org.bilbrook.server.node.release.TreeTiming;
 /**
  * The {@code release} section of a replica's status.
  *
- * @param releasedBatchNumber the released watermark as of this replica's last leadership
+ * @param releasedBatchNumber the release position as of this replica's last leadership
  * @param edgeCount edge relays whose reports reach this replica
  * @param minBatchIntervalNs batch interval that the tree can sustain
  * @param timing what the tree needs from the release schedule

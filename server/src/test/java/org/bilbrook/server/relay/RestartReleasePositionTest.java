@@ -16,8 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The released watermark while nodes start and there is no leader. */
-class RestartWatermarkTest {
+/** The release position while nodes start and there is no leader. */
+class RestartReleasePositionTest {
   private static final int BATCH_COUNT = 10;
 
   private SimulatedTree tree;
@@ -48,7 +48,7 @@ class RestartWatermarkTest {
   }
 
   @Test
-  void restartedRelayReportsNoWatermark() {
+  void restartedRelayReportsNoReleasePosition() {
     tree.killNode("relay-1");
     tree.startRelay("relay-1");
 
@@ -62,7 +62,7 @@ class RestartWatermarkTest {
   /** With one of the delays, the leader appears during the relay's last lookup of the position. */
   @ParameterizedTest
   @ValueSource(longs = {140, 170, 200, 230, 260})
-  void acceptsPositionThatOldWatermarkExcluded(long electionDelayMs) {
+  void acceptsPositionThatOldReleasePositionExcluded(long electionDelayMs) {
     for (String relay : tree.firstWorkerByRelay.keySet()) {
       for (int number = 1; number <= tree.distributors.size(); number++) {
         tree.simulation.setDelay(relay, "replica-" + number, 60 * MILLISECOND_NS, 0);
