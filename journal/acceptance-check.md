@@ -183,7 +183,7 @@ Each count covers the fault and the node's restart on the same host. The number 
 | No fault | 0 (1) | 403 (23) |
 
 At the peak rate nearly all were `OVERLOADED`, and at the low rate all were `WINDOW_CLOSED`. The tool's peak load leaves that host
-little capacity for a catch-up. [The benchmark's](../docs/performance.md) failovers at the same rate refuse almost nothing.
+little capacity for a catch-up. [The benchmark's](../docs/reference/performance.md) failovers at the same rate refuse almost nothing.
 
 ### Limits of these runs
 
@@ -195,7 +195,7 @@ little capacity for a catch-up. [The benchmark's](../docs/performance.md) failov
 - **Two disks failed `verify`,** after the first run with five hosts; all others passed. `run-with-faults` had
   restored both from a copy that it had not synced, 55 s before a power loss. The fix was to sync the copy.
 - **They do not show that the spread target holds across hosts,** or for more than 13 participants; see
-  [late marks](../docs/multi-host.md#late-marks).
+  [late marks](../docs/concepts/release.md#the-late-mark).
 - In 161 of 2,580,469 batches, deliveries marked on time were more than 2 ms apart, at most 2,684 µs. The
   late mark counts from the release time, and path compensation can deliver before it.
 - In the most uneven pair of any run, one participant was ahead in 77% of the batches.

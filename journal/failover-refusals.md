@@ -30,7 +30,7 @@ return starts 3 s after the restart, and the pause came after 2.
 - **A constant 50 ms for 3 s.** Not built: a slot then waits for the idle frames of light gateways, which adds
   up to 20 ms to every order, and the latency would fall in one step.
 - **A falling slack** was chosen. Its cost is that latency for the first 2 s, and a gain for a dishonest firm
-  that docs/fairness.md states.
+  that docs/concepts/dishonest-firms.md states.
 
 ## An option for the resend limit
 

@@ -62,7 +62,7 @@ In the 1,190 ms case the election was prompt. The only ingress with gateways the
   one, and the first version invited each three times and waited 200 ms. In a simulation, a gateway
   stalled the market for 183 ms and then overtook 364 orders with an old stamp. Now a worker invites
   only after an outage of its own, each gateway once, and waits 50 ms for it. Overlapping handovers
-  share one timeout at the leader. The remaining gain is listed in docs/fairness.md. The leader could
+  share one timeout at the leader. The remaining gain is listed in docs/concepts/dishonest-firms.md. The leader could
   check exactly who was displaced, but a leader change would lose that, and the return would refuse orders.
 - **The 50 ms limit first counted the worker's own time.** The refusals in the table were all on one
   worker, which had just established 100 sessions on cold code. It now counts maintenance periods.

@@ -130,7 +130,7 @@ is one build, and later builds also had unrelated changes, so no gain is isolate
 | 2 million | 94.5, 99.8 and 87.4% acknowledged | Single gateway hosts' datagram paths; in the third run a needless change of leader | The leader's tolerance is at least 2.5 spread targets |
 | 500,000 | Largest lag 0.12, 0.27 and 0.15 s, but only 99.93, 98.96 and 99.14% acknowledged | Datagram frames every 2.5 ms | |
 | The same build, with `max_frames_per_second = 15000` alone | 99.995, 99.9998 and 100% | | Frames use TLS by default, and the interval lengthens sooner |
-| Both, with those defaults | See `docs/multi-host.md` | | |
+| Both, with those defaults | Commit `12038c3`: 99.9999, 99.9998 and 99.84% acknowledged at 500,000, with p99 173, 103 and 184 ms; 99.89, 99.9998 and 99.79% at 2 million, with p99 2.5, 1.0 and 0.4 s | | |
 
 Three mechanisms that remove a slow node each made a run without any fault fail. All three had tolerances from one
 machine. A move is free there, and here it costs more than the lag that it avoids.

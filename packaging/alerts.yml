@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster, scraped as the job "bilbrook".
-# Each alert has a runbook under its name in docs/operations.md.
+# Each alert has a runbook under its name in docs/operations/monitoring.md.
 groups:
   - name: bilbrook
     rules:
@@ -9,14 +9,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No replica leads, so no order is acknowledged
-          runbook: docs/operations.md#bilbrooknoleader
+          runbook: docs/operations/monitoring.md#bilbrooknoleader
 
       - alert: BilbrookTradingHalted
         expr: max(bilbrook_sequencer_halted) > 0
         labels: {severity: page}
         annotations:
-          summary: Orders are refused because the log is short of disk space
-          runbook: docs/operations.md#bilbrooktradinghalted
+          summary: Trading is halted, so every order is refused
+          runbook: docs/operations/monitoring.md#bilbrooktradinghalted
 
       - alert: BilbrookNodeDown
         expr: up{job="bilbrook"} == 0
@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/operations.md#bilbrooknodedown
+          runbook: docs/operations/monitoring.md#bilbrooknodedown
 
       - alert: BilbrookNodeNotReady
         expr: bilbrook_node_ready == 0
@@ -32,7 +32,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is running but not ready"
-          runbook: docs/operations.md#bilbrooknodenotready
+          runbook: docs/operations/monitoring.md#bilbrooknodenotready
 
       - alert: BilbrookReplicaLagging
         expr: max(bilbrook_log_follower_lag_bytes) by (follower) > 100e6
@@ -40,14 +40,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.follower }} is {{ $value | humanize }}B behind the leader"
-          runbook: docs/operations.md#bilbrookreplicalagging
+          runbook: docs/operations/monitoring.md#bilbrookreplicalagging
 
       - alert: BilbrookFrequentElections
         expr: max(delta(bilbrook_log_term[10m])) > 3
         labels: {severity: warning}
         annotations:
           summary: More than three elections in ten minutes
-          runbook: docs/operations.md#bilbrookfrequentelections
+          runbook: docs/operations/monitoring.md#bilbrookfrequentelections
 
       - alert: BilbrookDiskFilling
         expr: predict_linear(bilbrook_log_free_bytes[30m], 4 * 3600) < 0
@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log disk of {{ $labels.instance }} will be full within four hours"
-          runbook: docs/operations.md#bilbrookdiskfilling
+          runbook: docs/operations/monitoring.md#bilbrookdiskfilling
 
       - alert: BilbrookOrdersRefused
         expr: |
@@ -65,7 +65,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than 0.1% of orders are refused as late or for overload
-          runbook: docs/operations.md#bilbrookordersrefused
+          runbook: docs/operations/monitoring.md#bilbrookordersrefused
 
       - alert: BilbrookGatewayDegraded
         expr: sum(bilbrook_ingress_degraded_gateways) > 0
@@ -73,7 +73,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} gateways have a flagged clock"
-          runbook: docs/operations.md#bilbrookgatewaydegraded
+          runbook: docs/operations/monitoring.md#bilbrookgatewaydegraded
 
       - alert: BilbrookGatewayOutlier
         expr: sum(bilbrook_ingress_outlier_gateways) > 0
@@ -81,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} gateways have an unusual correction, round trip or stamp position"
-          runbook: docs/operations.md#bilbrookgatewayoutlier
+          runbook: docs/operations/monitoring.md#bilbrookgatewayoutlier
 
       - alert: BilbrookLateDeliveries
         expr: |
@@ -91,14 +91,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} marks more than 1% of its deliveries late"
-          runbook: docs/operations.md#bilbrooklatedeliveries
+          runbook: docs/operations/monitoring.md#bilbrooklatedeliveries
 
       - alert: BilbrookParticipantsLost
         expr: sum by (instance) (increase(bilbrook_relay_lost_participants_total[2m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lost {{ $value }} feeds in two minutes"
-          runbook: docs/operations.md#bilbrookparticipantslost
+          runbook: docs/operations/monitoring.md#bilbrookparticipantslost
 
       - alert: BilbrookRelaySlow
         expr: max(bilbrook_release_excluded_relays) > 0 or max(bilbrook_relay_slow_parent) > 0
@@ -106,7 +106,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An edge relay or a parent relay is slower than its peers"
-          runbook: docs/operations.md#bilbrookrelayslow
+          runbook: docs/operations/monitoring.md#bilbrookrelayslow
 
       - alert: BilbrookPathOutlier
         expr: sum(bilbrook_relay_path_outliers) > 0
@@ -114,7 +114,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} feeds have a path delay far above their zone's median"
-          runbook: docs/operations.md#bilbrookpathoutlier
+          runbook: docs/operations/monitoring.md#bilbrookpathoutlier
 
       - alert: BilbrookParticipantsLate
         expr: sum(bilbrook_relay_late_participants) > 0
@@ -122,14 +122,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} feeds are replaying, silent or beyond the spread target"
-          runbook: docs/operations.md#bilbrookparticipantslate
+          runbook: docs/operations/monitoring.md#bilbrookparticipantslate
 
       - alert: BilbrookReplicaClocksMoved
         expr: abs(delta(bilbrook_market_time_utc_offset_seconds[10m])) > 0.01
         labels: {severity: page}
         annotations:
           summary: The clocks of most replica hosts moved by more than 10 ms against market time
-          runbook: docs/operations.md#bilbrookreplicaclocksmoved
+          runbook: docs/operations/monitoring.md#bilbrookreplicaclocksmoved
 
       - alert: BilbrookClocksRefused
         expr: |
@@ -138,7 +138,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Most orders are refused for their gateways' clocks
-          runbook: docs/operations.md#bilbrookclocksrefused
+          runbook: docs/operations/monitoring.md#bilbrookclocksrefused
 
       - alert: BilbrookNodeAvoided
         expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1
@@ -146,7 +146,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is slow or has doubtful market time"
-          runbook: docs/operations.md#bilbrooknodeavoided
+          runbook: docs/operations/monitoring.md#bilbrooknodeavoided
 
       - alert: BilbrookHostClockWrong
         expr: abs(bilbrook_host_clock_error_seconds) > 0.001
@@ -154,11 +154,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is more than 1 ms from the replica hosts' median"
-          runbook: docs/operations.md#bilbrookhostclockwrong
+          runbook: docs/operations/monitoring.md#bilbrookhostclockwrong
 
       - alert: BilbrookCertificateExpiring
         expr: bilbrook_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
-          runbook: docs/operations.md#bilbrookcertificateexpiring
+          runbook: docs/operations/monitoring.md#bilbrookcertificateexpiring

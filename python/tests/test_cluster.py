@@ -68,7 +68,7 @@ async def collect_payloads(credentials: Credentials, first: int, end: bytes) -> 
 
 
 def test_documented_example_runs(cluster: Cluster) -> None:
-    page = (PROJECT_DIRECTORY / "docs/python-client.md").read_text()
+    page = (PROJECT_DIRECTORY / "docs/clients/python.md").read_text()
     example = re.findall("```python\n(.*?)```", page, re.DOTALL)[0]
 
     output = subprocess.check_output(

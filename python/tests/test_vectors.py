@@ -14,7 +14,7 @@ DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
 def read_vector(protocol: str, name: str) -> bytes:
-    text = (DOCS_DIRECTORY / f"protocol-{protocol}.md").read_text()
+    text = (DOCS_DIRECTORY / f"reference/{protocol}-protocol.md").read_text()
     return bytes.fromhex(re.findall(f"```hex {name}\n(.*?)```", text, re.DOTALL)[0])
 
 

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The feed and the relay tree. docs/protocol-feed.md describes a participant's exchanges. -->
+<!-- The feed and the relay tree. docs/reference/feed-protocol.md describes a participant's exchanges. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
                    package="org.bilbrook.protocol.sbe.feed" id="3" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>

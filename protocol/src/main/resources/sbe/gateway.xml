@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Messages between a gateway and an ingress worker. docs/protocol-gateway.md gives the rules. -->
+<!-- Messages between a gateway and an ingress worker. docs/reference/gateway-protocol.md gives the rules. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
     package="org.bilbrook.protocol.sbe.gateway" id="2" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>

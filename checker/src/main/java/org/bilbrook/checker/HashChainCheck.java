@@ -8,7 +8,7 @@ import org.bilbrook.protocol.BatchView;
 
 /**
  * Checks that the batches form one history: one epoch, and each batch naming the running hash of
- * its predecessor. It reads and hashes the bytes as docs/protocol-feed.md specifies.
+ * its predecessor. It reads and hashes the bytes as docs/reference/feed-protocol.md specifies.
  */
 final class HashChainCheck {
   private static final int FIRST_CHAINED_FORMAT_VERSION = 2;

@@ -79,10 +79,10 @@ final class ExplainCommand implements Callable<Integer> {
     printRow(explanation, "corrected time", order -> formatTime(order.correctedTimeNs()));
     printRow(explanation, "declared bound", order -> formatDuration(order.declaredBoundNs()));
     printRow(explanation, "race penalty", order -> formatDuration(order.entry().getPenaltyNs()));
-    printRow(explanation, "key", order -> formatTime(order.getKeyNs()));
+    printRow(explanation, "sort key", order -> formatTime(order.getKeyNs()));
     System.out.printf(
         ROW_FORMAT,
-        "key gap",
+        "sort key gap",
         "",
         formatDuration(explanation.second().getKeyNs() - explanation.first().getKeyNs()));
   }

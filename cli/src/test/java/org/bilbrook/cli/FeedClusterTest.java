@@ -83,7 +83,7 @@ class FeedClusterTest {
   void documentedExampleCompilesAndRuns() throws Exception {
     Matcher example =
         Pattern.compile("```java\n([^`]*)")
-            .matcher(Files.readString(Path.of("../docs/participant-client.md")));
+            .matcher(Files.readString(Path.of("../docs/clients/participant.md")));
     assertTrue(example.find());
     Path source = Files.writeString(directory.resolve("Participant.java"), example.group(1));
 

@@ -22,7 +22,7 @@ import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the example of docs/journaling.md from its source, and kills it. */
+/** Runs the example of docs/clients/journaling.md from its source, and kills it. */
 class JournalingFirmTest {
   private static final String SOURCE_FILE =
       "../examples/journaling-firm/src/main/java/com/example/JournalingFirm.java";

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedures of docs/operations.md on a cluster of real processes. */
+/** Follows the procedures of docs/operations/recovery.md on a cluster of real processes. */
 class LogOperationsTest {
   private static final int ORDER_COUNT = 100;
 

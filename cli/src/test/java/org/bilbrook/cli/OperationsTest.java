@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operations.md on a cluster of real processes, while firms trade. */
+/** Follows docs/operations/ on a cluster of real processes, while firms trade. */
 class OperationsTest {
   private static final int ORDER_COUNT = 100;
 

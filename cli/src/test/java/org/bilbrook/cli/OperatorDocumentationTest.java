@@ -23,20 +23,20 @@ class OperatorDocumentationTest {
     }
     Set<String> documentedKeys = new TreeSet<>();
     String table = "";
-    for (String line : Files.readAllLines(Path.of("../docs/configuration.md"))) {
+    for (String line : Files.readAllLines(Path.of("../docs/reference/configuration.md"))) {
       if (line.startsWith("## ")) {
         table = line.matches("## `\\[\\w+]`") ? line.replaceAll("\\W", "") : "";
       } else if (!table.isEmpty() && line.startsWith("| `")) {
         documentedKeys.add(table + "." + line.split("`", 3)[1]);
       }
     }
-    assertEquals(expectedKeys, documentedKeys, "update docs/configuration.md");
+    assertEquals(expectedKeys, documentedKeys, "update docs/reference/configuration.md");
   }
 
   @Test
   void everyAlertHasRunbook() throws IOException {
     List<String> runbookNames =
-        Files.readAllLines(Path.of("../docs/operations.md")).stream()
+        Files.readAllLines(Path.of("../docs/operations/monitoring.md")).stream()
             .filter(line -> line.startsWith("### Bilbrook"))
             .map(line -> line.substring("### ".length()))
             .toList();

@@ -89,7 +89,7 @@ class OrderEntryClusterTest {
   void documentedExampleCompilesAndRuns() throws Exception {
     Matcher example =
         Pattern.compile("```java\n([^`]*)")
-            .matcher(Files.readString(Path.of("../docs/gateway-client.md")));
+            .matcher(Files.readString(Path.of("../docs/clients/gateway.md")));
     assertTrue(example.find());
     Path source = Files.writeString(directory.resolve("Gateway.java"), example.group(1));
 

@@ -16,7 +16,7 @@ import org.bilbrook.protocol.sbe.time.TimeProbeDecoder;
 
 /**
  * An SBE schema and the versions of it that this release reads. All schemas share one header
- * layout. See docs/formats.md.
+ * layout. See docs/reference/formats.md.
  *
  * @param name the name of one of its messages in an error
  * @param version the version that this release writes

@@ -25,7 +25,9 @@ class FormatDocumentationTest {
   void listsVersionOfSchema(Path schema) throws IOException {
     assertEquals(
         findGroup(" id=\"\\d+\" version=\"(\\d+)\"", schema),
-        findGroup("\\| (\\d+) \\| `" + schema.getFileName() + "`", Path.of("../docs/formats.md")));
+        findGroup(
+            "\\| (\\d+) \\| `" + schema.getFileName() + "`",
+            Path.of("../docs/reference/formats.md")));
   }
 
   private static String findGroup(String regex, Path file) throws IOException {

@@ -23,7 +23,9 @@ import org.bilbrook.protocol.sbe.feed.LogonDecoder;
 import org.bilbrook.protocol.sbe.feed.SealedDecoder;
 import org.junit.jupiter.api.Test;
 
-/** The test vectors in docs/protocol-feed.md decode to the values that the page states. */
+/**
+ * The test vectors in docs/reference/feed-protocol.md decode to the values that the page states.
+ */
 class FeedVectorTest {
   private final FeedCodec codec = new FeedCodec();
 
@@ -89,7 +91,7 @@ class FeedVectorTest {
   }
 
   private static UnsafeBuffer readVector(String name) throws IOException {
-    String page = Files.readString(Path.of("../docs/protocol-feed.md"));
+    String page = Files.readString(Path.of("../docs/reference/feed-protocol.md"));
     Matcher matcher = Pattern.compile("```hex " + name + "\n([^`]*)").matcher(page);
     assertTrue(matcher.find());
     return new UnsafeBuffer(HexFormat.of().parseHex(matcher.group(1).replaceAll("\\s", "")));

@@ -29,7 +29,7 @@ public final class ClusterInitializer {
   private static final String HEADER =
       """
       # A Bilbrook cluster. Every node reads the same copy of this file when it starts.
-      # docs/configuration.md describes each key. A commented-out setting shows its default.
+      # docs/reference/configuration.md describes each key. A commented-out setting shows its default.
 
       """;
 
@@ -60,7 +60,7 @@ public final class ClusterInitializer {
           "ingress",
           """
           Slots, sessions and limits of order entry. Hosts with fewer than 8 cores need the
-          # small-host profile of docs/configuration.md.\
+          # small-host profile of docs/reference/configuration.md.\
           """,
           "sequencer",
           "Merging and model fitting on the leader.",

@@ -18,7 +18,9 @@ import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
 import org.junit.jupiter.api.Test;
 
-/** The test vectors in docs/protocol-gateway.md decode to the values that the page states. */
+/**
+ * The test vectors in docs/reference/gateway-protocol.md decode to the values that the page states.
+ */
 class ProtocolVectorTest {
   @Test
   void decodesLogon() throws IOException {
@@ -75,7 +77,7 @@ class ProtocolVectorTest {
 
   /** Returns the message after checking its length prefix. */
   private static UnsafeBuffer readVector(String name) throws IOException {
-    String page = Files.readString(Path.of("../docs/protocol-gateway.md"));
+    String page = Files.readString(Path.of("../docs/reference/gateway-protocol.md"));
     Matcher matcher = Pattern.compile("```hex " + name + "\n([^`]*)").matcher(page);
     assertTrue(matcher.find());
     var bytes = new UnsafeBuffer(HexFormat.of().parseHex(matcher.group(1).replaceAll("\\s", "")));

@@ -12,7 +12,8 @@ import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /**
- * A connection that encodes messages from the tables of docs/protocol-gateway.md, not the schema.
+ * A connection that encodes messages from the tables of docs/reference/gateway-protocol.md, not the
+ * schema.
  */
 final class RawGateway implements ConnectionHandler {
   final SimulatedNetwork network;

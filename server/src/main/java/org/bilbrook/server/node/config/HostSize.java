@@ -1,6 +1,6 @@
 package org.bilbrook.server.node.config;
 
-/** Decides which hosts need the small-host profile of docs/configuration.md. */
+/** Decides which hosts need the small-host profile of docs/reference/configuration.md. */
 public final class HostSize {
   public static final int MIN_LARGE_HOST_CORE_COUNT = 8;
 
