@@ -283,7 +283,14 @@ class DiskFaultTest {
     leader.setHungAgentName("snapshot-writer");
 
     cluster.awaitCommits(500);
-    assertFalse(cluster.getStatus(leader).restored());
+
+    // The snapshots that the new leader installs do not end the stall.
+    for (int count = 0; count < 100; count++) {
+      assertFalse(cluster.getStatus(leader).restored());
+      cluster.awaitCommits(5);
+    }
+    leader.setHungAgentName("");
+    cluster.runUntil(() -> cluster.getStatus(leader).restored());
   }
 
   @Test

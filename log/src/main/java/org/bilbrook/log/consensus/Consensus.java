@@ -1,5 +1,6 @@
 package org.bilbrook.log.consensus;
 
+import org.bilbrook.log.storage.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class Consensus implements Agent {
   public record Storage(
       LogTail tail,
       LogWriter writer,
+      SnapshotWriter snapshotWriter,
       LogDelivery delivery,
       History history,
       Retention retention,

@@ -30,12 +30,13 @@ final class StallMonitor {
       writer.requestProbe();
       storage.writerWakeup().run();
     }
-    // A slow snapshot matters once the next one is due too, because the tail then fills.
+    // A slow snapshot matters once the next one is due too, because the tail then fills. A snapshot
+    // from the leader empties the tail, but does not end the stall.
     long snapshotNumber = tail.getSnapshot().getSegmentNumber();
     long coveredPosition =
         Math.min(storage.delivery().getDeliveredPosition(), tail.getDurablePosition());
-    snapshotStall.updateProgress(
-        nowNs, coveredPosition > (snapshotNumber + 2) * tail.getSegmentLength(), snapshotNumber);
+    boolean isSnapshotOverdue = coveredPosition > (snapshotNumber + 2) * tail.getSegmentLength() || snapshotStall.getStallNs() > 0;
+    snapshotStall.updateProgress(nowNs, isSnapshotOverdue, storage.snapshotWriter().getCycleCount());
     long pollCount = storage.delivery().getPollCount();
     applicationStall.updateProgress(nowNs, pollCount > 0, pollCount);
   }

@@ -101,6 +101,7 @@ public final class LogReplica implements ReplicatedLog {
         new Consensus.Storage(
             tail,
             writer,
+            snapshotWriter,
             delivery,
             history,
             environment.retention(),

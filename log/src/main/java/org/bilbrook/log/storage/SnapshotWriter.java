@@ -1,5 +1,6 @@
 package org.bilbrook.log.storage;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ public final class SnapshotWriter implements Agent {
   private final Disk disk;
   private final LogTail tail;
   private volatile @Nullable Snapshot pending;
+  private final AtomicLong cycleCount = new AtomicLong();
 
   public SnapshotWriter(Disk disk, LogTail tail) {
     this.disk = disk;
@@ -20,8 +22,14 @@ public final class SnapshotWriter implements Agent {
     pending = snapshot;
   }
 
+  /** Returns a count that stands still while a write blocks this agent. Thread-safe. */
+  public long getCycleCount() {
+    return cycleCount.get();
+  }
+
   @Override
   public int doWork() {
+    cycleCount.incrementAndGet();
     Snapshot snapshot = pending;
     long baseNumber = tail.getSnapshot().getSegmentNumber();
     // The segments that a snapshot covers must be complete on disk, including their gaps.
