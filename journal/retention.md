@@ -25,3 +25,18 @@ there. The name is only the segment's number. A new cluster, or one restored fro
 used the same directory deleted its history without exporting it. A replica now verifies the existing
 file against its own checksum chain, and keeps its segment if they differ. That costs one read of the
 export storage for each replica that comes second.
+
+## Ages without a wall clock
+
+A segment's age was the wall clock minus its file's modification time.
+
+| Option | Result |
+|---|---|
+| Delete only what a majority finds too old, and read the wall clock only at a start | Built first. Three replicas that started 60 days ahead deleted every complete segment of a log that was seconds old |
+| Compare with the newest segment's modification time | Fails at the next start, because the wrong clock has then stamped a segment |
+| Count from each start | A replica that restarts more often than `retention_age` never deletes |
+| **Sum the monotonic running time, and store it (chosen)** | Downtime does not count, and a crash loses up to a minute. Both keep a segment longer |
+
+The file `ages` has one checkpoint for each 0.5 to 1% of age, so a month needs fewer than 1,500. It is written even without a
+limit, because an operator who sets one on a full disk needs it to apply at once. A log of 0.1.0 has no such file. Counting
+from the upgrade would double its size, so it gets the second option once, from the segments that exist before the start.

@@ -49,7 +49,7 @@ class RetentionTest {
   @Test
   void deletesByAge() {
     SimulatedLogCluster cluster =
-        startCluster(3, new LogSettings(200, 1000, 0, toNanos(10_000), 0, "", 1 << 20));
+        startCluster(3, createAgeLimit(toNanos(10_000)));
     SimulatedReplica leader = cluster.findLeader();
     cluster.runForMs(3000);
     long youngPosition = cluster.getStatus(leader).lastIndex();
@@ -300,7 +300,7 @@ class RetentionTest {
   @ValueSource(ints = {60, -60})
   void oneWrongWallClockDeletesNothing(int offsetDays) {
     SimulatedLogCluster cluster =
-        startCluster(3, new LogSettings(200, 1000, 0, TimeUnit.DAYS.toNanos(30), 0, "", 1 << 20));
+        startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
     SimulatedReplica replica = cluster.listFollowers().getFirst();
     replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(Math.min(0, offsetDays)));
     cluster.wipeDisk(replica);
@@ -316,7 +316,7 @@ class RetentionTest {
   @Test
   void stepOfAllWallClocksDeletesNothing() {
     SimulatedLogCluster cluster =
-        startCluster(3, new LogSettings(200, 1000, 0, TimeUnit.DAYS.toNanos(30), 0, "", 1 << 20));
+        startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
     cluster.replicas.forEach(cluster::restartReplica);
     cluster.awaitCommits(100);
 
@@ -324,6 +324,62 @@ class RetentionTest {
     cluster.awaitCommits(200);
 
     cluster.replicas.forEach(replica -> assertEquals(0, cluster.getStatus(replica).firstIndex()));
+  }
+
+  /** The second start finds modification times that are 60 days apart. */
+  @Test
+  void startsWithWrongWallClocksDeleteNothing() {
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
+
+    for (int offsetDays : new int[] {60, 60, -60, 0}) {
+      cluster.replicas.forEach(it -> it.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(offsetDays)));
+      cluster.replicas.forEach(cluster::restartReplica);
+      cluster.awaitCommits(200);
+
+      cluster.replicas.forEach(replica -> assertEquals(0, cluster.getStatus(replica).firstIndex()));
+    }
+  }
+
+  @Test
+  void agesAccumulateOverRunsShorterThanRetentionAge() {
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(toNanos(20_000)));
+    SimulatedReplica replica = cluster.replicas.getFirst();
+
+    // The first segments are 6 s old.
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      assertEquals(0, cluster.getStatus(replica).firstIndex());
+      cluster.replicas.forEach(cluster::restartReplica);
+      cluster.runForMs(6000);
+    }
+
+    assertTrue(cluster.getStatus(replica).firstIndex() > 0);
+  }
+
+  /** Release 0.1.0 wrote no ages, and an upgrade must not double the log's size. */
+  @Test
+  void logWithoutAgesIsAgedByItsModificationTimes() {
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(100);
+    long oldSegmentCount = cluster.getStatus(replica).lastIndex() / SEGMENT_LENGTH;
+    cluster.replicas.forEach(it -> it.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(31)));
+    cluster.setProposalIntervalMs(4);
+    cluster.awaitCommits(200);
+
+    for (SimulatedReplica upgraded : cluster.replicas) {
+      upgraded.crash();
+      upgraded.getDisk().deleteFile("ages");
+      upgraded.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(365));
+      cluster.startReplica(upgraded);
+    }
+    cluster.awaitCommits(2000);
+
+    assertEquals(oldSegmentCount * SEGMENT_LENGTH, cluster.getStatus(replica).firstIndex());
+  }
+
+  private static LogSettings createAgeLimit(long retentionAgeNs) {
+    return new LogSettings(200, 1000, 0, retentionAgeNs, 0, "", 1 << 20);
   }
 
   private static SimulatedLogCluster startExportingCluster(boolean isExportShared) {

@@ -102,7 +102,7 @@ public final class SimulatedReplica {
                 consensusNetwork,
                 diskNetwork,
                 limits,
-                new Retention(settings, this::getTimeMs, exporter),
+                new Retention(settings, exporter),
                 new Random(random.nextLong()),
                 () -> {},
                 () -> {}));

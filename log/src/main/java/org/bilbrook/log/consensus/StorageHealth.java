@@ -5,7 +5,7 @@ package org.bilbrook.log.consensus;
  *
  * @param isSpaceLow whether free space is below the reserve
  * @param damagedSegmentNumber the highest segment that awaits repair, or -1
- * @param firstUnexpiredNumber lower segments are deleted, or too old by this host's clock
+ * @param firstUnexpiredNumber lower segments are deleted, or too old by this replica's ages
  */
 public record StorageHealth(
     boolean isHistoryComplete,

@@ -1,6 +1,5 @@
 package org.bilbrook.log.history;
 
-import org.agrona.concurrent.EpochClock;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.history.SegmentExporter.Export;
 import org.bilbrook.log.storage.LogFiles;
@@ -11,14 +10,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
- * segment expires by age only if a majority of the replicas, this one included, find it too old, so
- * one host's wall clock deletes nothing.
+ * segment expires by age only if a majority of the replicas, this one included, find it too old.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
 
   private final LogSettings settings;
-  private final EpochClock epochClock;
   private final @Nullable SegmentExporter exporter;
   private volatile long firstUnexpiredNumber;
   private volatile long majorityUnexpiredNumber;
@@ -27,9 +24,8 @@ public final class Retention {
 
   /** Creates the policy; {@code exporter} is null for no export. */
   public Retention(
-      LogSettings settings, EpochClock epochClock, @Nullable SegmentExporter exporter) {
+      LogSettings settings, @Nullable SegmentExporter exporter) {
     this.settings = settings;
-    this.epochClock = epochClock;
     this.exporter = exporter;
   }
 
@@ -46,11 +42,8 @@ public final class Retention {
     majorityUnexpiredNumber = segmentNumber;
   }
 
-  /** Starts to measure ages, if they are limited. */
   void startAging(HistoryContext context) {
-    if (settings.retentionAgeNs() > 0) {
-      ages = new SegmentAges(context, epochClock, settings.retentionAgeNs());
-    }
+    ages = new SegmentAges(context, settings.retentionAgeNs());
   }
 
   /** Takes the next step in removing the oldest segment; {@code WAITING} if there is none now. */

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.agrona.ErrorHandler;
-import org.agrona.concurrent.SystemEpochClock;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
@@ -72,7 +71,7 @@ public final class LogService implements AutoCloseable {
               consensusNetwork,
               historyNetwork,
               ConsensusLimits.DEFAULTS,
-              new Retention(settings, SystemEpochClock.INSTANCE, exporter),
+              new Retention(settings, exporter),
               new SecureRandom(),
               writerThread::wakeUp,
               wakeup);
