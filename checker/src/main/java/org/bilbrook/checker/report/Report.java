@@ -210,6 +210,18 @@ public record Report(
     return offeredShare == null || offeredShare < MIN_OFFERED_SHARE;
   }
 
+  /**
+   * Returns 1 if the run {@link #hasFailed}, otherwise 2 if it is void, otherwise 0.
+   *
+   * @param areOutcomesRequired whether an unresolved order is a failure too
+   */
+  public int computeExitStatus(boolean areOutcomesRequired) {
+    if (hasFailed() || (areOutcomesRequired && orders.unresolved() > 0)) {
+      return 1;
+    }
+    return isVoid() ? 2 : 0;
+  }
+
   public String formatSummary() {
     return SummaryFormatter.formatSummary(this);
   }

@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
     description = "Check every promise from outside, through the public clients.",
     footer =
         "%nExit status: 0, no promise broken; 1, a promise broken, or a node or client that"
-            + " failed by itself; 2, bad input.")
+            + " failed by itself; 2, bad input or a void run.")
 final class AcceptanceCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -140,7 +140,7 @@ final class AcceptanceCommand {
             + " keys of sessions that asked early");
     output.print(report.formatSummary());
     output.flush();
-    return report.hasFailed() || report.orders().unresolved() > 0 ? 1 : 0;
+    return report.computeExitStatus(true);
   }
 
   @Command(

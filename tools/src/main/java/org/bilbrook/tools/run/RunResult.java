@@ -18,7 +18,7 @@ public record RunResult(
    * is void, otherwise 0.
    */
   public int getExitStatus() {
-    return report.hasFailed() || lacksOutcomes() ? 1 : report.isVoid() ? 2 : 0;
+    return report.computeExitStatus(!scenario.destroysMajority());
   }
 
   /** Returns the summary for a terminal. */

@@ -1,5 +1,7 @@
 package org.bilbrook.tools.acceptance;
 
+import org.bilbrook.tools.command.ToolsMain;
+import org.bilbrook.cli.CommandProcess;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,11 +20,21 @@ class ManifestTest {
 
   @Test
   void keepsDescriptionAndFailsRecordWithClientFailure() throws Exception {
-    Manifest manifest = createManifest(Manifest.FORMAT_VERSION);
+    Manifest manifest = createManifest(Manifest.FORMAT_VERSION, "gateway 0 failed");
     manifest.writeManifest(directory);
 
     assertEquals(manifest, Manifest.readManifest(directory));
     assertTrue(manifest.checkRecord(directory).hasFailed());
+  }
+
+  @Test
+  void checkOfRecordWithoutOrdersExitsWith2() throws Exception {
+    createManifest(Manifest.FORMAT_VERSION).writeManifest(directory);
+
+    try (var check = new CommandProcess(ToolsMain.class, directory, "acceptance", "check", directory)) {
+      check.assertExitStatus(2);
+      assertTrue(check.readOutput().contains("Void run"), check.readOutput());
+    }
   }
 
   @Test
@@ -34,7 +46,7 @@ class ManifestTest {
     assertTrue(error.getMessage().contains("format version 2"), error.getMessage());
   }
 
-  private static Manifest createManifest(int version) {
+  private static Manifest createManifest(int version, String... failures) {
     var run =
         new RunDescription(
             "test",
@@ -51,6 +63,6 @@ class ManifestTest {
             0,
             new ExactChecks(true, Map.of(0, new RunDescription.Degradation(3, 4, true)), null));
     return new Manifest(
-        version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of("gateway 0 failed"));
+        version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of(failures));
   }
 }
