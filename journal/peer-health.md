@@ -40,10 +40,11 @@ connections. That also replaced the 50 ms notice of a drain. Gateways that stay 
 In virtual time, with two ingresses: a delay of 10 ms in either direction, a link at 65% of its need, and a one-way cut each
 moved nobody before. Now every gateway has moved within 1 s, and no order is refused (`SlowIngressTest`).
 
-## What remains
+## Logons at an excluded ingress
 
-An excluded ingress still accepts a logon on a standby connection, since its peer may just have failed. A modified client
-can use that to keep the market waiting for a slow ingress.
+The ingress first decided this itself, and accepted any logon on a standby connection, since the gateway's other ingress may
+just have failed. A modified client could open a standby connection, log on at once, and keep the market waiting for the slow
+ingress. The leader now decides: it accepts the logon only if it has seen the previous worker, or all others, fail or stop.
 
 ## False exclusions
 

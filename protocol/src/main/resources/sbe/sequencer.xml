@@ -23,6 +23,7 @@
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
+      <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
     </enum>
     <enum name="HandoverCause" encodingType="uint8">
       <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>

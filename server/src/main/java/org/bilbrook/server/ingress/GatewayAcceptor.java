@@ -39,7 +39,6 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
   private @Nullable String unavailableReason = "the ingress is starting";
-  private boolean isExcluded;
 
   GatewayAcceptor(
       Supplier<FirmRegistry> registry,
@@ -63,10 +62,6 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   /** Sets why logons are sent elsewhere, or null to accept them. */
   void setUnavailableReason(@Nullable String reason) {
     unavailableReason = reason;
-  }
-
-  void setExcluded(boolean isExcluded) {
-    this.isExcluded = isExcluded;
   }
 
   /** Closes the connections that have not logged on in time. */
@@ -128,12 +123,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     if (firm != null) {
       Handover.State requestedState =
           standbys.getRequestedState(connection, logon.gatewayId(), nowNs);
-      // A logon on a standby connection means that the gateway's other ingress has failed.
-      if (!standbys.remove(connection) && isExcluded) {
-        rejectConnection(
-            connection, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
-        return;
-      }
+      standbys.remove(connection);
       connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
       connection.setHandler(
           new SessionHandler(

@@ -221,7 +221,6 @@ public final class IngressWorker implements Agent {
     if (leader.mustEvacuate()) {
       sessions.requestMoves(nowNs);
     }
-    acceptor.setExcluded(leader.mustEvacuate());
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);

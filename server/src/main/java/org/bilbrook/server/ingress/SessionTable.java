@@ -386,6 +386,9 @@ final class SessionTable {
               DisconnectCode.FENCED,
               "another client logged on as gateway " + session.gatewayId,
               nowNs);
+      case EXCLUDED ->
+          disconnect(
+              session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others", nowNs);
       case STALE -> {
         // The normal end of a move, so it is neither logged nor counted as an error.
         removeSession(session);

@@ -84,9 +84,8 @@ final class StandbyTable {
     replies.sendStandbyAccepted(connection);
   }
 
-  /** Returns whether {@code connection} was a standby connection. */
-  boolean remove(Connection connection) {
-    return standbys.removeIf(standby -> standby.connection.equals(connection));
+  void remove(Connection connection) {
+    standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
   /** Returns the initial state for a logon of {@code gatewayId} on {@code connection}. */

@@ -140,6 +140,10 @@ final class SourceManager {
       deferLogon(request);
       return;
     }
+    if (source.isExcluded && !isLastResort(previousSource)) {
+      rejectLogon(request, CloseReason.EXCLUDED);
+      return;
+    }
     boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
     if (previousSource != null) {
       previousSource.recordDeparture();
@@ -174,6 +178,15 @@ final class SourceManager {
                 isHandover,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
+  }
+
+  /**
+   * The market waits for every source with a session, so a gateway may use an excluded one only if
+   * the leader itself has seen {@code previousSource}, or every other source, fail or stop.
+   */
+  private boolean isLastResort(@Nullable Source previousSource) {
+    return (previousSource != null && previousSource.isLeaving() && !previousSource.isExcluded)
+        || sessions.getSources().stream().allMatch(it -> it.link == null || it.isLeaving());
   }
 
   /** Keeps only a gateway's latest attempt. */

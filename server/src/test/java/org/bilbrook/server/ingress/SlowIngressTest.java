@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -71,6 +72,43 @@ class SlowIngressTest {
 
     assertEquals(DisconnectCode.EVICTED, staying.disconnectCode);
     assertEquals(DisconnectCode.UNAVAILABLE, new RawGateway(fixture).logOn(10).disconnectCode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesLogonOnStandbyConnectionOfExcludedIngress(boolean hasSessionThere) {
+    var previous = new RawGateway(fixture);
+    if (hasSessionThere) {
+      previous.sendMessage(RawGateway.createLogon(10, 1));
+      fixture.runUntil(() -> previous.nextGatewaySequence > 0);
+    }
+    fixture.simulation.setDelay("ingress0", "replica0", 10 * MILLISECOND_NS, 0);
+    fixture.runUntil(() -> getIngressNames().equals(nCopies(4, "ingress1")));
+    fixture.runMilliseconds(20);
+
+    var modified = new RawGateway(fixture);
+    modified.sendMessage(RawGateway.createStandby(10));
+    modified.sendMessage(RawGateway.createLogon(10, 1));
+    fixture.runMilliseconds(100);
+
+    assertEquals(0, modified.nextGatewaySequence);
+    assertEquals(DisconnectCode.UNAVAILABLE, modified.disconnectCode);
+    assertEquals("the ingress is slower than the others", modified.disconnectReason);
+  }
+
+  @Test
+  void failsOverToExcludedIngressWhenTheOtherCrashes() {
+    fixture.simulation.setDelay("ingress0", "replica0", 10 * MILLISECOND_NS, 0);
+    fixture.runMilliseconds(2500);
+    assertEquals(nCopies(4, "ingress1"), getIngressNames());
+
+    fixture.workerNetworks[1].close();
+    fixture.logOn(5);
+    fixture.runMilliseconds(1000);
+    fixture.drainAndVerify();
+
+    assertEquals(nCopies(5, "ingress0"), getIngressNames());
+    assertEquals(0, fixture.countRefusals());
   }
 
   @Test
