@@ -48,8 +48,7 @@ class RetentionTest {
 
   @Test
   void deletesByAge() {
-    SimulatedLogCluster cluster =
-        startCluster(3, createAgeLimit(toNanos(10_000)));
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(toNanos(10_000)));
     SimulatedReplica leader = cluster.findLeader();
     cluster.runForMs(3000);
     long youngPosition = cluster.getStatus(leader).lastIndex();
@@ -299,8 +298,7 @@ class RetentionTest {
   @ParameterizedTest
   @ValueSource(ints = {60, -60})
   void oneWrongWallClockDeletesNothing(int offsetDays) {
-    SimulatedLogCluster cluster =
-        startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
     SimulatedReplica replica = cluster.listFollowers().getFirst();
     replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(Math.min(0, offsetDays)));
     cluster.wipeDisk(replica);
@@ -315,8 +313,7 @@ class RetentionTest {
 
   @Test
   void stepOfAllWallClocksDeletesNothing() {
-    SimulatedLogCluster cluster =
-        startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
+    SimulatedLogCluster cluster = startCluster(3, createAgeLimit(TimeUnit.DAYS.toNanos(30)));
     cluster.replicas.forEach(cluster::restartReplica);
     cluster.awaitCommits(100);
 

@@ -1,6 +1,5 @@
 package org.bilbrook.log.consensus;
 
-import org.bilbrook.log.storage.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +19,7 @@ import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.log.storage.SnapshotWriter;
 import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Network;

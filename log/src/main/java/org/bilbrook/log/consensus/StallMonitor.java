@@ -35,8 +35,11 @@ final class StallMonitor {
     long snapshotNumber = tail.getSnapshot().getSegmentNumber();
     long coveredPosition =
         Math.min(storage.delivery().getDeliveredPosition(), tail.getDurablePosition());
-    boolean isSnapshotOverdue = coveredPosition > (snapshotNumber + 2) * tail.getSegmentLength() || snapshotStall.getStallNs() > 0;
-    snapshotStall.updateProgress(nowNs, isSnapshotOverdue, storage.snapshotWriter().getCycleCount());
+    boolean isSnapshotOverdue =
+        coveredPosition > (snapshotNumber + 2) * tail.getSegmentLength()
+            || snapshotStall.getStallNs() > 0;
+    snapshotStall.updateProgress(
+        nowNs, isSnapshotOverdue, storage.snapshotWriter().getCycleCount());
     long pollCount = storage.delivery().getPollCount();
     applicationStall.updateProgress(nowNs, pollCount > 0, pollCount);
   }

@@ -23,8 +23,7 @@ public final class Retention {
   private @Nullable Export export;
 
   /** Creates the policy; {@code exporter} is null for no export. */
-  public Retention(
-      LogSettings settings, @Nullable SegmentExporter exporter) {
+  public Retention(LogSettings settings, @Nullable SegmentExporter exporter) {
     this.settings = settings;
     this.exporter = exporter;
   }

@@ -1,9 +1,9 @@
 package org.bilbrook.log.history;
 
-import java.util.TreeMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.storage.AgeCheckpoint;
 import org.bilbrook.log.storage.LogFiles;

@@ -27,7 +27,8 @@ public record AgeCheckpoint(long endNumber, long ageNs) {
 
   public static void storeAll(Disk disk, List<AgeCheckpoint> checkpoints) {
     ByteBuffer content = LogFiles.allocateContent(checkpoints.size() * ENCODED_LENGTH);
-    checkpoints.forEach(checkpoint -> content.putLong(checkpoint.endNumber).putLong(checkpoint.ageNs));
+    checkpoints.forEach(
+        checkpoint -> content.putLong(checkpoint.endNumber).putLong(checkpoint.ageNs));
     disk.replaceFile(FILE_NAME, LogFiles.finishContent(content));
   }
 }

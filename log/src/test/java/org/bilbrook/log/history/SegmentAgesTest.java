@@ -25,7 +25,8 @@ class SegmentAgesTest {
     long number = 0;
     for (AgeCheckpoint checkpoint : checkpoints) {
       for (; number < checkpoint.endNumber(); number++) {
-        double ratio = (double) checkpoint.ageNs() / ((SEGMENT_COUNT - number) * SEGMENT_INTERVAL_NS);
+        double ratio =
+            (double) checkpoint.ageNs() / ((SEGMENT_COUNT - number) * SEGMENT_INTERVAL_NS);
         assertTrue(ratio >= 0.99 && ratio <= 1, "segment " + number + " has the ratio " + ratio);
       }
     }

@@ -1,6 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow and partly connected ingresses. All durations are virtual. */
 class SlowIngressTest {

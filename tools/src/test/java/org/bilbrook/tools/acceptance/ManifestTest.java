@@ -1,7 +1,5 @@
 package org.bilbrook.tools.acceptance;
 
-import org.bilbrook.tools.command.ToolsMain;
-import org.bilbrook.cli.CommandProcess;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.bilbrook.checker.ExactChecks;
 import org.bilbrook.checker.RunDescription;
+import org.bilbrook.cli.CommandProcess;
+import org.bilbrook.tools.command.ToolsMain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +31,8 @@ class ManifestTest {
   void checkOfRecordWithoutOrdersExitsWith2() throws Exception {
     createManifest(Manifest.FORMAT_VERSION).writeManifest(directory);
 
-    try (var check = new CommandProcess(ToolsMain.class, directory, "acceptance", "check", directory)) {
+    try (var check =
+        new CommandProcess(ToolsMain.class, directory, "acceptance", "check", directory)) {
       check.assertExitStatus(2);
       assertTrue(check.readOutput().contains("Void run"), check.readOutput());
     }
@@ -62,7 +63,6 @@ class ManifestTest {
             RunDescription.UNKNOWN_OFFSET,
             0,
             new ExactChecks(true, Map.of(0, new RunDescription.Degradation(3, 4, true)), null));
-    return new Manifest(
-        version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of(failures));
+    return new Manifest(version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of(failures));
   }
 }
