@@ -1,0 +1,140 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.HandoverSupport.assertNoRefusal;
+import static org.bilbrook.server.ingress.HandoverSupport.startTrading;
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.junit.jupiter.api.Test;
+
+/** Orders that are resent in a handover keep their time order, or are refused. */
+class ResentOrderTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(2);
+
+  @Test
+  void doesNotClampOrdersThatWereLateBeforeHandover() {
+    startTrading(fixture, 4);
+    SimulatedGateway late = fixture.gateways.getFirst();
+    late.network.setPaused(true);
+    fixture.runMilliseconds(30);
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(1);
+    late.network.setPaused(false);
+    fixture.runMilliseconds(100);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), late.getRefusalReasons());
+    assertNoClampedOrder(0);
+  }
+
+  @Test
+  void sequencesResentOrdersInTimeOrderWithBoundThatCoversTheirAge() {
+    startTrading(fixture, 2);
+    long pauseTimeNs = fixture.marketClock.getTimeNs();
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    long ageNs = fixture.marketClock.getTimeNs() - pauseTimeNs;
+    fixture.simulation.runFor(300 * MILLISECOND_NS - ageNs);
+    // Two gateways yield no prior, so a new session's bounds include max_window for 3 s.
+    long earlyBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    assertTrue(earlyBoundNs - ClockSettings.DEFAULTS.maxWindowNs() < MILLISECOND_NS);
+    fixture.runMilliseconds(3000);
+    fixture.drainAndVerify();
+
+    // Both gateways send 2,000 orders a second, so in time order they alternate.
+    List<Committed> paused =
+        fixture.leader.readFeed().stream()
+            .filter(it -> it.correctedTimeNs() > pauseTimeNs)
+            .limit(400)
+            .filter(it -> it.gatewayId() == 0)
+            .toList();
+    assertEquals(200, paused.size(), 1);
+    paused.forEach(it -> assertTrue(it.declaredBoundNs() > ageNs, it.toString()));
+    assertTrue(fixture.leader.readFeed().getLast().declaredBoundNs() < MILLISECOND_NS);
+  }
+
+  @Test
+  void refusesResentOrdersWhoseAgeWouldNotFitTheDeclaredBound() {
+    startTrading(fixture, 2);
+    fixture.leader.crash();
+    fixture.runMilliseconds(3000);
+    fixture.workerNetworks[0].close();
+    // The logon reaches the new leader only once that suspects the first worker.
+    fixture.simulation.partitionHosts("ingress1", "replica1");
+    fixture.startNextLeader();
+    fixture.runMilliseconds(150);
+    fixture.simulation.healPartitions();
+    fixture.drainAndVerify();
+
+    int maxBoundNs =
+        fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
+    assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+  }
+
+  @Test
+  void keepsTimeOrderWhenLeaderFailsBeforeResentOrdersCommit() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.leader.crash();
+    fixture.runMilliseconds(100);
+    // The next leader reads the retained fragments over many duty cycles, as it does under load.
+    fixture.simulation.setSocketBufferLength(2048);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
+  @Test
+  void keepsTimeOrderWhenLeaderConnectionIsResetBeforeResentOrdersArrive() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.simulation.partitionOneWay("ingress1", "replica0");
+    fixture.runMilliseconds(10);
+    fixture.simulation.resetConnections("ingress1", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
+  @Test
+  void refusesOrdersThatAreResentAfterLeaderConnectionIsReset() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.setDelay("ingress1", "gateway0", 20 * MILLISECOND_NS, 0);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.simulation.setDelay("ingress1", "gateway0", MILLISECOND_NS / 10, 0);
+    fixture.simulation.partitionOneWay("ingress1", "replica0");
+    fixture.runMilliseconds(10);
+    fixture.simulation.resetConnections("ingress1", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(300);
+
+    fixture.drainAndVerify();
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+    assertNoClampedOrder(0);
+  }
+
+  private void assertNoClampedOrder(int gatewayId) {
+    List<Long> timesNs =
+        fixture.leader.readFeed().stream()
+            .filter(order -> order.gatewayId() == gatewayId)
+            .map(Committed::correctedTimeNs)
+            .toList();
+    assertEquals(timesNs.size(), Set.copyOf(timesNs).size(), "clamped orders share one time");
+  }
+}
