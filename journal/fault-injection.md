@@ -61,3 +61,17 @@ would look like asymmetry. Throttled connections take turns of 16 KiB. With turn
 
 The topology no longer depends on the faults. With two ingresses, the first run of `grey-failures.toml` then hit both
 and had no healthy gateway, so the draw of victims spares one node of each role.
+
+## One source of random faults
+
+The acceptance check and a scenario's `[random_faults]` each drew their own kinds, targets, durations and magnitudes, and
+had drifted apart. The check had no slow CPU, slow disk, throttle or disconnect, and a scenario could miss a kind for minutes.
+
+| Option | Why not, or why |
+|---|---|
+| Only the fixed schedule | It cannot wait until a wiped replica has caught up, so it may lose one disk in a run. The check loses dozens |
+| Only the check's loop | The hosts of a run on many machines must agree on each fault without a channel between them |
+| **One `FaultSeries` that both draw from** | Only the pacing differs: a scenario draws every fault in advance, and the check waits for readiness |
+
+The check's seeds now give other faults. It hits the leader in four faults of five, where it was 77 to 78%. Its delay is drawn
+from 1 to 400 ms, whose median is the earlier constant of 20 ms.

@@ -7,6 +7,7 @@ import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.probe.EarlyRequestProbe;
 import org.bilbrook.tools.probe.TamperingNetwork;
+import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.SeededRandom;
 

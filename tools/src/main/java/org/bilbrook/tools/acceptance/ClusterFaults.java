@@ -3,13 +3,16 @@ package org.bilbrook.tools.acceptance;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.bilbrook.checker.RunDescription.Fault.Effect;
 import org.bilbrook.local.LocalCluster;
@@ -18,7 +21,12 @@ import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.replica.log.LogOperations;
+import org.bilbrook.tools.fault.FaultVictims;
 import org.bilbrook.tools.fault.FaultableNode;
+import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.scenario.FaultKind;
+import org.bilbrook.tools.scenario.FaultSeries;
+import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.transport.Poller;
 
 /**
@@ -26,6 +34,7 @@ import org.bilbrook.transport.Poller;
  */
 final class ClusterFaults {
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final ActiveFault KILL = new ActiveFault(Fault.Kind.KILL, 0, Set.of());
 
   private final LocalCluster cluster;
   private final Map<LocalNode, FaultableNode> faultableNodes = new HashMap<>();
@@ -37,11 +46,6 @@ final class ClusterFaults {
     }
   }
 
-  /** From 30 ms to 6 s, which lies on both sides of the service's timeouts. */
-  static long drawDurationMs(RandomGenerator random) {
-    return RandomWorkload.drawLogUniform(random, 30, 6000);
-  }
-
   List<LocalNode> getNodes(NodeRole... roles) {
     return Arrays.stream(roles).flatMap(role -> cluster.getNodes(role).stream()).toList();
   }
@@ -51,64 +55,93 @@ final class ClusterFaults {
         .allMatch(health -> health.unmetConditions().isEmpty());
   }
 
-  Optional<LocalNode> findLeader() {
-    return fetchHealth(getNodes(NodeRole.REPLICA)).entrySet().stream()
-        .filter(entry -> entry.getValue().isLeader())
-        .map(entry -> cluster.getNode(entry.getKey().name()))
-        .findFirst();
+  /** Draws {@code count} nodes of {@code target}; for the leader, that includes followers. */
+  List<LocalNode> drawNodes(Fault.Target target, int count, RandomGenerator random) {
+    NodeRole role =
+        switch (target) {
+          case ORDER_ENTRY_NODE -> NodeRole.INGRESS;
+          case FANOUT_NODE -> NodeRole.RELAY;
+          default -> NodeRole.REPLICA;
+        };
+    List<LocalNode> nodes = new ArrayList<>(getNodes(role));
+    Collections.shuffle(nodes, random);
+    if (target.isReplica()) {
+      int leaderIndex = target == Fault.Target.LEADER ? 0 : nodes.size() - 1;
+      findLeader().ifPresent(leader -> Collections.swap(nodes, leaderIndex, nodes.indexOf(leader)));
+    }
+    return nodes.subList(0, count);
   }
 
-  /** Applies one fault of single nodes to each node, all at the same time. */
-  void injectFaults(
-      RecordingContext context, String name, Map<LocalNode, FaultKind> kinds, long durationMs)
+  /** Applies {@code draw} to all {@code nodes} at once, and records it under {@code targetName}. */
+  void injectFault(
+      RecordingContext context, FaultSeries.Draw draw, List<LocalNode> nodes, String targetName)
       throws IOException, InterruptedException {
-    boolean isOldDisk = kinds.containsValue(FaultKind.OLD_DISK);
+    var fault = new ActiveFault(draw.kind().toScenarioKind(), draw.magnitude(), Set.of());
+    Map<LocalNode, ActiveFault> faults = new HashMap<>();
+    listKilledNodes(draw.kind()).forEach(node -> faults.put(node, KILL));
+    nodes.forEach(node -> faults.put(node, fault));
+    long durationMs = draw.durationNs() / 1_000_000;
+    boolean isOldDisk = draw.kind() == FaultKind.OLD_DISK;
     if (isOldDisk) {
       var log = new LogOperations(cluster.getAdminClient());
-      for (LocalNode node : kinds.keySet()) {
+      for (LocalNode node : nodes) {
         getFaultableNode(node).captureDiskImage(log);
       }
       Thread.sleep(1000 + durationMs);
     }
-    String kind = name.toLowerCase(Locale.ROOT);
-    context.reportFault(
-        kind
-            + " "
-            + kinds.keySet().stream().map(LocalNode::getName).sorted().toList()
-            + " for "
-            + durationMs
-            + " ms");
+    String name = (draw.kind() + "_" + targetName).toLowerCase(Locale.ROOT);
+    List<String> nodeNames = faults.keySet().stream().map(LocalNode::getName).sorted().toList();
+    context.reportFault(name + " " + nodeNames + " for " + durationMs + " ms");
     long startNs = context.getClock().nanoTime();
-    setFaultsActive(kinds, true);
-    for (Map.Entry<LocalNode, FaultKind> entry : kinds.entrySet()) {
+    startFaults(context, faults);
+    if (!isOldDisk) {
+      long nowNs = context.getClock().nanoTime();
+      FaultVictims.createForNodes(nodes.stream().map(this::getFaultableNode).toList())
+          .maintainFault(fault, context.getClock(), nowNs, nowNs + draw.durationNs());
+    }
+    setFaultsActive(faults, false);
+    boolean restartsIngress =
+        fault.kind().killsProcess()
+            && getNodes(NodeRole.INGRESS).stream().anyMatch(faults::containsKey);
+    context.addNodeFault(name, startNs, restartsIngress ? Effect.INGRESS_RESTART : Effect.OTHER);
+  }
+
+  private List<LocalNode> listKilledNodes(FaultKind kind) {
+    return switch (kind) {
+      case KILL_ALL, KILL_ALL_AND_WIPE -> getNodes(NodeRole.REPLICA);
+      case KILL_CLUSTER -> getNodes(NodeRole.values());
+      default -> List.of();
+    };
+  }
+
+  private void startFaults(RecordingContext context, Map<LocalNode, ActiveFault> faults)
+      throws IOException, InterruptedException {
+    setFaultsActive(faults, true);
+    for (Map.Entry<LocalNode, ActiveFault> entry : faults.entrySet()) {
       LocalNode node = entry.getKey();
-      if (entry.getValue() == FaultKind.TERMINATE
+      Fault.Kind kind = entry.getValue().kind();
+      if (kind == Fault.Kind.TERMINATE
           && !Poller.waitUntil(() -> !node.isAlive(), TERMINATION_TIMEOUT)) {
         context.reportFailure(
             node.getName() + " still ran " + TERMINATION_TIMEOUT.toSeconds() + " s after SIGTERM");
         node.kill();
       }
-      getFaultableNode(node).damageDisk(entry.getValue().toActiveFault().kind());
+      getFaultableNode(node).damageDisk(kind);
     }
-    Thread.sleep(isOldDisk ? 0 : durationMs);
-    setFaultsActive(kinds, false);
-    boolean restartsIngress =
-        getNodes(NodeRole.INGRESS).stream()
-            .anyMatch(
-                node ->
-                    kinds
-                        .getOrDefault(node, FaultKind.PAUSE)
-                        .toActiveFault()
-                        .kind()
-                        .killsProcess());
-    context.addNodeFault(kind, startNs, restartsIngress ? Effect.INGRESS_RESTART : Effect.OTHER);
   }
 
-  private void setFaultsActive(Map<LocalNode, FaultKind> kinds, boolean isActive)
+  private void setFaultsActive(Map<LocalNode, ActiveFault> faults, boolean isActive)
       throws IOException {
-    for (Map.Entry<LocalNode, FaultKind> entry : kinds.entrySet()) {
-      getFaultableNode(entry.getKey()).setFaultActive(entry.getValue().toActiveFault(), isActive);
+    for (Map.Entry<LocalNode, ActiveFault> entry : faults.entrySet()) {
+      getFaultableNode(entry.getKey()).setFaultActive(entry.getValue(), isActive);
     }
+  }
+
+  private Optional<LocalNode> findLeader() {
+    return fetchHealth(getNodes(NodeRole.REPLICA)).entrySet().stream()
+        .filter(entry -> entry.getValue().isLeader())
+        .map(entry -> cluster.getNode(entry.getKey().name()))
+        .findFirst();
   }
 
   private FaultableNode getFaultableNode(LocalNode node) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
@@ -14,6 +15,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.ImpairedNodeMain;
 import org.bilbrook.tools.fault.SimulatedHost;
+import org.bilbrook.tools.scenario.FaultKind;
 
 /**
  * Starts a cluster on this host, and records a run with random faults.
@@ -53,12 +55,14 @@ public record LocalFaultRun(
       topology.withSetting("log.reserved_space_bytes", Long.toString(diskFiller.getReserveBytes()));
     }
     if (!Collections.disjoint(
-        options.faultKinds(), EnumSet.range(FaultKind.PARTITION, FaultKind.PACKET_LOSS))) {
+        options.faultKinds(), EnumSet.range(FaultKind.PARTITION, FaultKind.SLOW_DISK))) {
       topology.withMainClass(ImpairedNodeMain.class);
     }
     try (LocalCluster cluster = LocalCluster.start(directory, topology)) {
+      boolean hasDiskFault = options.faultKinds().contains(FaultKind.SLOW_DISK);
+      var host = new SimulatedHost(null, 0, Map.of(), hasDiskFault);
       for (LocalNode node : cluster.getNodes()) {
-        SimulatedHost.UNCHANGED.writeFile(cluster.getConfig(), node.getName());
+        host.writeFile(cluster.getConfig(), node.getName());
       }
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       addFirms(cluster.getConfig());

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.tools.scenario.JitterShape;
 import org.bilbrook.tools.scenario.LoadProfile;
 import org.bilbrook.tools.scenario.Scenario;
@@ -19,6 +20,7 @@ import org.bilbrook.tools.scenario.Scenario.ClockEvent;
 import org.bilbrook.tools.scenario.Scenario.ClockGroup;
 import org.bilbrook.tools.scenario.Scenario.Range;
 import org.bilbrook.tools.scenario.Scenario.Surge;
+import org.bilbrook.tools.scenario.SeededRandom;
 import org.bilbrook.tools.scenario.Workload;
 
 /** Draws the load and the clocks of a recording. */
@@ -49,10 +51,6 @@ final class RandomWorkload {
   /** Draws a rank below {@code count} with a probability of about {@code 1 / (rank + 1)}. */
   static int drawRankByRate(RandomGenerator random, int count) {
     return (int) Math.pow(count + 1, random.nextDouble()) - 1;
-  }
-
-  static long drawLogUniform(RandomGenerator random, double minimum, double maximum) {
-    return (long) Math.exp(random.nextDouble(Math.log(minimum), Math.log(maximum)));
   }
 
   /** Returns the period in which the jitter of the gateway at {@code rank} is at its maximum. */
@@ -175,7 +173,7 @@ final class RandomWorkload {
       double stepNs = random.nextInt(4) == 0 ? TAI_OFFSET_NS : random.nextDouble(1e5, 3e6);
       stepNs *= random.nextBoolean() ? 1 : -1;
       // Without a reported bound, nothing is promised about a step that no probe shows.
-      long intervalNs = drawLogUniform(random, reportsBound ? 3e7 : 1e9, 6e9);
+      long intervalNs = SeededRandom.drawLogUniform(random, reportsBound ? 3e7 : 1e9, 6e9);
       for (long count = 1; count * intervalNs < durationNs; count++) {
         events.add(
             createEvent(

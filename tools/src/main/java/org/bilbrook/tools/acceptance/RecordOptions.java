@@ -3,6 +3,7 @@ package org.bilbrook.tools.acceptance;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import org.bilbrook.tools.scenario.FaultKind;
 
 /**
  * The parameters of one recording.

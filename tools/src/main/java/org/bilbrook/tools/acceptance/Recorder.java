@@ -33,6 +33,7 @@ import org.bilbrook.tools.probe.EarlyRequestProbe;
 import org.bilbrook.tools.run.LoadSession;
 import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
+import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.tools.scenario.Workload;
 import org.jspecify.annotations.Nullable;
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.transport.Poller;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -2,15 +2,16 @@ package org.bilbrook.tools.acceptance;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.tools.scenario.FaultKind;
+import org.bilbrook.tools.scenario.FaultSeries;
+import org.bilbrook.tools.scenario.FaultSeries.Draw;
 import org.bilbrook.transport.Poller;
 
 /**
@@ -19,26 +20,12 @@ import org.bilbrook.transport.Poller;
  * interval without a fault in each round shows what the host refuses anyway.
  */
 final class SingleFaults implements Recorder.FaultSource {
-  private enum Target {
-    LEADER(NodeRole.REPLICA),
-    FOLLOWER(NodeRole.REPLICA),
-    INGRESS(NodeRole.INGRESS),
-    RELAY(NodeRole.RELAY);
-
-    private final NodeRole role;
-
-    Target(NodeRole role) {
-      this.role = role;
-    }
-  }
-
-  private record Fault(FaultKind kind, Target target) {}
 
   /** Gateways return to a recovered ingress after 3 s, and reopen their standby within 1 s. */
   private static final Duration STABLE_DURATION = Duration.ofSeconds(5);
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-  private static final long MAX_FAULT_DURATION_MS = 1000;
+  private static final long MAX_FAULT_DURATION_NS = 1_000_000_000;
 
   private final ClusterFaults cluster;
 
@@ -48,30 +35,22 @@ final class SingleFaults implements Recorder.FaultSource {
 
   @Override
   public void injectFaults(RecordingContext context) throws IOException, InterruptedException {
-    var random = new SplittableRandom(~context.getOptions().seed());
-    List<Fault> remaining = new ArrayList<>();
+    RecordOptions options = context.getOptions();
+    var random = new SplittableRandom(~options.seed());
+    FaultSeries series = FaultSeries.createForEachTarget(options.seed(), options.faultKinds());
     startInterval(context, "load_start");
     while (waitForRecovery(context)) {
-      if (remaining.isEmpty()) {
+      if (series.isRoundComplete()) {
         startInterval(context, "no_fault");
-        remaining.addAll(listFaults(context));
-        Collections.shuffle(remaining, random);
-      } else {
-        injectFault(context, remaining.removeLast(), random);
-      }
-    }
-  }
-
-  private static List<Fault> listFaults(RecordingContext context) {
-    List<Fault> faults = new ArrayList<>();
-    for (Target target : Target.values()) {
-      for (FaultKind kind : FaultKind.listNodeFaults(target.role)) {
-        if (context.isSelected(kind)) {
-          faults.add(new Fault(kind, target));
+        if (!waitForRecovery(context)) {
+          return;
         }
       }
+      Optional<Draw> draw = series.drawFault(true);
+      if (draw.isPresent()) {
+        injectFault(context, draw.get(), random);
+      }
     }
-    return faults;
   }
 
   /** Returns false after the load, or if the cluster has failed. */
@@ -86,21 +65,16 @@ final class SingleFaults implements Recorder.FaultSource {
     return context.sleepDuringLoad(STABLE_DURATION.toMillis());
   }
 
-  private void injectFault(RecordingContext context, Fault fault, RandomGenerator random)
+  private void injectFault(RecordingContext context, Draw draw, RandomGenerator random)
       throws IOException, InterruptedException {
-    LocalNode leader = cluster.findLeader().orElse(null);
-    List<LocalNode> candidates =
-        cluster.getNodes(fault.target().role).stream()
-            .filter(node -> node.equals(leader) == (fault.target() == Target.LEADER))
-            .toList();
-    if (candidates.isEmpty()) {
-      // An election is in progress.
-      return;
-    }
-    LocalNode node = candidates.get(random.nextInt(candidates.size()));
-    long durationMs = Math.min(ClusterFaults.drawDurationMs(random), MAX_FAULT_DURATION_MS);
-    cluster.injectFaults(
-        context, fault.kind() + "_" + fault.target(), Map.of(node, fault.kind()), durationMs);
+    List<LocalNode> nodes = cluster.drawNodes(draw.target(), 1, random);
+    String targetName =
+        draw.target().isReplica()
+            ? draw.target().name()
+            : nodes.getFirst().getConfig().role().name();
+    long durationNs = Math.min(draw.durationNs(), MAX_FAULT_DURATION_NS);
+    var shortDraw = new Draw(draw.kind(), draw.target(), durationNs, draw.magnitude());
+    cluster.injectFault(context, shortDraw, nodes, targetName);
   }
 
   /** From now on, the checker attributes refusals to {@code name}. */

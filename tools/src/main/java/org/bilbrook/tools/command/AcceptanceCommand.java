@@ -10,11 +10,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.bilbrook.checker.report.Report;
 import org.bilbrook.server.node.config.ClusterConfig;
-import org.bilbrook.tools.acceptance.FaultKind;
 import org.bilbrook.tools.acceptance.LocalFaultRun;
 import org.bilbrook.tools.acceptance.Manifest;
 import org.bilbrook.tools.acceptance.RecordOptions;
 import org.bilbrook.tools.acceptance.Recorder;
+import org.bilbrook.tools.scenario.FaultKind;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,7 +71,7 @@ final class AcceptanceCommand {
         split = ",",
         description =
             "Faults to inject, of ${COMPLETION-CANDIDATES} "
-                + "(default: all but PARTITION, DELAY, PACKET_LOSS and FULL_DISK)."
+                + "(default: all but FULL_DISK and those from SLOW_CPU to SLOW_DISK)."
                 + " record injects only CLIENT, CLOCK, TAMPERING and, with --config, REVOCATION.")
     private @Nullable Set<FaultKind> faultKinds;
 

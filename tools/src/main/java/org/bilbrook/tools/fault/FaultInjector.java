@@ -27,15 +27,6 @@ public final class FaultInjector implements AutoCloseable {
   /** Disk images are taken before a fault at time 0 looks up the leader. */
   private static final long IMAGE_TIME_NS = -2 * LEADER_LOOKUP_LEAD_NS;
 
-  private static final long SLOW_CPU_PERIOD_NS = 100_000_000;
-  private static final ActiveFault PAUSE = new ActiveFault(Fault.Kind.PAUSE, 0, Set.of());
-
-  /** The nodes or clients that one fault hits. */
-  @FunctionalInterface
-  private interface Victims {
-    void setFaultActive(ActiveFault fault, boolean isActive) throws IOException;
-  }
-
   /** Learns the true time at which a fault on nodes starts, before it has any effect. */
   @FunctionalInterface
   public interface StartListener {
@@ -143,7 +134,7 @@ public final class FaultInjector implements AutoCloseable {
       eventLog.accept("fault without a link to affect: " + entry.getDescription());
       return;
     }
-    Victims victims =
+    FaultVictims victims =
         (activeFault, isActive) ->
             entry
                 .clientIndexes()
@@ -158,18 +149,9 @@ public final class FaultInjector implements AutoCloseable {
   }
 
   /** Keeps {@code fault} in force until {@code endNs}, and then ends it. */
-  private void maintainFault(Victims victims, ActiveFault fault, long startNs, long endNs)
+  private void maintainFault(FaultVictims victims, ActiveFault fault, long startNs, long endNs)
       throws IOException, InterruptedException {
-    if (fault.kind() == Fault.Kind.SLOW_CPU && fault.magnitude() < 1) {
-      long pauseNs = Math.round(SLOW_CPU_PERIOD_NS * (1 - fault.magnitude()));
-      for (long timeNs = startNs; timeNs < endNs; timeNs += SLOW_CPU_PERIOD_NS) {
-        sleepUntil(timeNs);
-        victims.setFaultActive(PAUSE, true);
-        sleepUntil(Math.min(endNs, timeNs + pauseNs));
-        victims.setFaultActive(PAUSE, false);
-      }
-    }
-    sleepUntil(endNs);
+    victims.maintainFault(fault, clock, measurementStartNs + startNs, measurementStartNs + endNs);
     victims.setFaultActive(fault, false);
   }
 
@@ -185,12 +167,7 @@ public final class FaultInjector implements AutoCloseable {
     if (nodes.isEmpty()) {
       return;
     }
-    Victims victims =
-        (activeFault, isActive) -> {
-          for (FaultableNode node : nodes) {
-            node.setFaultActive(activeFault, isActive);
-          }
-        };
+    FaultVictims victims = FaultVictims.createForNodes(nodes);
     var activeFault =
         new ActiveFault(fault.kind(), fault.magnitude(), faults.resolvePeers(fault.toward()));
     String description = entry.getDescription() + " (" + String.join(", ", victimNames) + ")";

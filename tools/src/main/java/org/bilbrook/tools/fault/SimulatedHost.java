@@ -30,9 +30,6 @@ public record SimulatedHost(
     Map<String, Long> inboundDelaysNs,
     boolean hasDiskFault) {
 
-  /** This machine, without delays. */
-  public static final SimulatedHost UNCHANGED = new SimulatedHost(null, 0, Map.of(), false);
-
   /** Writes the file of {@code nodeName}, for which that node waits when it starts. */
   public static void writeFile(Workload workload, ClusterConfig cluster, String nodeName)
       throws IOException {

@@ -192,7 +192,7 @@ public final class ScenarioParser {
       TomlTable table = root.getTable("random_faults");
       long meanGapNs = Math.round(readNumber(table, "mean_gap_s", 1, MAX_SECONDS) * SECOND_NS);
       faults.addAll(
-          FaultSchedule.drawFaults(
+          FaultSeries.drawSchedule(
               table.getLong("seed"), Math.round(durationSeconds * SECOND_NS), meanGapNs));
     }
     return List.copyOf(faults);

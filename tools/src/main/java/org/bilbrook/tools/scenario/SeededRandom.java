@@ -28,6 +28,11 @@ public final class SeededRandom implements RandomGenerator {
     return low + (int) (((nextLong() >>> 32) * (high - low + 1L)) >>> 32);
   }
 
+  /** Draws a value whose logarithm is uniform between those of {@code low} and {@code high}. */
+  public static long drawLogUniform(RandomGenerator random, double low, double high) {
+    return (long) Math.exp(random.nextDouble(Math.log(low), Math.log(high)));
+  }
+
   /** Returns the integers in {@code [0, count)} in random order. */
   public int[] drawPermutation(int count) {
     int[] values = new int[count];
