@@ -75,3 +75,7 @@ had drifted apart. The check had no slow CPU, slow disk, throttle or disconnect,
 
 The check's seeds now give other faults. It hits the leader in four faults of five, where it was 77 to 78%. Its delay is drawn
 from 1 to 400 ms, whose median is the earlier constant of 20 ms.
+
+The first run of the merged series found a defect that needs no fault. An ingress exited with an `IndexOutOfBoundsException`,
+because a run of refusals left the last four bytes of its header unwritten. If those bytes crossed the end of the fragment's
+buffer, the buffer did not grow. The check's rate-limited firm causes a thousand refusals a second.

@@ -74,25 +74,21 @@ public final class FragmentWriter {
 
   /** Completes the started run with {@code count} results; their time offsets are ignored. */
   public void addResults(int count, DirectBuffer records, int recordsOffset, int recordsLength) {
-    run.baseStampNs(0).correctionNs(0).boundNs(0);
     addRecords(RunKind.RESULTS, count, records, recordsOffset, recordsLength);
   }
 
   /** Completes the started run with {@code count} refusals. */
   public void addRefusals(int count, RefusalReason reason) {
-    run.baseStampNs(0).correctionNs(0).boundNs(0);
     finishRun(RunKind.REFUSALS, reason.getCode(), count, 0);
   }
 
   /** Completes the started run as the end of its session's handover. */
   public void addHandoverEnd() {
-    run.baseStampNs(0).correctionNs(0).boundNs(0);
     finishRun(RunKind.HANDOVER_END, 0, 0, 0);
   }
 
   /** Completes the started run as the start, or else the disconnection, of a monitored session. */
   public void addConnectionChange(boolean isConnected) {
-    run.baseStampNs(0).correctionNs(0).boundNs(0);
     finishRun(isConnected ? RunKind.SESSION_START : RunKind.DISCONNECT, 0, 0, 0);
   }
 
@@ -120,6 +116,10 @@ public final class FragmentWriter {
   }
 
   private void finishRun(RunKind kind, int reasonCode, int count, int recordsLength) {
+    if (kind != RunKind.ORDERS) {
+      // Every field is written, because an expandable buffer grows only to the last written byte.
+      run.baseStampNs(0).correctionNs(0).boundNs(0).maxLatenessNs(0);
+    }
     run.kind(kind).refusalReason((short) reasonCode).count(count).recordsLength(recordsLength);
     limit += RUN_HEADER_LENGTH + recordsLength;
   }
