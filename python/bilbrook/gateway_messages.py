@@ -37,7 +37,7 @@ _MAX_REFUSAL_REASON = max(RefusalReason)
 
 @dataclass(frozen=True)
 class Acknowledgement:
-    """The order is saved on a majority at `sequence`, for good."""
+    """The order is saved on a majority at `sequence`, permanently."""
 
     gateway_sequence: int
     sequence: int

@@ -185,7 +185,7 @@ class IngressConnector:
         self._callbacks.end_session()
         self._is_move_requested = False
         standby = self._standby
-        # After an eviction, moving would leave this worker empty and crowd the others.
+        # After an eviction, moving would leave this worker empty and overload the others.
         if standby and standby.standby_since_s and (standby.is_logon_sent or not failed.is_evicted):
             self._active, self._standby = standby, None
             if not standby.is_logon_sent:

@@ -77,7 +77,7 @@ final class FeedAudit {
     return batch.getRecordCount() == 0 || deliveries.isDelivered(batch.getBatchNumber());
   }
 
-  /** Adds the feed's next batch to {@code window}; a missing delivery is missing for good. */
+  /** Adds the feed's next batch to {@code window}; a missing delivery is missing permanently. */
   void addBatch(BatchView batch, long digest, FeedWindow window) {
     long batchNumber = batch.getBatchNumber();
     if (deliveries.compareCopy(batchNumber, batch.getRecordCount(), digest)) {

@@ -126,7 +126,7 @@ final class JoinShard {
    * that are not recorded yet; the caller then resumes it. An empty window reads all events.
    *
    * @param isResumed true if the previous call had the same batches
-   * @param isFinal true to treat missing events as missing for good
+   * @param isFinal true to treat missing events as missing permanently
    */
   CompletableFuture<Boolean> startJoin(FeedWindow window, boolean isResumed, boolean isFinal) {
     return CompletableFuture.supplyAsync(

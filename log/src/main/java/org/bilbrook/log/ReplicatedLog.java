@@ -41,7 +41,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns whether free disk space is below the reserve on so many replicas that no majority has
-   * room. The sequencer then logs a halt, for which the reserve leaves room.
+   * space. The sequencer then logs a halt, for which the reserve leaves space.
    */
   boolean isSpaceExhausted();
 

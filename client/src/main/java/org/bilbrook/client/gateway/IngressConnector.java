@@ -62,7 +62,7 @@ final class IngressConnector {
     LOGGED_ON,
     /** Logged on and told to leave: logs on as soon as a standby link is ready. */
     MOVING,
-    /** The next attempt uses the same worker, since moving would crowd the others. */
+    /** The next attempt uses the same worker, since moving would overload the others. */
     EVICTED,
     CLOSED
   }

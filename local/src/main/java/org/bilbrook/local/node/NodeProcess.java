@@ -95,10 +95,10 @@ public final class NodeProcess {
     while (true) {
       LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
       List<String> conditions = runtime.findUnmetConditions();
-      boolean isReminderDue = System.nanoTime() - lastLogTimeNs > READINESS_LOG_INTERVAL.toNanos();
+      boolean isLogDue = System.nanoTime() - lastLogTimeNs > READINESS_LOG_INTERVAL.toNanos();
       if (conditions.isEmpty() && !wasReady) {
         LOG.info("{} is ready", name);
-      } else if (!conditions.isEmpty() && (wasReady || isReminderDue)) {
+      } else if (!conditions.isEmpty() && (wasReady || isLogDue)) {
         LOG.warn("{} is not ready; waiting until: {}", name, String.join("; ", conditions));
         lastLogTimeNs = System.nanoTime();
       }

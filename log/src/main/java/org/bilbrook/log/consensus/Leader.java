@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leads one term: replicates, commits, and gives up the leadership. The local write runs in
+ * Leads one term: replicates, commits, and resigns. The local write runs in
  * parallel with replication, and counts as one confirmation like any other.
  */
 final class Leader {
@@ -131,7 +131,7 @@ final class Leader {
     }
   }
 
-  /** Gives up the leadership if others can do better, and otherwise appends what is due. */
+  /** Resigns if others can do better, and otherwise appends what is due. */
   void superviseTerm(StallMonitor stalls) {
     long durablePosition = tail.getDurablePosition();
     long bestMatchPosition =

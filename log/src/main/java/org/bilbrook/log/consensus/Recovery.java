@@ -17,7 +17,7 @@ final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
   /** Election timeouts in which ingresses can report what they have seen committed. */
-  private static final int WITNESS_TIMEOUT_COUNT = 2;
+  private static final int COMMIT_REPORT_TIMEOUT_COUNT = 2;
 
   /** Election timeouts after which a floor is learned again, since its only holder may be gone. */
   private static final int FLOOR_TIMEOUT_COUNT = 5;
@@ -43,7 +43,7 @@ final class Recovery {
     this.follower = follower;
     this.ownReport = ownReport;
     gate = context.gate();
-    nextDecisionNs = WITNESS_TIMEOUT_COUNT * context.clock().getBaseTimeoutNs();
+    nextDecisionNs = COMMIT_REPORT_TIMEOUT_COUNT * context.clock().getBaseTimeoutNs();
   }
 
   int doWork() {

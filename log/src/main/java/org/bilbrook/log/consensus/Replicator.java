@@ -95,7 +95,7 @@ final class Replicator {
       case PROBING -> 0;
       case GATED -> appendAdmissionMarker();
       case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(stream) : 0;
-      case STREAMING -> stream.hasRoom(MAX_APPEND_LENGTH) ? sendNext(stream) : 0;
+      case STREAMING -> stream.hasCapacity(MAX_APPEND_LENGTH) ? sendNext(stream) : 0;
     };
   }
 

@@ -52,7 +52,7 @@ final class StripedSender {
   }
 
   /** Returns whether the window is open and less than {@code maxQueuedBytes} awaits the sockets. */
-  boolean hasRoom(int maxQueuedBytes) {
+  boolean hasCapacity(int maxQueuedBytes) {
     long queuedBytes = 0;
     for (Connection flow : flows) {
       queuedBytes += flow == null ? 0 : flow.getQueuedBytes();

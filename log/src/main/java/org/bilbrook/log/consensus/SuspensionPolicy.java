@@ -30,7 +30,7 @@ final class SuspensionPolicy {
     tail = context.tail();
   }
 
-  /** Appends the first record of a term, and returns false if there is no room. */
+  /** Appends the first record of a term, and returns false if there is no space. */
   boolean startTerm() {
     return appendChange(context.getSuspensions());
   }

@@ -198,7 +198,7 @@ public final class History implements SegmentReader.Range {
     }
   }
 
-  /** Gives up the oldest segment, which is damaged, and keeps its file for the operator. */
+  /** Discards the oldest segment, which is damaged, and keeps its file for the operator. */
   void abandonOldestSegment() {
     long number = getOldestNumber();
     rejectSegment(number, "is damaged, has expired and cannot be repaired");
@@ -223,7 +223,7 @@ public final class History implements SegmentReader.Range {
     }
   }
 
-  /** Durably gives up all segments below {@code segmentNumber}; the caller removes the files. */
+  /** Durably discards all segments below {@code segmentNumber}; the caller removes the files. */
   void raiseFirstRetainedNumber(long segmentNumber) {
     LogFiles.storeFirstRetainedNumber(disk, segmentNumber);
     firstRetainedNumber = segmentNumber;

@@ -101,7 +101,7 @@ public final class LogTail {
   }
 
   /**
-   * Appends a record without payload in the writable term, and returns false if there is no room.
+   * Appends a record without payload in the writable term, and returns false if there is no space.
    *
    * @param startsSegment whether to leave the rest of the current segment empty
    */
@@ -344,7 +344,7 @@ public final class LogTail {
         || (startsSegment && position > segmentStart)) {
       position = segmentStart + segmentLength;
     }
-    // An entry leaves room for markers, without which a new leader could commit nothing.
+    // An entry leaves space for markers, without which a new leader could commit nothing.
     long limit = getLimit() - (length > 0 ? segmentLength / 8 : 0);
     if (position + recordLength > limit) {
       return false;

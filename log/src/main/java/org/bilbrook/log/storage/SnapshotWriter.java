@@ -22,7 +22,7 @@ public final class SnapshotWriter implements Agent {
     pending = snapshot;
   }
 
-  /** Returns a count that stands still while a write blocks this agent. Thread-safe. */
+  /** Returns a count that is constant while a write blocks this agent. Thread-safe. */
   public long getCycleCount() {
     return cycleCount.get();
   }

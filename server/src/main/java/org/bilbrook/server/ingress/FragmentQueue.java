@@ -63,7 +63,7 @@ final class FragmentQueue {
     writer.startFragment(open.buffer, 0);
   }
 
-  /** Returns the writer, with room for a run as long as a frame. */
+  /** Returns the writer, with space for a run as long as a frame. */
   FragmentWriter prepareWriter(long nowNs) {
     if (writer.getLength() > SEAL_LENGTH) {
       sealFragment(lastSealedClosedThroughNs, nowNs);

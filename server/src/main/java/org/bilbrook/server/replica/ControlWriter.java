@@ -65,7 +65,7 @@ final class ControlWriter {
     finishRecord(encoder.limit());
   }
 
-  /** Writes nothing, and returns false, if the entry has no room for {@code context}. */
+  /** Writes nothing, and returns false, if the entry has no space for {@code context}. */
   boolean tryWriteContext(SegmentContext context) {
     int length = context.model().length + context.document().content().length;
     if (limit + CONTEXT_HEADERS_LENGTH + length > Limits.MAX_ENTRY_LENGTH) {

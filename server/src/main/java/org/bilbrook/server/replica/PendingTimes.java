@@ -50,7 +50,7 @@ final class PendingTimes {
     return count;
   }
 
-  /** Makes room for {@code extraCount} calls of {@link #addTime}. */
+  /** Reserves space for {@code extraCount} calls of {@link #addTime}. */
   void ensureCapacity(int extraCount) {
     if (count + extraCount > timesNs.length) {
       timesNs = Arrays.copyOf(timesNs, 2 * (count + extraCount));

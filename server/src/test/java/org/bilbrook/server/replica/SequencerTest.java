@@ -281,7 +281,7 @@ class SequencerTest {
     assertEquals(2 * slotCount * 500, fixture.readFeed().size());
   }
 
-  /** Otherwise a backlog grows for good once a commit takes that long. */
+  /** Otherwise a backlog grows permanently once a commit takes that long. */
   @Test
   void proposesABacklogOf100MillisecondsWithinOneCommit() {
     int slotCount = 200;

@@ -19,7 +19,7 @@ final class ParticipantHost extends SimulatedHost implements FeedListener, Clock
   private ParticipantClient client;
   private long nextSequence = 1;
   private long lastBatchNumber;
-  private long lastPunctualTrueTimeNs;
+  private long lastOnTimeTrueTimeNs;
 
   ParticipantHost(SimulatedCluster cluster, int firmId) {
     super(cluster, "participant-" + firmId);
@@ -41,14 +41,14 @@ final class ParticipantHost extends SimulatedHost implements FeedListener, Clock
   }
 
   /** Returns the true time of the last delivery without the late mark. */
-  long getLastPunctualTrueTimeNs() {
-    return lastPunctualTrueTimeNs;
+  long getLastOnTimeTrueTimeNs() {
+    return lastOnTimeTrueTimeNs;
   }
 
   String describeState() {
-    return "%s: %s at %s, next sequence %d, last punctual delivery at %d ns"
+    return "%s: %s at %s, next sequence %d, last on-time delivery at %d ns"
         .formatted(
-            name, client.getState(), client.getRelayName(), nextSequence, lastPunctualTrueTimeNs);
+            name, client.getState(), client.getRelayName(), nextSequence, lastOnTimeTrueTimeNs);
   }
 
   @Override
@@ -69,7 +69,7 @@ final class ParticipantHost extends SimulatedHost implements FeedListener, Clock
     lastBatchNumber = batch.getBatchNumber();
     nextSequence = batch.getNextSequence();
     if (!delivery.isLate()) {
-      lastPunctualTrueTimeNs = simulation.getTimeNs();
+      lastOnTimeTrueTimeNs = simulation.getTimeNs();
     }
     cluster.checker.recordDelivery(name, delivery);
   }

@@ -93,12 +93,12 @@ final class SimulatedCluster {
     participant.start();
   }
 
-  /** Returns whether each running gateway has traded, and each participant had a punctual batch. */
+  /** Returns whether each running gateway has traded, and each participant had an on-time batch. */
   boolean hasTradedSince(long timeNs) {
     return gateways.stream()
             .filter(GatewayHost::isRunning)
             .allMatch(it -> it.getLastAcknowledgedTrueTimeNs() > timeNs)
-        && participants.stream().allMatch(it -> it.getLastPunctualTrueTimeNs() > timeNs);
+        && participants.stream().allMatch(it -> it.getLastOnTimeTrueTimeNs() > timeNs);
   }
 
   Credentials createCredentials(int firmId) {

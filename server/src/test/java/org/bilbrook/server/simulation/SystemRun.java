@@ -116,7 +116,7 @@ final class SystemRun {
   private void awaitTrading() {
     long startNs = simulation.getTimeNs();
     waitUntil(
-        "every gateway has a new order acknowledged and every participant a punctual batch",
+        "every gateway has a new order acknowledged and every participant an on-time batch",
         () -> cluster.hasTradedSince(startNs));
   }
 

@@ -36,7 +36,7 @@ final class CoordinationCodec {
   /** {@link Summary} as JSON; the last message of a load process. */
   static final byte SUMMARY = 6;
 
-  /** Why a load process gives up, as a JSON string; its last message. */
+  /** Why a load process aborts, as a JSON string; its last message. */
   static final byte FAILURE = 7;
 
   /** A load process's assignment as JSON, or in reply the {@link Firms} of its clients. */

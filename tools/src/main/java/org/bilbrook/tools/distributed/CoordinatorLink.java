@@ -130,7 +130,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
     Futures.awaitResult(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
   }
 
-  /** Tells the coordinator why this process gives up, if the connection still exists. */
+  /** Tells the coordinator why this process aborts, if the connection still exists. */
   void reportFailure(Exception cause) {
     String message = cause instanceof IOException ? cause.getMessage() : cause.toString();
     try {

@@ -29,7 +29,7 @@ public record RunResult(
         + (lacksOutcomes() ? "\nFailed: the service left orders without an outcome" : "");
   }
 
-  /** Each order is promised an outcome, unless the service has lost its quorum for good. */
+  /** Each order is promised an outcome, unless the service has lost its quorum permanently. */
   private boolean lacksOutcomes() {
     return report.orders().unresolved() > 0 && !scenario.destroysMajority();
   }

@@ -25,7 +25,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
   /**
    * A batch makes two events. With one event per duty cycle, a thread that gets as many cycles as
-   * the sequencer's would fall behind for good.
+   * the sequencer's would fall behind permanently.
    */
   private static final int MAX_EVENTS_PER_CYCLE = 4;
 
