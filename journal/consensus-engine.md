@@ -7,7 +7,7 @@ SOFAJRaft 1.4.1, on the condition that its thread hand-offs were not the floor.
 
 ## Method
 
-`bench.log.CommitBenchmark`: three processes on one machine and one disk, mutual TLS, 2,000 entries
+`CommitBenchmark`, which had its own launcher and is kept in commit `92347bf`: three processes on one machine and one disk, mutual TLS, 2,000 entries
 a second of 50 KB, open loop, from the scheduled time to delivery on the leader, 4 s after 4 s of
 warm-up. The same run on tmpfs leaves only hand-offs and the network. Both engines used the same
 segment store and transport, and ran alternately. The 32-core machine was shared, with a load

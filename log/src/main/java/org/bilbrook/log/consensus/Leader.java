@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leads one term: replicates, commits, and resigns. The local write runs in
- * parallel with replication, and counts as one confirmation like any other.
+ * Leads one term: replicates, commits, and resigns. The local write runs in parallel with
+ * replication, and counts as one confirmation like any other.
  */
 final class Leader {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);

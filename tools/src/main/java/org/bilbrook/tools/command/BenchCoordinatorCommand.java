@@ -4,7 +4,6 @@ import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.bilbrook.cli.AddressConverter;
 import org.bilbrook.cli.ClusterOptions;
 import org.bilbrook.tools.distributed.Coordinator;
 import org.jspecify.annotations.Nullable;

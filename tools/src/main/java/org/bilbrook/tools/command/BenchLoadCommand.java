@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.bilbrook.cli.AddressConverter;
 import org.bilbrook.cli.ClusterOptions;
 import org.bilbrook.tools.distributed.LoadProcess;
 import org.bilbrook.tools.distributed.LoadProcess.Share;

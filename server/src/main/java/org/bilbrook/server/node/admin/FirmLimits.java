@@ -28,8 +28,4 @@ public record FirmLimits(
   public FirmLimits withPinnedDelayNs(long value) {
     return new FirmLimits(maxOrdersPerSecond, value, maxUplinkDelayNs, cancelsOnDisconnect);
   }
-
-  public FirmLimits withMaxUplinkDelayNs(long value) {
-    return new FirmLimits(maxOrdersPerSecond, pinnedDelayNs, value, cancelsOnDisconnect);
-  }
 }

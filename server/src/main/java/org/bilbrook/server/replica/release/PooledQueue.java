@@ -32,10 +32,6 @@ public final class PooledQueue<T> implements Iterable<T> {
     return elements.peekFirst();
   }
 
-  public @Nullable T peekLast() {
-    return elements.peekLast();
-  }
-
   /** Removes the first element, which stays valid until the next {@link #addLast}. */
   public T removeFirst() {
     T element = elements.removeFirst();
@@ -43,14 +39,6 @@ public final class PooledQueue<T> implements Iterable<T> {
       spares.addLast(element);
     }
     return element;
-  }
-
-  public int getSize() {
-    return elements.size();
-  }
-
-  public boolean isEmpty() {
-    return elements.isEmpty();
   }
 
   public void clear() {

@@ -1,11 +1,11 @@
-package org.bilbrook.cli;
+package org.bilbrook.tools.command;
 
 import java.net.InetSocketAddress;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts {@code HOST:PORT}. */
-public final class AddressConverter implements ITypeConverter<InetSocketAddress> {
+final class AddressConverter implements ITypeConverter<InetSocketAddress> {
   @Override
   public InetSocketAddress convert(String text) {
     int colonIndex = text.lastIndexOf(':');

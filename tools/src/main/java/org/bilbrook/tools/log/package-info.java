@@ -1,2 +1,0 @@
-/** Measures the replicated log by itself. */
-package org.bilbrook.tools.log;
