@@ -48,7 +48,7 @@ final class ReleaseTimeCheck {
       return;
     }
     long clockBoundNs = Math.min(event.relayClockBoundNs, spreadTargetNs / 4);
-    long compensationNs = Math.min(event.pathCompensationNs, spreadTargetNs);
+    long compensationNs = Math.min(event.pathCompensationNs, spreadTargetNs / 2);
     long lagNs = event.timeNs - event.releaseTimeNs;
     batches.lowerField(number, RELEASE_TIME, event.releaseTimeNs);
     batches.lowerField(number, MIN_CLOCK_BOUND, clockBoundNs);
@@ -125,13 +125,14 @@ final class ReleaseTimeCheck {
           "delivered to " + (index < 0 ? "the probe" : "participant " + index),
           -minLagNs - maxOffsetNs);
     }
-    long earliestNs =
-        batches.getField(number, RELEASE_TIME)
-            - maxOffsetNs
-            - batches.getField(number, MIN_CLOCK_BOUND);
-    if (batches.getField(number, FIRST_REPLAY) < earliestNs) {
-      reportEarlyRelease(number, "replayed", earliestNs - batches.getField(number, FIRST_REPLAY));
+    long releaseTimeNs = batches.getField(number, RELEASE_TIME) - maxOffsetNs;
+    long clockBoundNs = batches.getField(number, MIN_CLOCK_BOUND);
+    long replayLeadNs = releaseTimeNs - clockBoundNs - batches.getField(number, FIRST_REPLAY);
+    if (batches.getField(number, FIRST_REPLAY) != NEVER && replayLeadNs > 0) {
+      reportEarlyRelease(number, "replayed", replayLeadNs);
     }
+    // The leader times acknowledgements, so no relay's clock excuses one in an exact check.
+    long earliestNs = releaseTimeNs - (run.hasExactChecks() ? 0 : clockBoundNs);
     if (batches.getField(number, FIRST_ACKNOWLEDGEMENT) < earliestNs) {
       reportEarlyRelease(
           number, "acknowledged", earliestNs - batches.getField(number, FIRST_ACKNOWLEDGEMENT));

@@ -30,6 +30,15 @@ class ExactChecksTest {
   }
 
   @Test
+  void countsAcknowledgementOneNanosecondBeforeRelease() {
+    order.outcomeTimeNs = batch.releaseTimeNs;
+    assertViolations();
+
+    order.outcomeTimeNs--;
+    assertViolations("early_release");
+  }
+
+  @Test
   void countsCorrectedTimesThatNoOffsetExplains() {
     order.trueTimeNs += 60 * US;
     assertViolations();

@@ -413,6 +413,18 @@ class ViolationDetectionTest {
     assertEquals(Map.of(), history.findViolations());
   }
 
+  /** The spread target is 2 ms. */
+  @Test
+  void capsStatedCompensationAtHalfAndClockBoundAtQuarterOfSpreadTarget() {
+    batch.deliveries[0].pathCompensationNs = 1_000_000_000;
+    batch.deliveries[0].clockBoundNs = 1_000_000_000;
+    batch.deliveries[0].timeNs = batch.releaseTimeNs - 1500 * US;
+    assertEquals(Map.of(), history.findViolations());
+
+    batch.deliveries[0].timeNs--;
+    assertViolation("early_release", 1);
+  }
+
   @Test
   void countsAcknowledgementBeforeRelease() {
     order.outcomeTimeNs = batch.releaseTimeNs - 51 * US;
