@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
@@ -28,16 +27,18 @@ import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.Sequencer;
 import org.bilbrook.server.replica.SequencerSettings;
 import org.bilbrook.server.replica.WarmUpLog;
-import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.MemoryNetwork;
 import org.bilbrook.transport.Security;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A client, an ingress worker and a leader on one thread, over real sockets in virtual time. */
+/**
+ * A client, an ingress worker and a leader on one thread, in virtual time. A real socket may delay
+ * a message for many cycles, and the backlog then grows buffers by megabytes.
+ */
 class OrderPathAllocationTest implements GatewayListener, ClockSource {
-  private static final InetSocketAddress LOOPBACK_ADDRESS =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final InetSocketAddress LEADER_ADDRESS = InetSocketAddress.createUnresolved("leader", 1);
+  private static final InetSocketAddress INGRESS_ADDRESS = InetSocketAddress.createUnresolved("ingress", 2);
   private static final int CYCLE_COUNT = 4000;
   private static final int LOW_ORDERS_PER_CYCLE = 20;
   private static final int HIGH_ORDERS_PER_CYCLE = 320;
@@ -45,7 +46,7 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
   private final CachedNanoClock clock = new CachedNanoClock();
   private final MarketClock marketClock = new HostMarketClock(clock, 1_800_000_000_000_000_000L);
   private final UnsafeBuffer payload = new UnsafeBuffer(new byte[32]);
-  @AutoClose private final NioNetwork network = new NioNetwork(clock, Runnable::run);
+  private final MemoryNetwork network = new MemoryNetwork(clock);
   private Sequencer sequencer;
   private IngressWorker worker;
   private EmbeddedGatewayClient gateway;
@@ -65,8 +66,7 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
                 _ -> {},
                 Runnable::run,
                 random));
-    InetSocketAddress leaderAddress =
-        network.listen(LOOPBACK_ADDRESS, Security.PLAIN, sequencer::acceptSource).getLocalAddress();
+    network.listen(LEADER_ADDRESS, Security.PLAIN, sequencer::acceptSource);
     var registry =
         new FirmRegistry(
             1,
@@ -82,9 +82,9 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
             new IngressConfig(
                 0,
                 1,
-                LOOPBACK_ADDRESS,
+                INGRESS_ADDRESS,
                 Security.PLAIN,
-                List.of(new IngressConfig.Replica(leaderAddress, Security.PLAIN)),
+                List.of(new IngressConfig.Replica(LEADER_ADDRESS, Security.PLAIN)),
                 OrderEntryFixture.SETTINGS,
                 ClockSettings.DEFAULTS,
                 marketClock,
@@ -95,7 +95,7 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
         new Endpoint(
             "ingress",
             "zone",
-            LOOPBACK_ADDRESS.getAddress().getHostAddress(),
+            INGRESS_ADDRESS.getHostString(),
             worker.getAddress().getPort());
     GatewaySettings settings =
         GatewaySettings.create("acme", "secret", 0, List.of(endpoint), _ -> Security.PLAIN);
@@ -108,8 +108,6 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
     acknowledgedCount = 0;
     long highBytes = measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE);
     long orderCount = acknowledgedCount;
-    // A buffer can grow once in either measurement; an allocation per order is in both.
-    highBytes = Math.min(highBytes, measureAllocatedBytes(HIGH_ORDERS_PER_CYCLE));
     // The low rate comes last, because it frees buffers that the high rate allocates once.
     long lowBytes = measureAllocatedBytes(LOW_ORDERS_PER_CYCLE);
 
