@@ -65,9 +65,10 @@ final class BatchReader {
 
   /** Returns the heap memory of the fetched batches that have not been read. */
   long getHistoryBytes() {
-    return history.isEmpty()
+    ArrayDeque<SpoolEntry> entries = fetch != null && fetch.result != null ? fetch.entries : history;
+    return entries.isEmpty()
         ? 0
-        : history.stream().mapToLong(entry -> entry.requireCiphertext().totalLength()).sum();
+        : entries.stream().mapToLong(entry -> entry.requireCiphertext().totalLength()).sum();
   }
 
   void cancelFetch() {

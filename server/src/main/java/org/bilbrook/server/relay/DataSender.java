@@ -15,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class DataSender {
   private static final FeedStream.Priority[] PRIORITIES = FeedStream.Priority.values();
 
+  private static final FeedStream.Priority[] PRIORITIES_FAVOURING_HISTORY = {
+    FeedStream.Priority.NEARLY_LIVE, FeedStream.Priority.OLD_HISTORY, FeedStream.Priority.CATCHING_UP
+  };
+
+  /**
+   * Old history precedes catching up in one of this many turns. Otherwise a firm that read the
+   * spool again and again could withhold another firm's replay.
+   */
+  private static final int TURNS_PER_HISTORY_TURN = 8;
+
   private final TreeNode node;
   private final Spool spool;
   private final List<ParticipantSession> sessions;
@@ -106,7 +116,8 @@ final class DataSender {
     }
     long nowNs = node.getMonotonicTimeNs();
     int startIndex = orderRandom.nextInt(sessions.size());
-    for (FeedStream.Priority priority : PRIORITIES) {
+    boolean isHistoryTurn = orderRandom.nextInt(TURNS_PER_HISTORY_TURN) == 0;
+    for (FeedStream.Priority priority : isHistoryTurn ? PRIORITIES_FAVOURING_HISTORY : PRIORITIES) {
       for (int count = 0; count < sessions.size(); count++) {
         FeedStream stream = sessions.get((startIndex + count) % sessions.size()).stream;
         if (stream.hasBacklog(releasedBatchNumber)

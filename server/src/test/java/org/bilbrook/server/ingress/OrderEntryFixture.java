@@ -100,11 +100,16 @@ final class OrderEntryFixture {
   }
 
   void startWorker(int index) {
+    startWorker(index, 1);
+  }
+
+  /** The worker gets its share of the limits of a node with {@code nodeWorkerCount} workers. */
+  void startWorker(int index, int nodeWorkerCount) {
     workerNetworks[index] = simulation.createNetwork("ingress" + index);
     var config =
         new IngressConfig(
             index,
-            1,
+            nodeWorkerCount,
             createAddress("ingress" + index),
             Security.PLAIN,
             REPLICAS.stream().map(it -> new IngressConfig.Replica(it, Security.PLAIN)).toList(),

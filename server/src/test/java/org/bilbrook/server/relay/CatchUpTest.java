@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,24 +10,18 @@ import java.util.List;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.setup.LocalTopology;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Where the batches of participants that are behind come from, and what that costs the others. */
 class CatchUpTest {
+  @TempDir private Path directory;
   private SimulatedTree tree;
 
-  @BeforeEach
-  void startTree(@TempDir Path directory) throws IOException {
-    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 2));
-    tree.payloadLength = 800;
-    tree.addLiveParticipants(8);
-    tree.runBatches(10);
-  }
-
+  /** The backlog spans two chunks of 8 MiB, and a spool keeps a third one spare. */
   @Test
-  void bringsEveryoneBackFromTheSpool() {
+  void bringsEveryoneBackFromTheSpool() throws IOException {
+    startTree("24MiB");
     tree.participants.forEach(it -> it.network.setPaused(true));
     tree.runBatches(2000);
     tree.participants.forEach(it -> it.network.setPaused(false));
@@ -39,7 +34,8 @@ class CatchUpTest {
   }
 
   @Test
-  void fillsGapFromSiblingWhileNoLogHasIt() {
+  void fillsGapFromSiblingWhileNoLogHasIt() throws IOException {
+    startTree("16MiB");
     tree.logCopies.forEach(copy -> copy.maxIndex = 10);
     tree.simulation.partitionHosts("replica-1", "relay-1");
     tree.runBatches(300);
@@ -53,7 +49,50 @@ class CatchUpTest {
   }
 
   @Test
-  void servesOldHistoryFromFollowersWhileOthersStayOnTime() {
+  void fetchesGapOnceForAllReadersAndNotFromTheLeader() throws IOException {
+    startTree("16MiB");
+    tree.simulation.partitionHosts("replica-1", "relay-1");
+    tree.runBatches(300);
+    tree.simulation.resetConnections("replica-1", "relay-1");
+    tree.simulation.healPartitions();
+    tree.runBatches(100);
+
+    tree.assertPromisesHold();
+    assertEquals("relay-1", tree.participants.getFirst().client.getRelayName());
+    assertEquals(0, tree.logCopies.getFirst().readCount);
+    assertTrue(countLogReads() < 300, countLogReads() + " reads");
+  }
+
+  @Test
+  void servesOldHistoryWhileOtherFirmsCatchUpWithoutPause() throws IOException {
+    startTree("16MiB");
+    tree.payloadLength = 20_000;
+    tree.runBatches(110);
+    tree.payloadLength = 32;
+    tree.runBatches(1000);
+    tree.simulation.runFor(300 * SimulatedTree.MILLISECOND_NS);
+    List<RecordingParticipant> others = new ArrayList<>();
+    for (int count = 0; count < 12; count++) {
+      others.add(startReader(201 + 50 * count));
+    }
+
+    RecordingParticipant reader = startReader(1);
+    for (int step = 0; step < 3000 && reader.getLastBatchNumber() < 100; step++) {
+      tree.simulation.runStep();
+      for (int index = 0; index < others.size(); index++) {
+        if (others.get(index).getLastBatchNumber() == tree.log.getLastBatchNumber()) {
+          others.get(index).client.close();
+          others.set(index, startReader(201));
+        }
+      }
+    }
+
+    assertTrue(reader.getLastBatchNumber() >= 100, "at batch " + reader.getLastBatchNumber());
+  }
+
+  @Test
+  void servesOldHistoryFromFollowersWhileOthersStayOnTime() throws IOException {
+    startTree("16MiB");
     tree.payloadLength = 20_000;
     tree.runBatches(400);
     for (int count = 0; count < 4; count++) {
@@ -71,7 +110,8 @@ class CatchUpTest {
   }
 
   @Test
-  void bringsBackReaderWhosePositionWasEvicted() {
+  void bringsBackReaderWhosePositionWasEvicted() throws IOException {
+    startTree("16MiB");
     RecordingParticipant paused = tree.participants.getFirst();
     tree.payloadLength = 20_000;
     paused.network.setPaused(true);
@@ -86,18 +126,9 @@ class CatchUpTest {
   }
 
   @Test
-  void movesToRelayThatItsCredentialsDoNotList() {
-    Credentials firm = tree.addFirm();
-    RecordingParticipant participant =
-        tree.addParticipant(
-            new Credentials(
-                firm.firm(),
-                firm.token(),
-                firm.caCertificate(),
-                List.of(),
-                List.of(),
-                firm.relays().subList(0, 1)),
-            ParticipantSettings.createDefault());
+  void movesToRelayThatItsCredentialsDoNotList() throws IOException {
+    startTree("16MiB");
+    RecordingParticipant participant = tree.addParticipant(addFirmOfFirstWorker(), ParticipantSettings.createDefault());
     tree.awaitLive();
     tree.killNode("relay-1");
 
@@ -105,6 +136,24 @@ class CatchUpTest {
 
     tree.assertPromisesHold();
     assertEquals(50, participant.deliveries.size());
+  }
+
+  private void startTree(String spoolSize) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 2), spoolSize);
+    tree.payloadLength = 1000;
+    tree.addLiveParticipants(8);
+    tree.runBatches(10);
+  }
+
+  /** Starts a participant on the first worker of relay-1. */
+  private RecordingParticipant startReader(long batchNumber) {
+    long sequence = (batchNumber - 1) * SimulatedTree.ORDERS_PER_BATCH + 1;
+    return tree.addParticipant(addFirmOfFirstWorker(), ParticipantSettings.createDefault().withStartSequence(sequence));
+  }
+
+  private Credentials addFirmOfFirstWorker() {
+    Credentials firm = tree.addFirm();
+    return new Credentials(firm.firm(), firm.token(), firm.caCertificate(), List.of(), List.of(), tree.cluster.getRelayEndpoints(0).subList(0, 1));
   }
 
   private int countLogReads() {

@@ -1,5 +1,7 @@
 package org.bilbrook.server.relay;
 
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.config.NodeConfig;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -76,6 +78,34 @@ class ChangedHistoryTest {
     tree.simulation.runFor(SECOND_NS);
 
     assertEquals(0, tree.observedCommitIndex);
+  }
+
+  @Test
+  void endsFeedAtLiveBatchOfAnotherEpoch() {
+    tree.epoch++;
+    tree.runBatches(10);
+
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, ahead.error.getReason());
+    assertEquals(150, ahead.getLastBatchNumber());
+  }
+
+  @Test
+  void relayThatMissedTheRestoreFetchesNothingFromTheNewHistory() {
+    ahead.client.close();
+    List<NodeConfig> edges = tree.cluster.getEdgeRelays();
+    edges.forEach(edge -> tree.killNode(edge.name()));
+    edges.forEach(edge -> tree.startRelay(edge.name()));
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+    tree.cluster.getNodes(NodeRole.RELAY).stream()
+        .filter(relay -> !edges.contains(relay))
+        .forEach(root -> tree.setPaused(root.name(), true));
+    tree.restoreLog(100);
+    tree.runBatches(80);
+
+    RecordingParticipant resumed = resumeFrom(restoredPosition);
+    tree.simulation.runFor(SECOND_NS);
+
+    assertEquals(List.of(), resumed.deliveries);
   }
 
   private RecordingParticipant resumeFrom(FeedPosition position) {

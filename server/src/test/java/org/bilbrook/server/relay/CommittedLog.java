@@ -44,6 +44,7 @@ final class CommittedLog {
     long maxIndex = Long.MAX_VALUE;
     final Set<Long> corruptIndexes = new HashSet<>();
     int readCount;
+    boolean isBackfilling;
 
     /** Entries that the copy gains with each read, as while its replica catches up. */
     int growthPerRead;
@@ -53,6 +54,11 @@ final class CommittedLog {
     @Override
     public long getFirstIndex() {
       return firstIndex;
+    }
+
+    @Override
+    public boolean isBackfilling() {
+      return isBackfilling;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.bilbrook.server.relay;
 
+import org.junit.jupiter.api.Test;
+import org.agrona.concurrent.UnsafeBuffer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +20,21 @@ class CorruptCiphertextTest {
   private static final int BATCH_COUNT = 1000;
 
   @TempDir Path directory;
+
+  @Test
+  void fetchesBatchAgainThatIsCorruptInTheSpool() throws IOException {
+    var tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.addLiveParticipants(1);
+    byte[] batch = tree.proposeBatch();
+    tree.simulation.runFor(SimulatedTree.MILLISECOND_NS);
+    Spool spool = tree.firstWorkerByRelay.get("relay-1").getContext().state.spool;
+    Ciphertext ciphertext = spool.getEntry(1).requireCiphertext();
+
+    new UnsafeBuffer(ciphertext.buffer()).putLong(ciphertext.offset(), 0);
+    tree.commitBatch(batch);
+
+    tree.simulation.runUntil(() -> tree.participants.getFirst().getLastBatchNumber() == 1, SimulatedTree.SECOND_NS);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -124,6 +124,22 @@ class FeedReplayTest {
   }
 
   @Test
+  void waitsForRetainedBatchesThatReplicasAreBackfilling() {
+    for (CommittedLog.Copy copy : tree.logCopies) {
+      copy.firstIndex = 120;
+      copy.isBackfilling = true;
+    }
+    RecordingParticipant participant =
+        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+    tree.simulation.runFor(500 * MILLISECOND_NS);
+
+    tree.logCopies.forEach(copy -> copy.firstIndex = 1);
+
+    tree.assertPromisesHold();
+    assertEquals(BATCH_COUNT, participant.deliveries.size());
+  }
+
+  @Test
   void deliversWithoutModelThatHasExpired() {
     tree.logCopies.forEach(copy -> copy.firstIndex = 120);
 

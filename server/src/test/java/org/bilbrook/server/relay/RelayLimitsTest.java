@@ -1,0 +1,80 @@
+package org.bilbrook.server.relay;
+
+import org.bilbrook.protocol.sbe.feed.Status;
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.server.relay.RawParticipant.Link;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds on the participants of a relay worker, and on the memory that they hold. */
+class RelayLimitsTest {
+  @TempDir private Path directory;
+  private SimulatedTree tree;
+
+  @Test
+  void admitsWithinCapacityAndReservesAQuarterForFirstConnections() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.payloadLength = 20_000;
+    tree.runBatches(1000);
+    int capacity = tree.firstWorkerByRelay.get("relay-1").getStatus().participantCapacity();
+    assertTrue(capacity >= 8 && capacity <= 200, "capacity " + capacity + " at 80 MB/s");
+
+    RawParticipant first = createParticipant();
+    assertEquals(List.of(), logOn(first).statuses);
+    for (int count = 2; count < capacity; count++) {
+      assertEquals(List.of(), logOn(createParticipant()).statuses);
+    }
+
+    assertEquals(List.of(Status.TOO_MANY_CONNECTIONS), logOn(first).statuses);
+    assertEquals(List.of(), logOn(createParticipant()).statuses);
+    assertEquals(List.of(Status.TOO_MANY_CONNECTIONS), logOn(createParticipant()).statuses);
+  }
+
+  /**
+   * One of 32 workers may hold 8 MiB, and each reader of old history holds a fetch of 2 MiB. The
+   * larger socket buffer fills just after the second fetch has been requested.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 2 << 20})
+  void closesStalledReadersOfOldHistoryBeyondItsMemoryLimit(int socketBufferLength) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 32));
+    tree.simulation.setSocketBufferLength(socketBufferLength);
+    tree.payloadLength = 20_000;
+    tree.addLiveParticipants(1);
+    tree.runBatches(150);
+
+    List<Link> controlLinks = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      Link control = logOn(createParticipant());
+      createParticipant().connect(control.dataPort).attach(control.ticket).connection.setReadEnabled(false);
+      controlLinks.add(control.subscribe(1));
+    }
+    tree.payloadLength = 32;
+    tree.runBatches(400);
+
+    long openCount = controlLinks.stream().filter(link -> !link.isClosed).count();
+    assertTrue(openCount >= 3 && openCount <= 4, openCount + " sessions are open");
+    tree.assertPromisesHold();
+    assertEquals(0, tree.participants.getFirst().countLateAfter(0));
+  }
+
+  private RawParticipant createParticipant() {
+    return new RawParticipant(tree, tree.simulation.createAnonymousNetwork("raw"));
+  }
+
+  private Link logOn(RawParticipant participant) {
+    Link link = participant.connect(tree.cluster.getNode("relay-1").ports().getFirmPort(0)).logOn();
+    tree.simulation.runUntil(() -> link.dataPort != 0 || link.isClosed, 10 * MILLISECOND_NS);
+    return link;
+  }
+}
