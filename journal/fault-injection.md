@@ -20,8 +20,8 @@ counted from the scheduled time, so the end of such a fault was charged to norma
 
 A replica never changes a byte below its commit position, and replaces snapshots and metadata by renaming. So the image
 is a link to each file, plus the commit position from the admin port. Restoring links the files back, and truncates the
-last segment at that position, which can be repeated. The image lacks the records that were written but not committed
-at that instant.
+last segment at that position, which can be repeated. The records that were written but not committed at that
+instant may be overwritten, so they are copied, and written back after the truncation.
 
 Retention reused the files of expired segments, which would have overwritten the image, and equally an operator's
 `cp -al`. It now deletes a file that has other links.

@@ -40,9 +40,12 @@ public final class MemoryNetwork implements Network {
   }
 
   @Override
-  public Connection connect(InetSocketAddress address, Security security, ConnectionHandler handler) {
+  public Connection connect(
+      InetSocketAddress address, Security security, ConnectionHandler handler) {
     var client = new MemoryConnection(address, null);
-    var server = new MemoryConnection(address, Objects.requireNonNull(acceptorsByPort.get(address.getPort())));
+    var server =
+        new MemoryConnection(
+            address, Objects.requireNonNull(acceptorsByPort.get(address.getPort())));
     client.setHandler(handler);
     client.peer = server;
     server.peer = client;

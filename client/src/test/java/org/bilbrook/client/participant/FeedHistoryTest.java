@@ -12,7 +12,8 @@ class FeedHistoryTest {
   @Test
   void rejectsBatchWhoseHashDiffersFromItsKey() {
     var buffer = new ExpandableArrayBuffer();
-    int length = new BatchWriter().startBatch(buffer, 0, 1, 1, 0, new byte[0], 0, 0, 0, 0).getLength();
+    int length =
+        new BatchWriter().startBatch(buffer, 0, 1, 1, 0, new byte[0], 0, 0, 0, 0).getLength();
     BatchView batch = new BatchView().wrap(buffer, 0, length);
     var history = new FeedHistory(ParticipantSettings.createDefault(), new BatchDecryptor());
     history.onLocated(1);
@@ -22,6 +23,8 @@ class FeedHistoryTest {
 
     key.hash++;
 
-    assertEquals(FeedException.Reason.HISTORY_CHANGED, history.verifyBatch(batch, key, 0, false).getReason());
+    assertEquals(
+        FeedException.Reason.HISTORY_CHANGED,
+        history.verifyBatch(batch, key, 0, false).getReason());
   }
 }

@@ -65,7 +65,8 @@ final class BatchReader {
 
   /** Returns the heap memory of the fetched batches that have not been read. */
   long getHistoryBytes() {
-    ArrayDeque<SpoolEntry> entries = fetch != null && fetch.result != null ? fetch.entries : history;
+    ArrayDeque<SpoolEntry> entries =
+        fetch != null && fetch.result != null ? fetch.entries : history;
     return entries.isEmpty()
         ? 0
         : entries.stream().mapToLong(entry -> entry.requireCiphertext().totalLength()).sum();

@@ -16,7 +16,9 @@ final class DataSender {
   private static final FeedStream.Priority[] PRIORITIES = FeedStream.Priority.values();
 
   private static final FeedStream.Priority[] PRIORITIES_FAVOURING_HISTORY = {
-    FeedStream.Priority.NEARLY_LIVE, FeedStream.Priority.OLD_HISTORY, FeedStream.Priority.CATCHING_UP
+    FeedStream.Priority.NEARLY_LIVE,
+    FeedStream.Priority.OLD_HISTORY,
+    FeedStream.Priority.CATCHING_UP
   };
 
   /**

@@ -37,8 +37,10 @@ import org.junit.jupiter.api.Test;
  * a message for many cycles, and the backlog then grows buffers by megabytes.
  */
 class OrderPathAllocationTest implements GatewayListener, ClockSource {
-  private static final InetSocketAddress LEADER_ADDRESS = InetSocketAddress.createUnresolved("leader", 1);
-  private static final InetSocketAddress INGRESS_ADDRESS = InetSocketAddress.createUnresolved("ingress", 2);
+  private static final InetSocketAddress LEADER_ADDRESS =
+      InetSocketAddress.createUnresolved("leader", 1);
+  private static final InetSocketAddress INGRESS_ADDRESS =
+      InetSocketAddress.createUnresolved("ingress", 2);
   private static final int CYCLE_COUNT = 4000;
   private static final int LOW_ORDERS_PER_CYCLE = 20;
   private static final int HIGH_ORDERS_PER_CYCLE = 320;
@@ -93,10 +95,7 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
             network);
     var endpoint =
         new Endpoint(
-            "ingress",
-            "zone",
-            INGRESS_ADDRESS.getHostString(),
-            worker.getAddress().getPort());
+            "ingress", "zone", INGRESS_ADDRESS.getHostString(), worker.getAddress().getPort());
     GatewaySettings settings =
         GatewaySettings.create("acme", "secret", 0, List.of(endpoint), _ -> Security.PLAIN);
     gateway = new EmbeddedGatewayClient(settings.withClockSource(this), network, this, random);

@@ -1,11 +1,11 @@
 package org.bilbrook.server.relay;
 
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
@@ -128,7 +128,8 @@ class CatchUpTest {
   @Test
   void movesToRelayThatItsCredentialsDoNotList() throws IOException {
     startTree("16MiB");
-    RecordingParticipant participant = tree.addParticipant(addFirmOfFirstWorker(), ParticipantSettings.createDefault());
+    RecordingParticipant participant =
+        tree.addParticipant(addFirmOfFirstWorker(), ParticipantSettings.createDefault());
     tree.awaitLive();
     tree.killNode("relay-1");
 
@@ -139,7 +140,8 @@ class CatchUpTest {
   }
 
   private void startTree(String spoolSize) throws IOException {
-    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 2), spoolSize);
+    tree =
+        new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 2), spoolSize);
     tree.payloadLength = 1000;
     tree.addLiveParticipants(8);
     tree.runBatches(10);
@@ -148,12 +150,19 @@ class CatchUpTest {
   /** Starts a participant on the first worker of relay-1. */
   private RecordingParticipant startReader(long batchNumber) {
     long sequence = (batchNumber - 1) * SimulatedTree.ORDERS_PER_BATCH + 1;
-    return tree.addParticipant(addFirmOfFirstWorker(), ParticipantSettings.createDefault().withStartSequence(sequence));
+    return tree.addParticipant(
+        addFirmOfFirstWorker(), ParticipantSettings.createDefault().withStartSequence(sequence));
   }
 
   private Credentials addFirmOfFirstWorker() {
     Credentials firm = tree.addFirm();
-    return new Credentials(firm.firm(), firm.token(), firm.caCertificate(), List.of(), List.of(), tree.cluster.getRelayEndpoints(0).subList(0, 1));
+    return new Credentials(
+        firm.firm(),
+        firm.token(),
+        firm.caCertificate(),
+        List.of(),
+        List.of(),
+        tree.cluster.getRelayEndpoints(0).subList(0, 1));
   }
 
   private int countLogReads() {

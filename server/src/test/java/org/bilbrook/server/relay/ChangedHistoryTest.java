@@ -1,7 +1,5 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.config.NodeConfig;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,6 +11,8 @@ import java.util.List;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedPosition;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

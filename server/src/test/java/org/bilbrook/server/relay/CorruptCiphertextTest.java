@@ -1,7 +1,5 @@
 package org.bilbrook.server.relay;
 
-import org.junit.jupiter.api.Test;
-import org.agrona.concurrent.UnsafeBuffer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +33,8 @@ class CorruptCiphertextTest {
     new UnsafeBuffer(ciphertext.buffer()).putLong(ciphertext.offset(), 0);
     tree.commitBatch(batch);
 
-    tree.simulation.runUntil(() -> tree.participants.getFirst().getLastBatchNumber() == 1, SimulatedTree.SECOND_NS);
+    tree.simulation.runUntil(
+        () -> tree.participants.getFirst().getLastBatchNumber() == 1, SimulatedTree.SECOND_NS);
   }
 
   @ParameterizedTest

@@ -130,7 +130,8 @@ class FeedReplayTest {
       copy.isBackfilling = true;
     }
     RecordingParticipant participant =
-        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
     tree.simulation.runFor(500 * MILLISECOND_NS);
 
     tree.logCopies.forEach(copy -> copy.firstIndex = 1);

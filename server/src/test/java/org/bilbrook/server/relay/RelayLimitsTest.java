@@ -1,6 +1,5 @@
 package org.bilbrook.server.relay;
 
-import org.bilbrook.protocol.sbe.feed.Status;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,8 @@ class RelayLimitsTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {256 << 10, 2 << 20})
-  void closesStalledReadersOfOldHistoryBeyondItsMemoryLimit(int socketBufferLength) throws IOException {
+  void closesStalledReadersOfOldHistoryBeyondItsMemoryLimit(int socketBufferLength)
+      throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 32));
     tree.simulation.setSocketBufferLength(socketBufferLength);
     tree.payloadLength = 20_000;
@@ -56,7 +57,11 @@ class RelayLimitsTest {
     List<Link> controlLinks = new ArrayList<>();
     for (int count = 0; count < 10; count++) {
       Link control = logOn(createParticipant());
-      createParticipant().connect(control.dataPort).attach(control.ticket).connection.setReadEnabled(false);
+      createParticipant()
+          .connect(control.dataPort)
+          .attach(control.ticket)
+          .connection
+          .setReadEnabled(false);
       controlLinks.add(control.subscribe(1));
     }
     tree.payloadLength = 32;

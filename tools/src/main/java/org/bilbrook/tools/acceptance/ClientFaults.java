@@ -2,8 +2,10 @@ package org.bilbrook.tools.acceptance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.bilbrook.tools.load.LoadGenerator;
+import org.bilbrook.tools.load.ThreadedClientGroup;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.probe.EarlyRequestProbe;
 import org.bilbrook.tools.probe.TamperingNetwork;
@@ -11,18 +13,28 @@ import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.SeededRandom;
 
-/** Restarts and fences gateways, and pauses, restarts and tampers with participant 0. */
+/**
+ * Restarts and fences gateways, and pauses, restarts and tampers with participant 0. Threaded
+ * clients are restarted, partitioned and disconnected.
+ */
 final class ClientFaults {
   private final LoadGenerator load;
+  private final ThreadedClientGroup threadedClients;
   private final Firms firms;
   private final EarlyRequestProbe keys;
   private final int embeddedTraderCount;
 
-  ClientFaults(LoadGenerator load, Firms firms, int embeddedTraderCount, EarlyRequestProbe keys) {
+  ClientFaults(
+      LoadGenerator load,
+      ThreadedClientGroup threadedClients,
+      Firms firms,
+      EarlyRequestProbe keys) {
     this.keys = keys;
     this.load = load;
     this.firms = firms;
-    this.embeddedTraderCount = embeddedTraderCount;
+    this.threadedClients = threadedClients;
+    embeddedTraderCount =
+        firms.traders().size() - threadedClients.listIndexes(Fault.Target.GATEWAY).size();
   }
 
   List<Recorder.FaultSource> listSources(RecordingContext context) {
@@ -30,6 +42,8 @@ final class ClientFaults {
     if (context.isSelected(FaultKind.CLIENT)) {
       sources.add(this::injectGatewayFaults);
       sources.add(this::injectParticipantFaults);
+      sources.add(_ -> injectThreadedFaults(context, Fault.Target.GATEWAY));
+      sources.add(_ -> injectThreadedFaults(context, Fault.Target.PARTICIPANT));
     }
     if (context.isSelected(FaultKind.TAMPERING)) {
       sources.add(this::injectTampering);
@@ -69,6 +83,30 @@ final class ClientFaults {
       } else {
         context.reportFault("restart_participant");
         injectFault(Fault.Target.PARTICIPANT, 0, Fault.Kind.KILL, 0);
+      }
+    }
+  }
+
+  /** Every second fault is a restart. */
+  private void injectThreadedFaults(RecordingContext context, Fault.Target target)
+      throws InterruptedException {
+    String name = "threaded_" + target.name().toLowerCase(Locale.ROOT);
+    var random = new SeededRandom(context.getOptions().seed(), name, 0);
+    List<Integer> indexes = threadedClients.listIndexes(target);
+    for (int count = 0;
+        !indexes.isEmpty() && context.sleepDuringLoad(random.nextLong(1500, 4000));
+        count++) {
+      int index = indexes.get(random.nextInt(indexes.size()));
+      if (count % 2 == 0) {
+        context.reportFault("restart_" + name + " " + index);
+        threadedClients.restartClient(target, index);
+      } else {
+        Fault.Kind kind = random.nextBoolean() ? Fault.Kind.PARTITION : Fault.Kind.DISCONNECT;
+        context.reportFault(kind.name().toLowerCase(Locale.ROOT) + "_" + name + " " + index);
+        threadedClients.setNetworkFaults(
+            target, index, List.of(new ActiveFault(kind, 0, Set.of())));
+        Thread.sleep(random.nextLong(10, 2000));
+        threadedClients.setNetworkFaults(target, index, List.of());
       }
     }
   }

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.checker.ExactChecks;
@@ -88,7 +87,9 @@ public final class Recorder {
       Future<ExactChecks.Revocation> revocation = null;
       long startNs;
       long lastSequence;
-      try (LoadGenerator load = startClients();
+      var threadedClients =
+          new ThreadedClientGroup(workload, context.getClock(), selectClients(true));
+      try (LoadGenerator load = startLoadGenerator(threadedClients);
           var probe =
               new EarlyRequestProbe(
                   firms.participants().getFirst(),
@@ -108,8 +109,7 @@ public final class Recorder {
           revocation = threads.submit(revokedFirm);
         }
         List<FaultSource> sources = new ArrayList<>(nodeFaults);
-        sources.addAll(
-            new ClientFaults(load, firms, countEmbeddedTraders(), probe).listSources(context));
+        sources.addAll(new ClientFaults(load, threadedClients, firms, probe).listSources(context));
         runLoad(session, startNs, sources, threads);
         lastSequence = load.getStatus().getLastSequence();
       }
@@ -138,37 +138,37 @@ public final class Recorder {
   }
 
   /** The last traders use the threaded client. */
-  private int countEmbeddedTraders() {
-    return firms.traders().size()
-        - Math.min(MAX_THREADED_GATEWAY_COUNT, firms.traders().size() / 2);
+  private boolean isThreadedGateway(int rank) {
+    int traderCount = firms.traders().size();
+    return rank < traderCount
+        && rank >= traderCount - Math.min(MAX_THREADED_GATEWAY_COUNT, traderCount / 2);
   }
 
-  /**
-   * Participant 0 is the target of faults, and the last of four or more uses the threaded client.
-   */
-  private LoadGenerator startClients() {
-    int participantCount = firms.participants().size();
-    IntPredicate isThreadedGateway =
-        rank -> rank >= countEmbeddedTraders() && rank < firms.traders().size();
+  /** The last of four or more participants uses the threaded client. */
+  private boolean isThreadedParticipant(int index) {
+    return index >= 3 && index == firms.participants().size() - 1;
+  }
 
-    IntPredicate isThreadedParticipant = index -> index >= 3 && index == participantCount - 1;
-    var clients =
-        new LoadGenerator.Clients(
+  private LoadGenerator.Clients selectClients(boolean isThreaded) {
+    return new LoadGenerator.Clients(
             mapByIndex(firms.listGateways()),
             mapByIndex(firms.participants()),
             Set.of(0),
             Set.of(),
-            1);
+            1)
+        .selectClients(
+            rank -> isThreadedGateway(rank) == isThreaded,
+            index -> isThreadedParticipant(index) == isThreaded);
+  }
+
+  private LoadGenerator startLoadGenerator(ThreadedClientGroup threadedClients) {
     return new LoadGenerator(
         workload,
         context.getClock(),
-        clients.selectClients(isThreadedGateway.negate(), isThreadedParticipant.negate()),
-        new ThreadedClientGroup(
-            workload,
-            context.getClock(),
-            clients.selectClients(isThreadedGateway, isThreadedParticipant)),
+        selectClients(false),
+        threadedClients,
         options.gatewayThreadCount(),
-        Math.max(1, Math.ceilDiv(participantCount - 1, PARTICIPANTS_PER_THREAD)));
+        Math.max(1, Math.ceilDiv(firms.participants().size() - 1, PARTICIPANTS_PER_THREAD)));
   }
 
   private void runLoad(
@@ -244,7 +244,7 @@ public final class Recorder {
       RandomWorkload.findDegradation(workload, rank, startNs)
           .ifPresent(period -> requiredFlags.put(gatewayId, period));
     }
-    // Participant 0 has faults, and the one after the last is the final replay.
+    // Participant 0 and the threaded one have faults. The one after the last is the final replay.
     int participantCount = firms.participants().size();
     return new RunDescription(
         "acceptance",
@@ -256,7 +256,8 @@ public final class Recorder {
             .mapToObj(
                 index ->
                     new RunDescription.Participant(
-                        index > 0 && index < participantCount, List.of()))
+                        index > 0 && index < participantCount && !isThreadedParticipant(index),
+                        List.of()))
             .toList(),
         context.getNodeFaults(),
         cluster == null

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.log.LogStatus;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.replica.log.LogOperations;
 import org.bilbrook.tools.network.ActiveFault;
@@ -38,7 +39,11 @@ public final class FaultableNode {
   }
 
   public void captureDiskImage(LogOperations log) throws IOException {
-    diskImage.captureImage(() -> log.getStatus(node.getConfig()).commitIndex());
+    diskImage.captureImage(
+        () -> {
+          LogStatus status = log.getStatus(node.getConfig());
+          return new DiskImage.Positions(status.commitIndex(), status.lastIndex());
+        });
   }
 
   /** A fault starts without waiting for its effect, so that several nodes fail together. */

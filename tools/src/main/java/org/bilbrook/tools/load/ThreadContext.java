@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.network.ClientTimeline;
 import org.bilbrook.tools.network.DedicatedNetwork;
 import org.bilbrook.tools.network.ImpairedNetwork;
@@ -12,6 +13,7 @@ import org.bilbrook.tools.network.SendThrottle;
 import org.bilbrook.tools.network.TimerQueue;
 import org.bilbrook.tools.scenario.Workload;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
 
 /** What all clients of one load thread share. Confined to that thread once it has started. */
 final class ThreadContext {
@@ -24,6 +26,7 @@ final class ThreadContext {
   private final Consumer<String> clientErrorHandler;
   private final long warmupNs;
   private volatile long measurementStartNs = Long.MAX_VALUE;
+  private volatile List<ActiveFault> dedicatedFaults = List.of();
   private boolean hasUnflushedEvents;
 
   /** The clock of {@code realNetwork} is the true clock. */
@@ -72,7 +75,17 @@ final class ThreadContext {
 
   /** Creates the network of a client that has this context and its thread to itself. */
   Network createDedicatedNetwork(ClientTimeline timeline) {
-    return new DedicatedNetwork(realNetwork, timeline, Peers.UNKNOWN, new SendThrottle(), List::of);
+    return new DedicatedNetwork(
+        new NioNetwork(getTrueClock()),
+        timeline,
+        Peers.UNKNOWN,
+        new SendThrottle(),
+        () -> dedicatedFaults);
+  }
+
+  /** Replaces the faults of the dedicated network. Thread-safe. */
+  void setDedicatedFaults(List<ActiveFault> faults) {
+    dedicatedFaults = faults;
   }
 
   void setMeasurementStartNs(long timeNs) {

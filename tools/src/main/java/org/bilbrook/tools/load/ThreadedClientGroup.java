@@ -2,17 +2,22 @@ package org.bilbrook.tools.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.CloseHelper;
 import org.bilbrook.checker.RunRecorder;
+import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
 import org.bilbrook.transport.NioNetwork;
 
 /** {@link ThreadedClients} in this process. */
 public final class ThreadedClientGroup implements ThreadedClients {
   private final List<ThreadContext> contexts = new ArrayList<>();
-  private final List<ThreadedGateway> gateways = new ArrayList<>();
-  private final List<ThreadedParticipant> participants = new ArrayList<>();
+  private final Map<Integer, ThreadedGateway> gateways = new TreeMap<>();
+  private final Map<Integer, ThreadedParticipant> participants = new TreeMap<>();
   private final List<String> errors = new CopyOnWriteArrayList<>();
 
   /** Starts {@code clients}, and does not wait for their logons. */
@@ -21,13 +26,15 @@ public final class ThreadedClientGroup implements ThreadedClients {
         .gateways()
         .forEach(
             (gatewayId, credentials) ->
-                gateways.add(
+                gateways.put(
+                    gatewayId,
                     new ThreadedGateway(gatewayId, credentials, createContext(workload, clock))));
     clients
         .participants()
         .forEach(
             (index, credentials) ->
-                participants.add(
+                participants.put(
+                    index,
                     new ThreadedParticipant(
                         index,
                         credentials,
@@ -35,25 +42,49 @@ public final class ThreadedClientGroup implements ThreadedClients {
                         createContext(workload, clock))));
   }
 
+  /** Closes a gateway's or participant's client, and starts another without its memory. */
+  public void restartClient(Fault.Target target, int index) {
+    if (target == Fault.Target.GATEWAY) {
+      Objects.requireNonNull(gateways.get(index)).requestRestart();
+    } else {
+      Objects.requireNonNull(participants.get(index)).restartClient();
+    }
+  }
+
+  /** Replaces the faults of a gateway's or participant's network. */
+  public void setNetworkFaults(Fault.Target target, int index, List<ActiveFault> faults) {
+    ThreadContext context =
+        target == Fault.Target.GATEWAY
+            ? Objects.requireNonNull(gateways.get(index)).getContext()
+            : Objects.requireNonNull(participants.get(index)).getContext();
+    context.setDedicatedFaults(faults);
+  }
+
+  public List<Integer> listIndexes(Fault.Target target) {
+    return List.copyOf((target == Fault.Target.GATEWAY ? gateways : participants).keySet());
+  }
+
   @Override
   public void startRecording(RunRecorder recorder, boolean recordsFeed) {
     var feedTap = new FeedTap(recordsFeed ? recorder.getFeedRecorder() : (_, _, _, _) -> {});
-    participants.forEach(
-        participant -> participant.startRecording(recorder.createDeliveryRecorder(), feedTap));
-    gateways.forEach(gateway -> gateway.startRecording(recorder.createGatewayRecorder()));
+    participants
+        .values()
+        .forEach(
+            participant -> participant.startRecording(recorder.createDeliveryRecorder(), feedTap));
+    gateways.values().forEach(gateway -> gateway.startRecording(recorder.createGatewayRecorder()));
   }
 
   @Override
   public void startLoad(long measurementStartNs) {
     contexts.forEach(context -> context.setMeasurementStartNs(measurementStartNs));
-    gateways.forEach(ThreadedGateway::startLoad);
+    gateways.values().forEach(ThreadedGateway::startLoad);
   }
 
   @Override
   public LoadStatus getStatus() {
     return new LoadStatus(
-        gateways.stream().map(ThreadedGateway::getStatus).toList(),
-        participants.stream().map(ThreadedParticipant::getStatus).toList());
+        gateways.values().stream().map(ThreadedGateway::getStatus).toList(),
+        participants.values().stream().map(ThreadedParticipant::getStatus).toList());
   }
 
   @Override
@@ -63,8 +94,10 @@ public final class ThreadedClientGroup implements ThreadedClients {
 
   @Override
   public void close() {
-    CloseHelper.closeAll(gateways);
-    CloseHelper.closeAll(participants);
+    CloseHelper.closeAll(gateways.values());
+    CloseHelper.closeAll(participants.values());
+    contexts.forEach(context -> context.getRealNetwork().close());
+    contexts.clear();
   }
 
   private ThreadContext createContext(Workload workload, TrueClock clock) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import org.bilbrook.checker.RunRecorder;
 
-/** The clients of a run that have their own threads, as firms' clients do. No fault names them. */
+/**
+ * The clients of a run that have their own threads, as firms' clients do. No scenario names them.
+ */
 public interface ThreadedClients extends AutoCloseable {
   /** Starts to record; {@code recordsFeed} is true if no other participant records the batches. */
   void startRecording(RunRecorder recorder, boolean recordsFeed) throws IOException;

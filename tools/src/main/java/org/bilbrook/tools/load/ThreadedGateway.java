@@ -37,6 +37,7 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
   private volatile @Nullable GatewayClient client;
   private volatile long nextArrivalNs = GatewaySchedule.END;
   private volatile boolean isClosed;
+  private volatile boolean isRestartRequested;
   private Runnable recorderFlusher = () -> {};
   private long nextSequence;
   private long nextOutcomeSequence;
@@ -73,9 +74,19 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
     nextArrivalNs = getNextArrivalNs();
   }
 
+  ThreadContext getContext() {
+    return context;
+  }
+
+  /** Makes the application thread close its client, and connect a new one. */
+  void requestRestart() {
+    isRestartRequested = true;
+  }
+
   ClientStatus getStatus() {
     GatewayClient library = client;
-    boolean isLoggedOn = library != null && library.getState() == GatewayState.LOGGED_ON;
+    boolean isLoggedOn =
+        library != null && !isRestartRequested && library.getState() == GatewayState.LOGGED_ON;
     synchronized (this) {
       return createStatus(
           credentials.ingresses().getFirst().node(),
@@ -86,6 +97,8 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
 
   @Override
   public synchronized void onLoggedOn(long nextGatewaySequence) {
+    trueTimeline.advanceTo(context.getTrueClock().nanoTime());
+    nextSequence = Math.min(nextSequence, nextGatewaySequence);
     super.onLoggedOn(nextGatewaySequence);
   }
 
@@ -109,7 +122,7 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
 
   @Override
   public void onStateChanged(GatewayState state, String reason) {
-    if (!isClosed) {
+    if (!isClosed && !isRestartRequested) {
       super.onStateChanged(state, reason);
     }
   }
@@ -126,6 +139,19 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
   }
 
   private void runApplication() {
+    try {
+      do {
+        runClient();
+      } while (!isClosed);
+    } catch (GatewayException | InterruptedException | RuntimeException e) {
+      if (!isClosed) {
+        context.reportClientError("gateway " + gatewayId + " failed: " + e);
+      }
+    }
+  }
+
+  private void runClient() throws GatewayException, InterruptedException {
+    isRestartRequested = false;
     Workload workload = context.getWorkload();
     var timeline =
         ClientTimeline.createHolding(
@@ -139,17 +165,28 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
             .withLogonTimeout(LocalCluster.START_TIMEOUT);
     try (var library =
         GatewayClient.connect(settings, this, context.createDedicatedNetwork(timeline))) {
+      boolean isRestart = client != null;
       client = library;
-      while (!Thread.interrupted()) {
+      if (isRestart) {
+        setScheduling(true);
+      }
+      while (!Thread.interrupted() && !isRestartRequested) {
         long nowNs = context.getTrueClock().nanoTime();
         submitDueOrders(nowNs);
         LockSupport.parkNanos(Math.min(MAX_SLEEP_NS, nextArrivalNs - nowNs));
       }
-    } catch (GatewayException | InterruptedException | RuntimeException e) {
-      if (!isClosed) {
-        context.reportClientError("gateway " + gatewayId + " failed: " + e);
+      if (isRestartRequested) {
+        setScheduling(false);
       }
     }
+  }
+
+  /** A gateway schedules no orders while it restarts. */
+  private synchronized void setScheduling(boolean isScheduling) {
+    long nowNs = trueTimeline.advanceTo(context.getTrueClock().nanoTime());
+    skipArrivals(nowNs);
+    setAvailable(isScheduling);
+    nextArrivalNs = isScheduling ? getNextArrivalNs() : GatewaySchedule.END;
   }
 
   private synchronized void submitDueOrders(long nowNs) {

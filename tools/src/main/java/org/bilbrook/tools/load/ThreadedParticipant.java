@@ -1,5 +1,6 @@
 package org.bilbrook.tools.load;
 
+import java.util.function.Supplier;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.Delivery;
@@ -8,7 +9,9 @@ import org.bilbrook.tools.network.ClientTimeline;
 
 /** A participant whose client has its own thread. This object's monitor guards its state. */
 final class ThreadedParticipant extends ParticipantApplication implements AutoCloseable {
-  private final ParticipantClient client;
+  private final ThreadContext context;
+  private final Supplier<ParticipantClient> clientFactory;
+  private volatile ParticipantClient client;
   private Runnable recorderFlusher = () -> {};
 
   ThreadedParticipant(
@@ -23,9 +26,23 @@ final class ThreadedParticipant extends ParticipantApplication implements AutoCl
       ThreadContext context,
       ClientTimeline timeline) {
     super(index, startSequence, context, timeline);
-    client =
-        ParticipantClient.start(
-            credentials, getSettings(), this, context.createDedicatedNetwork(timeline));
+    this.context = context;
+    clientFactory =
+        () ->
+            ParticipantClient.start(
+                credentials, getSettings(), this, context.createDedicatedNetwork(timeline));
+    client = clientFactory.get();
+  }
+
+  ThreadContext getContext() {
+    return context;
+  }
+
+  /** Replaces the client with one that continues at its sequence number. */
+  void restartClient() {
+    client.close();
+    onClientDropped(client);
+    client = clientFactory.get();
   }
 
   @Override

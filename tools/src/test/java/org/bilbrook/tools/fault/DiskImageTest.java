@@ -13,6 +13,7 @@ import java.util.Arrays;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentAllocator;
+import org.bilbrook.tools.fault.DiskImage.Positions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,16 +32,17 @@ class DiskImageTest {
   }
 
   @Test
-  void restoresTheLogUpToTheCommitPositionRepeatedly() throws IOException {
+  void restoresTheLogWithItsOverwrittenTailRepeatedly() throws IOException {
     FileDisk disk = FileDisk.createDirectory(log);
     writeSegment(0, 1, 2, 3);
     writeSegment(1, 4, 5, 6);
     writeSegment(2, 0);
     disk.replaceFile("even.snapshot", new byte[] {7});
-    image.captureImage(() -> LogFiles.SEGMENT_LENGTH + 2);
+    image.captureImage(
+        () -> new Positions(LogFiles.SEGMENT_LENGTH + 1, LogFiles.SEGMENT_LENGTH + 2));
 
     for (int round = 0; round < 2; round++) {
-      writeSegment(1, 4, 5, 6, 7);
+      writeSegment(1, 4, 9, 9, 9);
       writeSegment(2, 8);
       disk.replaceFile("even.snapshot", new byte[] {8});
       disk.replaceFile("odd.snapshot", new byte[] {9});
@@ -57,10 +59,26 @@ class DiskImageTest {
   }
 
   @Test
+  void restoresTailThatContinuesInTheNextSegment() throws IOException {
+    Files.createDirectories(log);
+    writeSegment(0, 1);
+    writeSegment(1, 2, 3);
+    image.captureImage(
+        () -> new Positions(LogFiles.SEGMENT_LENGTH - 1, LogFiles.SEGMENT_LENGTH + 2));
+    writeSegment(1, 9, 9, 9);
+
+    restoreDisk(0);
+
+    assertArrayEquals(
+        Arrays.copyOf(new byte[] {2, 3}, LogFiles.SEGMENT_LENGTH),
+        Files.readAllBytes(getSegment(1)));
+  }
+
+  @Test
   void linksSegmentsThatRetentionThenDoesNotReuse() throws IOException {
     FileDisk disk = FileDisk.createDirectory(log);
     writeSegment(0, 1);
-    image.captureImage(() -> LogFiles.SEGMENT_LENGTH);
+    image.captureImage(() -> new Positions(LogFiles.SEGMENT_LENGTH, LogFiles.SEGMENT_LENGTH));
     assertTrue(disk.hasOtherLinks(LogFiles.getSegmentName(0)));
 
     SegmentAllocator.recycleSegment(disk, 0);
