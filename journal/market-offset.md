@@ -29,3 +29,23 @@ Every market now has a fit, so the 3 s timeout for small markets is gone.
   shift, and flagged the other four. A gateway beyond `max_window` now has no vote there either.
 - With market time milliseconds ahead of UTC and wide brackets, all firms supported the old offset, and its uncertainty kept
   every report untrusted. A move toward UTC by over an eighth of `max_window` is now made too.
+
+## Wide intervals
+
+One run of `PlantedBugTest`, in which five of eight gateways have a downlink of 100 ms, flagged all eight and refused
+every order. Its logs were not kept, and **its cause is not established**: 26 further runs did not repeat it, and ten
+starts with market time moved by -2 s to 2 s were all followed. A flag's log line now has the measured offset, and the
+test prints the nodes' warnings.
+
+The search found four lasting failures in such a market. `followsOffsetWhenMostFirmsHaveWideIntervals` failed for each.
+
+| State | Result | Now |
+|---|---|---|
+| No interval has its middle within `max_window` of UTC | No candidate: every gateway refused, as in that run | The anchor itself is the candidate |
+| The near firms' middle lies just outside the wide intervals | The wrong offset keeps the majority; the near firms are refused | The candidate is clamped to the intervals' intersection |
+| The offset is wrong by 500 µs, which wide intervals support | No move; errors of 500 µs | Only firms with a usable middle decide whether to move |
+| Two workers' medians fall in different groups | One gateway is corrected by 1.2 ms | Centres start from one group |
+
+The same test once had no key at its early-request probe. The probe ended with the warm-up, whose start is fixed
+before the checker is set up. On a loaded host the load began up to 1.1 s into the 3 s, so a slower start leaves no batch.
+The probe now continues until its first key.

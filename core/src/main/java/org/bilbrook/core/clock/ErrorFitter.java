@@ -54,10 +54,13 @@ final class ErrorFitter {
     final double vote;
 
     final double pathVariance;
+    final int groupIndex;
     Mean centre = new Mean(0, 0);
     Mean skew = new Mean(0, 0);
 
-    Gateway(ClockSummary summary, ErrorModel model, double vote, double pathVariance) {
+    Gateway(
+        ClockSummary summary, ErrorModel model, double vote, double pathVariance, int groupIndex) {
+      this.groupIndex = groupIndex;
       this.summary = summary;
       this.model = model;
       this.vote = vote;
@@ -94,7 +97,8 @@ final class ErrorFitter {
             .collect(groupingBy(summary -> summary.path().firmId(), counting()));
     referenceDelayNs = pathGroups.isEmpty() ? 0 : pathGroups.get(0).getMedianDelayNs();
     double minDelayNs = PathGroup.findMinDelayNs(pathGroups);
-    for (PathGroup group : pathGroups) {
+    for (int groupIndex = 0; groupIndex < pathGroups.size(); groupIndex++) {
+      PathGroup group = pathGroups.get(groupIndex);
       double groupVariance = group.computeVarianceLimit(presumption.pathRisk);
       int firstIndex = gateways.size();
       for (ClockSummary summary : group.members()) {
@@ -104,10 +108,10 @@ final class ErrorFitter {
             Math.min(
                 Math.max(groupVariance, group.computeDistanceVariance(summary)),
                 1 + 4 * delayNs * delayNs);
-        gateways.add(
-            new Gateway(summary, new ErrorModel(summary, delayNs - minDelayNs), vote, variance));
+        var model = new ErrorModel(summary, delayNs - minDelayNs);
+        gateways.add(new Gateway(summary, model, vote, variance, groupIndex));
       }
-      if (firstIndex > 0 && group.members().size() > 1) {
+      if (groupIndex > 0 && group.members().size() > 1) {
         groups.add(List.copyOf(gateways.subList(firstIndex, gateways.size())));
       }
     }
@@ -163,7 +167,11 @@ final class ErrorFitter {
   private void startFromMedians() {
     for (int iteration = 0; iteration < 3; iteration++) {
       for (List<Gateway> worker : workers) {
-        Mean centre = findMedian(worker, each -> each.getBaselineNs() - each.skew.valueNs);
+        // Until the skews have values, only the baselines of one group are comparable.
+        int maxGroupIndex = iteration == 0 ? worker.get(0).groupIndex : Integer.MAX_VALUE;
+        List<Gateway> members =
+            worker.stream().filter(each -> each.groupIndex <= maxGroupIndex).toList();
+        Mean centre = findMedian(members, each -> each.getBaselineNs() - each.skew.valueNs);
         worker.forEach(each -> each.centre = centre);
       }
       for (List<Gateway> group : groups) {

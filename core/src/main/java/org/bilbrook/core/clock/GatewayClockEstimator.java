@@ -2,8 +2,8 @@ package org.bilbrook.core.clock;
 
 /**
  * Learns a gateway's clock in one session. For each frame call {@link #addProbe}, then {@link
- * #observeOrders} if it has new orders; the getters then apply to that frame. Only {@link
- * #createSummary()} allocates. Not thread-safe.
+ * #observeOrders} if it has new orders; the getters then apply to that frame. None of these
+ * allocates. Not thread-safe.
  *
  * <p>The bound is at least the reported bound plus the size of the correction. With a true report
  * it therefore holds whatever the network does and whatever was learned. Without a report, or with
@@ -232,6 +232,18 @@ public final class GatewayClockEstimator {
 
   public ClockStatus getStatus() {
     return status;
+  }
+
+  /** Returns the measurements behind the status, for a log. Allocates. */
+  public String describeOffsets() {
+    PathEvidence path = estimator.createEvidence(firmId);
+    return estimator.getProbeCount() == 0
+        ? "no probe has an echo"
+        : "%d to %d us ahead of market time; the market offset is %d us"
+            .formatted(
+                Math.round(path.minOffsetNs() / 1e3),
+                Math.round(path.maxOffsetNs() / 1e3),
+                marketOffsetNs / 1000);
   }
 
   /** Creates a summary. Allocates and takes a microsecond, so call it a few times a second. */

@@ -33,32 +33,67 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
         paths.stream().mapToLong(PathEvidence::marketOffsetNs).sorted().toArray();
     long offsetNs = offsetsInForceNs[paths.size() / 2];
     for (long anchorNs : new long[] {0, utcOffsetNs}) {
-      long candidateNs = findConsensusNs(paths, anchorNs, offsetNs);
-      int hostVote =
-          Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
-      // While wide intervals support both offsets, only a large move is worth its wider bounds.
-      long voteCount = countVotes(paths, candidateNs);
-      boolean isMoveNeeded =
-          2 * countVotes(dropSupporters(paths, offsetNs), candidateNs) > voteCount
-              || Math.abs(candidateNs - offsetNs) > paths.get(0).maxWindowNs() / 8;
-      if (isMoveNeeded && voteCount + hostVote > countVotes(paths, offsetNs)) {
-        offsetNs = candidateNs;
-      }
+      offsetNs = electAroundAnchor(paths, anchorNs, offsetNs, utcOffsetNs);
     }
     return new MarketOffset(offsetNs, computeUncertaintyNs(paths, offsetNs));
   }
 
-  /** Returns the median over the firms that are near {@code anchorNs}, or {@code defaultNs}. */
-  private static long findConsensusNs(List<PathEvidence> paths, long anchorNs, long defaultNs) {
-    List<Double> firmOffsetsNs =
+  /** Returns {@code offsetNs}, or a better offset within max_window of {@code anchorNs}. */
+  private static long electAroundAnchor(
+      List<PathEvidence> paths, long anchorNs, long offsetNs, long utcOffsetNs) {
+    long maxWindowNs = paths.get(0).maxWindowNs();
+    // The middle of a wide interval, as behind a long queue, can be anywhere. It only votes.
+    List<PathEvidence> proposers =
         paths.stream()
-            .filter(path -> Math.abs(getMiddleNs(path) - anchorNs) <= (double) path.maxWindowNs())
-            .collect(groupingBy(PathEvidence::firmId))
-            .values()
-            .stream()
+            .filter(path -> Math.abs(getMiddleNs(path) - anchorNs) <= (double) maxWindowNs)
+            .toList();
+    if (proposers.isEmpty()) {
+      long candidateNs = clampToIntervals(paths, anchorNs, anchorNs, maxWindowNs);
+      return countVotes(paths, candidateNs) > countVotes(paths, offsetNs) ? candidateNs : offsetNs;
+    }
+    long consensusNs = findConsensusNs(proposers, anchorNs);
+    long candidateNs = clampToIntervals(paths, consensusNs, anchorNs, maxWindowNs);
+    int hostVote =
+        Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
+    // While most proposers support both offsets, only a large move is worth its wider bounds.
+    boolean isMoveNeeded =
+        2 * countVotes(dropSupporters(proposers, offsetNs), candidateNs)
+                > countVotes(proposers, candidateNs)
+            || Math.abs(consensusNs - offsetNs) > maxWindowNs / 8;
+    return isMoveNeeded && countVotes(paths, candidateNs) + hostVote > countVotes(paths, offsetNs)
+        ? candidateNs
+        : offsetNs;
+  }
+
+  /** Returns the median over the firms of their intervals' middles. */
+  private static long findConsensusNs(List<PathEvidence> paths, long anchorNs) {
+    List<Double> firmOffsetsNs =
+        paths.stream().collect(groupingBy(PathEvidence::firmId)).values().stream()
             .map(own -> findMedian(own.stream().map(MarketOffset::getMiddleNs).toList(), anchorNs))
             .toList();
-    return firmOffsetsNs.isEmpty() ? defaultNs : Math.round(findMedian(firmOffsetsNs, anchorNs));
+    return Math.round(findMedian(firmOffsetsNs, anchorNs));
+  }
+
+  /**
+   * Clamps {@code valueNs} to the intersection of the intervals within {@code radiusNs} of {@code
+   * anchorNs}. An interval that is disjoint from nearer ones is left out.
+   */
+  private static long clampToIntervals(
+      List<PathEvidence> paths, long valueNs, long anchorNs, long radiusNs) {
+    Comparator<PathEvidence> byDistance =
+        Comparator.comparingDouble(
+            path -> Math.max(getLowEndNs(path) - valueNs, valueNs - getHighEndNs(path)));
+    double lowNs = (double) (anchorNs - radiusNs);
+    double highNs = (double) (anchorNs + radiusNs);
+    for (PathEvidence path : paths.stream().sorted(byDistance).toList()) {
+      double newLowNs = Math.max(lowNs, Math.ceil(getLowEndNs(path)));
+      double newHighNs = Math.min(highNs, Math.floor(getHighEndNs(path)));
+      if (newLowNs <= newHighNs) {
+        lowNs = newLowNs;
+        highNs = newHighNs;
+      }
+    }
+    return (long) Numbers.clamp((double) valueNs, lowNs, highNs);
   }
 
   /** Of two middle values, returns the one nearer to {@code anchorNs}. */

@@ -45,6 +45,21 @@ class GatewayClockEstimatorTest {
     assertEquals(100_000, gateway.getMeanBoundUs(), 5_000);
   }
 
+  /**
+   * A round trip that is longer than the offset can neither refute the report nor confirm a fit.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundCoversMarketTimeUntilMarketOffsetIsConfirmed(boolean isFitted) {
+    var gateway = new SimulatedGateway(1);
+    gateway.isFitted = isFitted;
+    gateway.offsetUs = timeS -> 29_000;
+    gateway.uplinkUs = timeS -> 40_000;
+    gateway.runUntil(0.5);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
   @Test
   void learnsSkewedShape() {
     SimulatedGateway gateway = createGateway(2);

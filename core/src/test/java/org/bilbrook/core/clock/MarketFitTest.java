@@ -141,6 +141,68 @@ class MarketFitTest {
     assertHealthy(gateways, 40);
   }
 
+  /** Behind a downlink of 100 ms, a firm supports the right offset and many wrong ones. */
+  @ParameterizedTest
+  @CsvSource({"3, -500, 60", "3, -9000, 1000", "3, -50000, 1000", "0, 9000, 60", "0, -200000, 60"})
+  void followsOffsetWhenMostFirmsHaveWideIntervals(
+      int nearCount, double offsetUs, double nearUplinkUs) {
+    addGateways(8, 45);
+    gateways.subList(0, nearCount).forEach(each -> each.uplinkUs = timeS -> nearUplinkUs);
+    gateways.subList(nearCount, 8).forEach(each -> each.downlinkUs = timeS -> 100_000);
+    // The first echo of a simulated gateway is fast, so the sessions under test start later.
+    runUntil(1);
+    gateways.forEach(SimulatedGateway::reconnect);
+    utcOffsetNs = Math.round(offsetUs * 1e3);
+    gateways.forEach(gateway -> stepClock(gateway, offsetUs));
+    runWarmUp();
+    runUntil(8);
+
+    assertHealthy(gateways, 150);
+  }
+
+  @Test
+  void oneFirmCannotMoveMarketOffsetWithinWideIntervals() {
+    addGateways(8, 45);
+    gateways.forEach(gateway -> gateway.nodeBoundNs = 2_000_000);
+    stepClock(gateways.get(0), -3_500);
+    runWarmUp();
+
+    assertEquals(0, workers.get(0).getFit().getMarketOffsetNs());
+  }
+
+  @Test
+  void minorityCannotMoveMarketOffset() {
+    addGateways(60, 45);
+    gateways.subList(0, 25).forEach(gateway -> gateway.offsetUs = timeS -> -3_000);
+    runUntil(3);
+
+    assertEquals(0, workers.get(0).getFit().getMarketOffsetNs());
+    for (SimulatedGateway gateway : gateways) {
+      assertEquals(
+          gateway.gatewayId < 25 ? ClockStatus.BOUND_REFUTED : ClockStatus.HEALTHY,
+          gateway.estimator.getStatus());
+    }
+  }
+
+  /** Market time approaches the service hosts' wall clocks at up to 20 ppm. */
+  @ParameterizedTest
+  @CsvSource({"4, 45", "4, -1", "12, 45", "12, -1"})
+  void marketTimeThatApproachesUtcFlagsNobody(int count, double boundUs) {
+    addGateways(count, boundUs);
+    for (SimulatedGateway gateway : gateways) {
+      double offsetUs = gateway.offsetUs.applyAsDouble(0);
+      gateway.offsetUs = createRamp(offsetUs + 600, offsetUs, 6, 30);
+    }
+    utcOffsetNs = 600_000;
+    runWarmUp();
+    for (int timeS = 7; timeS <= 36; timeS++) {
+      runUntil(timeS);
+      utcOffsetNs -= 20_000;
+    }
+
+    gateways.forEach(gateway -> assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses));
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {-3_000, 50_000})
   void oneFirmWithMostGatewaysCannotMoveMarketOffset(double offsetUs) {

@@ -129,7 +129,11 @@ final class IngressMonitor {
   /** Call it before the session's {@code clockStatus} is updated. */
   void recordClockStatus(GatewaySession session, ClockStatus status, long nowNs) {
     if (status.isFlagged() && tryLog(nowNs)) {
-      LOG.warn("Flagged the clock of {}: {}", session, status.getReason());
+      LOG.warn(
+          "Flagged the clock of {}: {} ({})",
+          session,
+          status.getReason(),
+          session.estimator.describeOffsets());
     } else if (!status.isFlagged() && session.clockStatus.isFlagged() && tryLog(nowNs)) {
       LOG.info("The clock of {} has recovered", session);
     }

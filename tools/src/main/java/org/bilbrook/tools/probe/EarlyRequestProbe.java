@@ -40,7 +40,10 @@ public final class EarlyRequestProbe implements AutoCloseable {
   private long lastBatchNumber;
   private volatile boolean isClosed;
 
-  /** Starts a thread that runs until the true time {@code endNs}, or until {@link #close}. */
+  /**
+   * Starts a thread that runs until the true time {@code endNs}, or until {@link #close}. It
+   * continues while it has no key, since a slow start can leave no batch before {@code endNs}.
+   */
   public EarlyRequestProbe(
       Credentials firm, NanoClock trueClock, DeliveryRecorder recorder, long endNs) {
     this.firm = firm;
@@ -75,7 +78,8 @@ public final class EarlyRequestProbe implements AutoCloseable {
     try (var network = new NioNetwork(clock)) {
       KeySession follower = openSession(network, () -> KeySession.LIVE_END);
       KeySession request = openSession(network, this::drawBatchNumber);
-      while (!isClosed && clock.nanoTime() + REQUEST_INTERVAL_NS < endNs) {
+      while (!isClosed
+          && (lastBatchNumber == 0 || clock.nanoTime() + REQUEST_INTERVAL_NS < endNs)) {
         boolean wasRequestSent = request.isLoggedOn();
         long intervalEndNs = clock.nanoTime() + REQUEST_INTERVAL_NS;
         while (clock.nanoTime() < intervalEndNs) {

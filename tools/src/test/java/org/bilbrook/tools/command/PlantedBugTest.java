@@ -4,8 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.bilbrook.cli.CommandProcess;
 import org.bilbrook.cli.Polling;
@@ -82,13 +85,28 @@ class PlantedBugTest {
             "bench",
             SCENARIO,
             "--report=" + report,
+            "--keep=" + directory.resolve("cluster"),
             "--set=release.spread_target='100ms'",
             "--set=release.max_path_compensation='50ms'",
             "--set=release.max_release_delay='300ms'")) {
       action.accept(bench);
-      bench.assertExitStatus(1);
+      bench.assertExitStatus(1, () -> bench.readOutput() + readNodeWarnings());
     }
     return new ObjectMapper().readTree(report.toFile());
+  }
+
+  private String readNodeWarnings() {
+    var warnings = new StringJoiner("\n");
+    try (var files = Files.newDirectoryStream(directory.resolve("cluster/logs"))) {
+      for (Path file : files) {
+        Files.readAllLines(file).stream()
+            .filter(line -> line.contains(" WARN ") || line.contains(" ERROR "))
+            .forEach(line -> warnings.add(file.getFileName() + ": " + line));
+      }
+    } catch (IOException e) {
+      warnings.add("cannot read the nodes' logs: " + e);
+    }
+    return warnings.toString();
   }
 
   private static void assertReported(JsonNode report, String key, String expectedText) {

@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class WallClockFollower {
   /** The largest rate at which market time approaches the hosts' median. */
-  static final double MAX_APPROACH_RATE = 5e-6;
+  private static final double MAX_APPROACH_RATE = 20e-6;
 
   private static final double APPROACH_TIME_CONSTANT_NS = 30e9;
   private static final double DEADBAND_NS = 20_000;

@@ -133,8 +133,7 @@ class TimeSynchronizerTest {
     runSmoothly(120 * SECOND_NS);
 
     assertAllAgree(50_000);
-    double expectedNs = -120.0 * SECOND_NS * WallClockFollower.MAX_APPROACH_RATE;
-    assertEquals(expectedNs, (double) nodes.get(3).getErrorNs(), 50_000);
+    assertEquals(-2.0 * MILLISECOND_NS, (double) nodes.get(3).getErrorNs(), 200_000);
   }
 
   @Test
