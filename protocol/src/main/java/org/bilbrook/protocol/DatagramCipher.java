@@ -19,7 +19,8 @@ import org.agrona.MutableDirectBuffer;
  *  2 u16 gatewayId
  *  4 i32 token: random for the session, so that a blind forgery costs no decryption
  *  8 i64 number: increasing from 1. Bytes 4 to 15 are the nonce
- * 16     an encrypted Frame message, or nothing in a path test; then the 16-byte tag
+ * 16     the encrypted message: a Frame, a sample, or nothing in a confirmation request
+ *        the 16-byte tag
  * </pre>
  */
 public final class DatagramCipher {
@@ -29,6 +30,9 @@ public final class DatagramCipher {
 
   /** A datagram's length beyond that of its message. */
   public static final int OVERHEAD_LENGTH = HEADER_LENGTH + TAG_LENGTH;
+
+  /** A sample is the i64 {@code monotonicNs} of a frame that was just sent on the stream. */
+  public static final int SAMPLE_LENGTH = Long.BYTES;
 
   /** The result for a datagram that is malformed or not authentic. */
   public static final int INVALID = -1;

@@ -1,5 +1,6 @@
 package org.bilbrook.transport;
 
+import java.util.function.ToLongFunction;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class SimulatedDatagrams {
   private final String host;
   private final NanoClock clock;
   private BiFunction<String, byte[], List<byte[]>> filter = (_, bytes) -> List.of(bytes);
+  private ToLongFunction<String> extraDelayNs = _ -> 0;
 
   SimulatedDatagrams(Simulation simulation, String host, NanoClock clock) {
     this.simulation = simulation;
@@ -35,6 +37,11 @@ public final class SimulatedDatagrams {
   /** Replaces each datagram by those that {@code filter} returns for its source host and bytes. */
   public void setFilter(BiFunction<String, byte[], List<byte[]>> filter) {
     this.filter = filter;
+  }
+
+  /** Delays each datagram, unlike the streams, by what {@code extraDelayNs} returns for its source host. */
+  public void setExtraDelayNs(ToLongFunction<String> extraDelayNs) {
+    this.extraDelayNs = extraDelayNs;
   }
 
   void setHandler(Listener listener, DatagramHandler handler) {
@@ -49,7 +56,7 @@ public final class SimulatedDatagrams {
     for (byte[] bytes : filter.apply(sourceHost, sentBytes)) {
       if (!isSocketFull() && !simulation.drawDatagramLoss(sourceHost)) {
         long arrivalTimeNs =
-            simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host, bytes.length);
+            simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host, bytes.length) + extraDelayNs.applyAsLong(sourceHost);
         queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
       }
     }

@@ -1,6 +1,9 @@
 package org.bilbrook.client.gateway;
 
+import java.util.Objects;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -12,20 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a session's frames can be datagrams, and sends those. Frames use the stream until
- * the ingress has confirmed a path test, and again after any loss, for a time that doubles while
- * losses continue. See journal/datagram-frames.md.
+ * a series of samples, one beside each frame, has arrived completely and no later than the stream.
+ * A lost or delayed datagram requires a new series, after a backoff. See
+ * journal/datagram-frames.md.
  */
 final class DatagramPath {
   static final int MAX_FRAME_LENGTH =
       DatagramSender.MAX_DATAGRAM_LENGTH - DatagramCipher.OVERHEAD_LENGTH;
 
-  private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(2);
-  private static final long MAX_BACKOFF_NS = MILLISECONDS.toNanos(4000);
-  private static final int DATAGRAMS_PER_BACKOFF_HALVING = 128;
+  /** A path that loses 2% of its datagrams passes one series in 13. */
+  private static final int SAMPLE_COUNT = 128;
+
+  private static final long MIN_BACKOFF_NS = MILLISECONDS.toNanos(100);
+  private static final long MAX_BACKOFF_NS = SECONDS.toNanos(30);
+
+  /** The backoff grows on a path that loses more than one in this many datagrams. */
+  private static final int DATAGRAMS_PER_BACKOFF_HALVING = 4096;
 
   private enum State {
     SUSPENDED,
-    TESTING,
+    AWAITING_CONFIRMATION,
     ACTIVE
   }
 
@@ -36,8 +45,11 @@ final class DatagramPath {
   private @Nullable DatagramCipher cipher;
   private State state = State.SUSPENDED;
   private long lastNumber;
-  private long testNumber;
-  private long testSequence;
+  private int remainingSampleCount;
+
+  /** The orders below this were on the stream before the confirmation request. */
+  private long streamSequence;
+
   private int lostCount;
   private long backoffNs = MIN_BACKOFF_NS;
   private long testDueNs;
@@ -47,53 +59,58 @@ final class DatagramPath {
     cipher = sessionCipher;
     state = State.SUSPENDED;
     lastNumber = 0;
+    remainingSampleCount = SAMPLE_COUNT;
     lostCount = 0;
     backoffNs = MIN_BACKOFF_NS;
-    testDueNs = nowNs;
+    // After a failover, samples would add to the worker's load of logons and resent orders.
+    testDueNs = nowNs + backoffNs;
   }
 
   boolean isActive() {
     return state == State.ACTIVE;
   }
 
-  /** Sends nothing for {@code minDurationNs}, or for the backoff if that is longer. */
-  void suspendPath(long minDurationNs, long nowNs) {
+  /** Sends nothing for at least {@code durationNs}. The path needs no new samples after that. */
+  void suspendPath(long durationNs, long nowNs) {
+    if (state != State.SUSPENDED || testDueNs - nowNs < durationNs) {
+      testDueNs = nowNs + durationNs;
+    }
     state = State.SUSPENDED;
-    testDueNs = nowNs + Math.max(minDurationNs, backoffNs);
   }
 
-  void applyStatus(StatusDecoder status) {
+  void applyStatus(StatusDecoder status, long nowNs) {
     if (status.lostDatagramCount() != lostCount) {
       lostCount = status.lostDatagramCount();
-      doubleBackoff();
-    }
-    if (state != State.TESTING || status.datagramNumber() < testNumber) {
-      return;
-    }
-    // Datagrams that overtake a congested stream leave a gap, whose repair congests it further.
-    boolean hasOvertaken = status.nextGatewaySequence() < testSequence;
-    state = hasOvertaken ? State.SUSPENDED : State.ACTIVE;
-    if (hasOvertaken) {
-      doubleBackoff();
+      startBackoff(nowNs);
+    } else if (state == State.AWAITING_CONFIRMATION && status.datagramNumber() == lastNumber) {
+      // Datagrams that overtake a congested stream leave a gap, whose repair congests it further.
+      boolean hasOvertaken = status.nextGatewaySequence() < streamSequence;
+      state = hasOvertaken ? State.SUSPENDED : State.ACTIVE;
     }
   }
 
   /**
-   * Sends an empty datagram if the path is due to be tested. The orders below {@code sentSequence}
-   * must arrive before it.
+   * Sends a sample or a confirmation request, if one is due. Call it after each frame on the stream.
+   *
+   * @param probeMonotonicNs the monotonic time of that frame's probe
+   * @param firstSequence the sequence number of that frame's first order
    */
-  void testPath(Connection connection, long sentSequence, long nowNs) {
-    if (state == State.ACTIVE || nowNs - testDueNs < 0) {
+  void testPath(Connection connection, long probeMonotonicNs, long firstSequence, long nowNs) {
+    if (cipher == null || !(connection instanceof DatagramSender) || nowNs - testDueNs < 0) {
       return;
     }
-    if (state == State.TESTING) {
-      doubleBackoff();
+    if (state == State.AWAITING_CONFIRMATION) {
+      startBackoff(nowNs);
+    } else if (remainingSampleCount > 0) {
+      remainingSampleCount--;
+      frame.putLong(0, probeMonotonicNs, LITTLE_ENDIAN);
+      sendFrame(connection, DatagramCipher.SAMPLE_LENGTH);
+    } else {
+      state = State.AWAITING_CONFIRMATION;
+      streamSequence = firstSequence;
+      testDueNs = nowNs + MIN_BACKOFF_NS;
+      sendFrame(connection, 0);
     }
-    state = State.TESTING;
-    testNumber = lastNumber + 1;
-    testSequence = sentSequence;
-    testDueNs = nowNs + backoffNs;
-    sendFrame(connection, 0);
   }
 
   /** Returns the buffer for the frame of the next {@link #sendFrame}. */
@@ -102,16 +119,19 @@ final class DatagramPath {
   }
 
   void sendFrame(Connection connection, int length) {
-    if (cipher == null || !(connection instanceof DatagramSender sender)) {
-      return;
-    }
-    sender.sendDatagram(datagram, cipher.encryptDatagram(datagram, ++lastNumber, length));
+    int datagramLength = Objects.requireNonNull(cipher).encryptDatagram(datagram, ++lastNumber, length);
+    ((DatagramSender) connection).sendDatagram(datagram, datagramLength);
     if (lastNumber % DATAGRAMS_PER_BACKOFF_HALVING == 0) {
       backoffNs = Math.max(MIN_BACKOFF_NS, backoffNs / 2);
     }
   }
 
-  void doubleBackoff() {
-    backoffNs = Math.min(MAX_BACKOFF_NS, 2 * backoffNs);
+  private void startBackoff(long nowNs) {
+    // Several statuses can report losses of the datagrams that preceded one backoff.
+    if (remainingSampleCount < SAMPLE_COUNT) {
+      remainingSampleCount = SAMPLE_COUNT;
+      suspendPath(backoffNs, nowNs);
+      backoffNs = Math.min(MAX_BACKOFF_NS, 2 * backoffNs);
+    }
   }
 }

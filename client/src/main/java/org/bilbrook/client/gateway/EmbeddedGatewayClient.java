@@ -272,7 +272,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   }
 
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
-    sender.applyReceipt(message);
+    sender.applyReceipt(message, receiveTimeNs);
     sampler.recordServiceTime(message.marketTimeNs(), receiveTimeNs);
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);
 
@@ -332,7 +332,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
     @Override
     public void onStreamRequested(long receiveTimeNs) {
-      sender.onStreamRequested(receiveTimeNs);
+      sender.switchToStream(0, receiveTimeNs);
     }
 
     @Override

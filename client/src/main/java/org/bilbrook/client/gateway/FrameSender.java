@@ -89,9 +89,13 @@ final class FrameSender {
   }
 
   /** Notes which orders and datagrams the ingress has received. */
-  void applyReceipt(StatusDecoder status) {
+  void applyReceipt(StatusDecoder status, long nowNs) {
     recordReceivedBelow(status.nextGatewaySequence());
-    datagrams.applyStatus(status);
+    boolean wasActive = datagrams.isActive();
+    datagrams.applyStatus(status, nowNs);
+    if (wasActive && !datagrams.isActive()) {
+      scheduleResend(nowNs);
+    }
   }
 
   void recordReceivedBelow(long sequence) {
@@ -99,18 +103,10 @@ final class FrameSender {
         Math.max(firstUnreceivedSequence, Math.min(sequence, orders.getNextSequence()));
   }
 
-  /** Each request costs a resend, so a path that only delays datagrams is backed off from too. */
-  void onStreamRequested(long nowNs) {
-    datagrams.doubleBackoff();
-    switchToStream(0, nowNs);
-  }
-
   /** Suspends datagrams, and makes a frame due with the orders that they may not have delivered. */
   void switchToStream(long minDurationNs, long nowNs) {
     if (datagrams.isActive()) {
-      orders.rewindTo(firstUnreceivedSequence);
-      isCaughtUp = false;
-      limitDueTime(nowNs);
+      scheduleResend(nowNs);
     }
     datagrams.suspendPath(minDurationNs, nowNs);
   }
@@ -168,8 +164,14 @@ final class FrameSender {
     } else {
       long sentSequence = orders.getRunFirstSequence();
       sendOnStream(connection, probe, confirmedSequence, nowNs);
-      datagrams.testPath(connection, sentSequence, nowNs);
+      datagrams.testPath(connection, probe.getMonotonicNs(), sentSequence, nowNs);
     }
+  }
+
+  private void scheduleResend(long nowNs) {
+    orders.rewindTo(firstUnreceivedSequence);
+    isCaughtUp = false;
+    limitDueTime(nowNs);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,6 +30,7 @@ final class FrameReceiver implements DatagramHandler {
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
   private final long slackNs;
+  private long drainTimeNs;
 
   FrameReceiver(
       SessionTable sessions,
@@ -60,6 +62,9 @@ final class FrameReceiver implements DatagramHandler {
         return;
       }
       frame.decode(buffer, offset, length);
+      if (session.datagrams != null) {
+        session.datagrams.resetBaseDelay(frame.probe.getMonotonicNs(), nowNs);
+      }
       processor.processFrame(session, frame, nowNs);
     } catch (FormatException e) {
       sessions.disconnect(
@@ -93,8 +98,18 @@ final class FrameReceiver implements DatagramHandler {
       replies.sendReply(session, nowNs);
       return;
     }
+    // The time since the last poll may have been spent in this worker's socket.
+    long toleranceNs = slackNs / 2 + (nowNs - drainTimeNs);
+    if (messageLength == DatagramCipher.SAMPLE_LENGTH) {
+      long sendTimeNs = datagram.getLong(DatagramCipher.HEADER_LENGTH, LITTLE_ENDIAN);
+      session.datagrams.checkDelay(sendTimeNs, nowNs, toleranceNs);
+      return;
+    }
     try {
       frame.decode(datagram, DatagramCipher.HEADER_LENGTH, messageLength);
+      if (session.datagrams.checkDelay(frame.probe.getMonotonicNs(), nowNs, toleranceNs)) {
+        requestStream(session);
+      }
       if (frame.firstGatewaySequence > session.nextGatewaySequence) {
         requestStream(session);
       } else {
@@ -107,12 +122,13 @@ final class FrameReceiver implements DatagramHandler {
     }
   }
 
-  /**
-   * Asks for the stream where a datagram is overdue, before its gateway counts as late.
-   *
-   * @param drainTimeNs every datagram that arrived before this time has been processed
-   */
-  void repairOverdueFrames(long drainTimeNs) {
+  /** Records that every datagram that arrived before {@code timeNs} has been processed. */
+  void setDrainTimeNs(long timeNs) {
+    drainTimeNs = timeNs;
+  }
+
+  /** Asks for the stream where a datagram is overdue, before its gateway counts as late. */
+  void repairOverdueFrames() {
     List<GatewaySession> openSessions = sessions.getSessions();
     for (int index = 0; index < openSessions.size(); index++) {
       GatewaySession session = openSessions.get(index);

@@ -116,7 +116,7 @@ public final class IngressWorker implements Agent {
         new GatewayAcceptor(
             config.firmRegistry(), clock, sessions, standbys, frames, shedder, replies, monitor);
     listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
-    if (listener.receiveDatagrams(frames)) {
+    if (config.settings().datagrams() && listener.receiveDatagrams(frames)) {
       replies.offerDatagrams(config.random());
     }
     repairEndNs = nowNs;
@@ -152,6 +152,7 @@ public final class IngressWorker implements Agent {
       stallStartNs = drainTimeNs;
       repairEndNs = nowNs + REPAIR_TIME_NS;
     }
+    frames.setDrainTimeNs(drainTimeNs);
     int workCount = 0;
     if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
@@ -160,7 +161,7 @@ public final class IngressWorker implements Agent {
     if (nowNs - linkDueNs >= 0) {
       linkDueNs = nowNs + LINK_INTERVAL_NS;
       workCount += leader.maintainLinks(nowNs);
-      frames.repairOverdueFrames(drainTimeNs);
+      frames.repairOverdueFrames();
     }
     if (nowNs - maintenanceDueNs >= 0) {
       maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;

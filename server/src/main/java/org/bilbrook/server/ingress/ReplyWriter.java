@@ -42,20 +42,18 @@ final class ReplyWriter {
   private final MarketClock marketClock;
   private final FramePacer pacer;
   private final int silenceTimeoutMs;
-  private final boolean areDatagramsEnabled;
   private @Nullable RandomGenerator keySource;
 
   ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
     this.marketClock = marketClock;
     this.pacer = pacer;
-    areDatagramsEnabled = settings.datagrams();
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
   }
 
   /** Gives each later session of a gateway a datagram key from {@code keySource}. */
   void offerDatagrams(RandomGenerator keySource) {
-    this.keySource = areDatagramsEnabled ? keySource : null;
+    this.keySource = keySource;
   }
 
   /** Adds an outcome block to the next reply. */

@@ -1,5 +1,7 @@
 package org.bilbrook.server.ingress;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -27,7 +29,7 @@ class DatagramTest {
   @BeforeEach
   void startTrading() {
     fixture.startTrading(10, 2000);
-    fixture.runMilliseconds(200);
+    fixture.runMilliseconds(400);
   }
 
   @Test
@@ -52,8 +54,61 @@ class DatagramTest {
                 : List.of(bytes));
     fixture.runMilliseconds(3000);
 
-    long requestCount = fixture.workers[0].getStatus().streamRequestCount();
+    long requestCount = getStreamRequestCount();
     assertTrue(requestCount > 0 && requestCount < 30, "the backoff allowed " + requestCount);
+    assertUnharmed();
+  }
+
+  /** The queue forwards 900 of 1,000 datagrams a second, so none is lost and no gap is long. */
+  @Test
+  void fallsBackToStreamWhenDatagramQueueGrows() {
+    var queueEmptyTimeNs = new AtomicLong();
+    setExtraDelayOfFirstGateway(
+        () -> {
+          long nowNs = fixture.simulation.getTimeNs();
+          return queueEmptyTimeNs.updateAndGet(timeNs -> Math.max(timeNs, nowNs) + 1_111_111) - nowNs;
+        });
+    fixture.runMilliseconds(3000);
+
+    assertUnharmed();
+  }
+
+  /** Each return to datagrams would stall the market until the stream has repaired the gap. */
+  @Test
+  void doesNotReturnToSlowerDatagramPath() {
+    setExtraDelayOfFirstGateway(() -> 8 * MILLISECOND_NS);
+    fixture.runMilliseconds(3000);
+
+    assertEquals(1, getStreamRequestCount());
+    assertUnharmed();
+  }
+
+  /** A token bucket passes a single test datagram, but not a gateway's frame rate. */
+  @Test
+  void doesNotReturnToRateLimitedDatagramPath() {
+    var policer = new TokenBucket(500, 20, fixture.simulation.getTimeNs());
+    setFilter(
+        (host, bytes) ->
+            !host.equals("gateway0") || policer.tryTakeToken(fixture.simulation.getTimeNs())
+                ? List.of(bytes)
+                : List.of());
+    fixture.runMilliseconds(3000);
+
+    assertEquals(1, getStreamRequestCount());
+    assertUnharmed();
+  }
+
+  @Test
+  void keepsDatagramsAcrossStallsOfTheGateways() {
+    for (int round = 0; round < 50; round++) {
+      fixture.gateways.forEach(gateway -> gateway.network.setPaused(true));
+      fixture.runMilliseconds(4);
+      fixture.gateways.forEach(gateway -> gateway.network.setPaused(false));
+      fixture.runMilliseconds(30);
+    }
+    fixture.runMilliseconds(100);
+
+    assertEquals(1, measureDatagramShare(), 0);
     assertUnharmed();
   }
 
@@ -88,7 +143,7 @@ class DatagramTest {
     fixture.runMilliseconds(300);
 
     assertEquals(1, measureDatagramShare(), 0);
-    assertEquals(0, fixture.workers[0].getStatus().streamRequestCount());
+    assertEquals(0, getStreamRequestCount());
     assertUnharmed();
   }
 
@@ -99,7 +154,7 @@ class DatagramTest {
     fixture.workerNetworks[0].setPaused(false);
     fixture.runMilliseconds(200);
 
-    assertEquals(10, fixture.workers[0].getStatus().streamRequestCount());
+    assertEquals(10, getStreamRequestCount());
     fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
     assertUnharmed();
   }
@@ -116,13 +171,13 @@ class DatagramTest {
     setFilter(
         (host, bytes) -> {
           if (host.equals("gateway0")) {
-            lengths.add(bytes.length);
+            lengths.add(bytes.length - DatagramCipher.OVERHEAD_LENGTH);
           }
           return List.of(bytes);
         });
     fixture.runMilliseconds(800);
 
-    assertEquals(Set.of(DatagramCipher.OVERHEAD_LENGTH), lengths);
+    assertEquals(Set.of(0, DatagramCipher.SAMPLE_LENGTH), lengths);
     SimulatedGateway gateway = fixture.gateways.getFirst();
     int outcomeCount = gateway.refusals.size() + gateway.sequencesByGatewaySequence.size();
     assertTrue(outcomeCount > 10_000, "resent orders left room for " + outcomeCount);
@@ -131,6 +186,14 @@ class DatagramTest {
 
   private void setFilter(BiFunction<String, byte[], List<byte[]>> filter) {
     fixture.workerNetworks[0].getDatagrams().setFilter(filter);
+  }
+
+  private void setExtraDelayOfFirstGateway(LongSupplier delayNs) {
+    fixture.workerNetworks[0].getDatagrams().setExtraDelayNs(host -> host.equals("gateway0") ? delayNs.getAsLong() : 0);
+  }
+
+  private long getStreamRequestCount() {
+    return fixture.workers[0].getStatus().streamRequestCount( );
   }
 
   private double measureDatagramShare() {

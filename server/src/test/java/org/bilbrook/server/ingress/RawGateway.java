@@ -1,5 +1,7 @@
 package org.bilbrook.server.ingress;
 
+import org.bilbrook.transport.DatagramSender;
+import org.bilbrook.protocol.DatagramCipher;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -20,12 +22,16 @@ final class RawGateway implements ConnectionHandler {
   final Connection connection;
   long nextGatewaySequence;
   int outcomesMessageCount;
+  int messageCount;
   int moveCount;
   long clockErrorNs;
   long reportedBoundNs = 50_000;
   DisconnectCode disconnectCode;
   String disconnectReason;
   private final OrderEntryFixture fixture;
+  private int gatewayId;
+  private DatagramCipher cipher;
+  private long datagramNumber;
   private long echoNs;
   private long echoReceiveTimeNs;
 
@@ -70,6 +76,7 @@ final class RawGateway implements ConnectionHandler {
   }
 
   RawGateway logOn(int gatewayId) {
+    this.gatewayId = gatewayId;
     sendMessage(createLogon(gatewayId, fixture.simulation.getRandom().nextLong()));
     fixture.runUntil(() -> nextGatewaySequence > 0 || connection.isClosed());
     return this;
@@ -79,17 +86,35 @@ final class RawGateway implements ConnectionHandler {
     connection.send(new UnsafeBuffer(message), 0, message.limit());
   }
 
+  /** Returns the session's next datagram. */
+  byte[] encryptDatagram(byte[] message) {
+    var datagram = new UnsafeBuffer(new byte[message.length + DatagramCipher.OVERHEAD_LENGTH]);
+    datagram.putBytes(DatagramCipher.HEADER_LENGTH, message);
+    cipher.encryptDatagram(datagram, ++datagramNumber, message.length);
+    return datagram.byteArray();
+  }
+
+  void sendDatagram(byte[] datagram) {
+    ((DatagramSender) connection).sendDatagram(new UnsafeBuffer(datagram), datagram.length);
+  }
+
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    messageCount++;
     switch (buffer.getShort(offset + 2)) {
-      case 10 -> nextGatewaySequence = buffer.getLong(offset + 8);
+      case 10 -> {
+        nextGatewaySequence = buffer.getLong(offset + 8);
+        byte[] key = new byte[16];
+        buffer.getBytes(offset + 36, key);
+        cipher = new DatagramCipher(gatewayId, buffer.getInt(offset + 32), key);
+      }
       case 11 -> {
         echoNs = buffer.getLong(offset + 8);
         echoReceiveTimeNs = receiveTimeNs;
       }
       case 12 -> outcomesMessageCount++;
-      case 14 -> {}
+      case 14, 16 -> {}
       case 15 -> moveCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));
