@@ -1,12 +1,12 @@
 package org.bilbrook.transport;
 
-import java.util.function.ToLongFunction;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -39,7 +39,10 @@ public final class SimulatedDatagrams {
     this.filter = filter;
   }
 
-  /** Delays each datagram, unlike the streams, by what {@code extraDelayNs} returns for its source host. */
+  /**
+   * Delays each datagram, unlike the streams, by what {@code extraDelayNs} returns for its source
+   * host.
+   */
   public void setExtraDelayNs(ToLongFunction<String> extraDelayNs) {
     this.extraDelayNs = extraDelayNs;
   }
@@ -56,7 +59,9 @@ public final class SimulatedDatagrams {
     for (byte[] bytes : filter.apply(sourceHost, sentBytes)) {
       if (!isSocketFull() && !simulation.drawDatagramLoss(sourceHost)) {
         long arrivalTimeNs =
-            simulation.getTimeNs() + simulation.drawDelayNs(sourceHost, host, bytes.length) + extraDelayNs.applyAsLong(sourceHost);
+            simulation.getTimeNs()
+                + simulation.drawDelayNs(sourceHost, host, bytes.length)
+                + extraDelayNs.applyAsLong(sourceHost);
         queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
       }
     }

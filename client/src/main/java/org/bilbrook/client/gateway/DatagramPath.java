@@ -1,10 +1,10 @@
 package org.bilbrook.client.gateway;
 
-import java.util.Objects;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Objects;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.DatagramCipher;
@@ -90,7 +90,8 @@ final class DatagramPath {
   }
 
   /**
-   * Sends a sample or a confirmation request, if one is due. Call it after each frame on the stream.
+   * Sends a sample or a confirmation request, if one is due. Call it after each frame on the
+   * stream.
    *
    * @param probeMonotonicNs the monotonic time of that frame's probe
    * @param firstSequence the sequence number of that frame's first order
@@ -119,7 +120,8 @@ final class DatagramPath {
   }
 
   void sendFrame(Connection connection, int length) {
-    int datagramLength = Objects.requireNonNull(cipher).encryptDatagram(datagram, ++lastNumber, length);
+    int datagramLength =
+        Objects.requireNonNull(cipher).encryptDatagram(datagram, ++lastNumber, length);
     ((DatagramSender) connection).sendDatagram(datagram, datagramLength);
     if (lastNumber % DATAGRAMS_PER_BACKOFF_HALVING == 0) {
       backoffNs = Math.max(MIN_BACKOFF_NS, backoffNs / 2);

@@ -1,6 +1,7 @@
 package org.bilbrook.server.ingress;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

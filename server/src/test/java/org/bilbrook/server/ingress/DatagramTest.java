@@ -1,7 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,7 +66,8 @@ class DatagramTest {
     setExtraDelayOfFirstGateway(
         () -> {
           long nowNs = fixture.simulation.getTimeNs();
-          return queueEmptyTimeNs.updateAndGet(timeNs -> Math.max(timeNs, nowNs) + 1_111_111) - nowNs;
+          return queueEmptyTimeNs.updateAndGet(timeNs -> Math.max(timeNs, nowNs) + 1_111_111)
+              - nowNs;
         });
     fixture.runMilliseconds(3000);
 
@@ -189,11 +190,14 @@ class DatagramTest {
   }
 
   private void setExtraDelayOfFirstGateway(LongSupplier delayNs) {
-    fixture.workerNetworks[0].getDatagrams().setExtraDelayNs(host -> host.equals("gateway0") ? delayNs.getAsLong() : 0);
+    fixture
+        .workerNetworks[0]
+        .getDatagrams()
+        .setExtraDelayNs(host -> host.equals("gateway0") ? delayNs.getAsLong() : 0);
   }
 
   private long getStreamRequestCount() {
-    return fixture.workers[0].getStatus().streamRequestCount( );
+    return fixture.workers[0].getStatus().streamRequestCount();
   }
 
   private double measureDatagramShare() {

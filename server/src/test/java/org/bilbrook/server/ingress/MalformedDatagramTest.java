@@ -1,10 +1,10 @@
 package org.bilbrook.server.ingress;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.bilbrook.protocol.DisconnectCode.PROTOCOL_ERROR;
 import static org.bilbrook.transport.ParserFuzzer.mutateInput;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
@@ -25,7 +25,8 @@ class MalformedDatagramTest {
   @Test
   void neverRepliesToUnauthenticatedDatagram() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
-    for (int round = 0; round < 50; round++) {
+    // All rounds fit the 5 s for which a session may send no frame.
+    for (int round = 0; round < 25; round++) {
       byte[] authentic = gateway.encryptDatagram(CONFIRMATION_REQUEST);
 
       assertEquals(0, countReplies(gateway, createMutations(authentic)));
@@ -93,7 +94,9 @@ class MalformedDatagramTest {
   }
 
   private static byte[] copyBytes(ByteBuffer message) {
-    return Arrays.copyOf(message.array(), message.limit());
+    byte[] bytes = new byte[message.limit()];
+    message.get(bytes);
+    return bytes;
   }
 
   /** Returns fewer datagrams than the simulated socket holds. */

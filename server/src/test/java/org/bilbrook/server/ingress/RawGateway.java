@@ -1,15 +1,15 @@
 package org.bilbrook.server.ingress;
 
-import org.bilbrook.transport.DatagramSender;
-import org.bilbrook.protocol.DatagramCipher;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.DatagramSender;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 

@@ -6,8 +6,10 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.bilbrook.tools.peer.Comparison;
 import org.bilbrook.tools.run.InterruptOnShutdown;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Spec;
         "%nExit status: 0, no promise broken; 1, a promise broken; 2, bad input or a failed run.",
     showDefaultValues = true)
 final class CompareCommand implements Callable<Integer> {
+  private static final double MIN_VALID_TRIAL_SECONDS = 30;
+
   @Spec private @Nullable CommandSpec spec;
 
   @Parameters(paramLabel = "SCENARIO", description = "The scenario file; its faults are ignored.")
@@ -40,8 +44,18 @@ final class CompareCommand implements Callable<Integer> {
   @Option(
       names = "--trial-seconds",
       paramLabel = "SECONDS",
-      description = "Measured time of each run in the search for the highest rate.")
-  private double trialSeconds = 30;
+      description =
+          "Measured time of each run in the search for the highest rate. A rate counts only with at"
+              + " least 30.")
+  private double trialSeconds = MIN_VALID_TRIAL_SECONDS;
+
+  @Option(
+      names = "--ratios",
+      paramLabel = "RATIO",
+      split = ",",
+      defaultValue = "P99,BARE_P99,THROUGHPUT,BARE_THROUGHPUT",
+      description = "The ratios to measure.")
+  private Set<Comparison.Ratio> ratios = new LinkedHashSet<>();
 
   @Override
   public Integer call() throws Exception {
@@ -49,7 +63,9 @@ final class CompareCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--repeats and --trial-seconds must be positive");
     }
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
-    var comparison = new Comparison(Objects.requireNonNull(scenarioFile), output);
+    Comparison comparison =
+        Comparison.create(
+            Objects.requireNonNull(scenarioFile), repeatCount, (long) (trialSeconds * 1e9), output);
     // The report is opened first, so that an unwritable path fails before the long measurement.
     try (Writer report =
         reportFile == null ? Writer.nullWriter() : Files.newBufferedWriter(reportFile)) {
@@ -59,7 +75,7 @@ final class CompareCommand implements Callable<Integer> {
 
   private int runComparison(Comparison comparison, Writer report, PrintWriter output)
       throws Exception {
-    Comparison.Result result = comparison.compareSystems(repeatCount, (long) (trialSeconds * 1e9));
+    Comparison.Result result = comparison.compareSystems(ratios);
     new ObjectMapper()
         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .writerWithDefaultPrettyPrinter()
@@ -70,11 +86,18 @@ final class CompareCommand implements Callable<Integer> {
         formatRatio(result.throughputRatio()),
         formatRatio(result.bareP99Ratio()),
         formatRatio(result.bareThroughputRatio()));
+    if (result.runFailed()) {
+      output.println("A ratio is missing because a run failed, or because no rate was held.");
+    }
+    if (trialSeconds < MIN_VALID_TRIAL_SECONDS) {
+      output.println(
+          "The throughput ratios are only estimates, because --trial-seconds is below 30.");
+    }
     output.flush();
     return result.computeExitStatus();
   }
 
   private static String formatRatio(@Nullable Double ratio) {
-    return ratio == null ? "none (a run failed)" : String.format(Locale.ROOT, "%.2f", ratio);
+    return ratio == null ? "none" : String.format(Locale.ROOT, "%.2f", ratio);
   }
 }

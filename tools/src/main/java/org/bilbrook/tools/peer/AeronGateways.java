@@ -42,6 +42,7 @@ final class AeronGateways implements AeronHost.Role {
   private final Subscription egress;
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final FragmentHandler egressHandler = (buffer, offset, _, _) -> onEgress(buffer, offset);
+  private long sendDueNs = Long.MIN_VALUE;
 
   AeronGateways(
       Aeron aeron, PeerPlan plan, Workload workload, int threadIndex, LatencyRecorder recorder) {
@@ -72,7 +73,10 @@ final class AeronGateways implements AeronHost.Role {
       return 0;
     }
     long nowNs = recorder.getScenarioTimeNs();
-
+    if (nowNs < sendDueNs) {
+      return workCount;
+    }
+    sendDueNs = nowNs + AeronTuning.SEND_INTERVAL_NS;
     for (Gateway gateway : gateways) {
       if (nowNs >= gateway.sendTimeNs) {
         workCount += gateway.sendOrders(nowNs);

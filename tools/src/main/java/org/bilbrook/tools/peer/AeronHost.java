@@ -42,6 +42,7 @@ final class AeronHost {
             new Aeron.Context()
                 .aeronDirectoryName(context.aeronDirectoryName())
                 .driverAgentInvoker(driver)
+                .resourceLingerDurationNs(AeronTuning.RESOURCE_LINGER_NS)
                 .useConductorAgentInvoker(true)
                 .awaitingIdleStrategy(AeronTuning.createIdleStrategy())
                 .clientLock(NoOpLock.INSTANCE));

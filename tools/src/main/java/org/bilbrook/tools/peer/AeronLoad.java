@@ -42,7 +42,7 @@ public final class AeronLoad {
       }
       idleStrategy.idle();
     }
-    recorder.startWarmUp(scenario.warmupNs());
+    recorder.startWarmUp(Math.max(AeronTuning.MIN_WARM_UP_NS, scenario.warmupNs()));
     while (recorder.getRecordedCount() < scheduledCount
         && recorder.getScenarioTimeNs() < scenario.durationNs() + DRAIN_TIMEOUT_NS) {
       idleStrategy.idle(recorder.recordNextMessage());

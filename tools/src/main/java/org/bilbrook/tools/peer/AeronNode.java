@@ -44,6 +44,7 @@ public final class AeronNode implements ClusteredService {
   private boolean isLeader;
   private int feedMessageLength = Long.BYTES;
   private long feedMessageCount;
+  private long feedDueNs = System.nanoTime();
   private long sequence;
 
   private AeronNode(PeerPlan plan, int memberId) {
@@ -72,6 +73,9 @@ public final class AeronNode implements ClusteredService {
         .archiveContext()
         .fileSyncLevel(1)
         .catalogFileSyncLevel(1)
+        // Deleting a segment stalls the syncs in proportion to its length, and this is the
+        // shortest.
+        .segmentFileLength(AeronTuning.TERM_LENGTH)
         .fileIoMaxLength(AeronTuning.MAX_FILE_IO_LENGTH)
         .threadingMode(ArchiveThreadingMode.DEDICATED)
         .recorderIdleStrategySupplier(AeronTuning::createIdleStrategy);
@@ -97,7 +101,7 @@ public final class AeronNode implements ClusteredService {
       var maintenance =
           new CompositeAgent(
               new PageCacheEvictor(config.archiveContext().archiveDir().toPath()),
-              new ArchiveRetention(archive, config.archiveContext().segmentFileLength()));
+              new ArchiveRetention(archive, AeronTuning.TERM_LENGTH, plan.expectedLogBytes()));
       AgentRunner.startOnThread(
           new AgentRunner(
               new SleepingMillisIdleStrategy(PageCacheEvictor.INTERVAL_MS),
@@ -146,7 +150,11 @@ public final class AeronNode implements ClusteredService {
 
   @Override
   public int doBackgroundWork(long nowNs) {
-    return publishOrders();
+    if (nowNs - feedDueNs < 0 || publishOrders() == 0) {
+      return 0;
+    }
+    feedDueNs = nowNs + AeronTuning.FEED_INTERVAL_NS;
+    return 1;
   }
 
   private int publishOrders() {

@@ -45,7 +45,7 @@ final class AeronTrial {
             new Workload(scenario), Runtime.getRuntime().availableProcessors());
     int relayCount =
         isBare ? 0 : Math.min(layout.participantThreadCount(), load.participantCount());
-    int feedTermLength = PeerPlan.selectTermLength(scenario.load().getFeedBytesPerSecond());
+    double feedBytesPerSecond = scenario.load().getFeedBytesPerSecond();
     String classPath = findPeerJars() + File.pathSeparator + System.getProperty("java.class.path");
     List<Process> processes = new ArrayList<>();
     try (var ports = new PortAllocator();
@@ -59,7 +59,8 @@ final class AeronTrial {
                 load,
                 layout.gatewayThreadCount(),
                 relayCount,
-                feedTermLength,
+                PeerPlan.selectTermLength(feedBytesPerSecond),
+                (long) (feedBytesPerSecond * (scenario.warmupNs() + scenario.durationNs()) / 1e9),
                 ports.allocatePorts(PeerPlan.countPorts(relayCount, layout.gatewayThreadCount())),
                 directory.getPath().toString(),
                 driverDirectory.toString());

@@ -6,6 +6,7 @@ import io.aeron.driver.ThreadingMode;
 import io.aeron.protocol.DataHeaderFlyweight;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.BackoffIdleStrategy;
 import org.agrona.concurrent.BusySpinIdleStrategy;
@@ -19,10 +20,25 @@ final class AeronTuning {
   static final String HOST = "127.0.0.1";
   static final List<String> HOSTS = Collections.nCopies(MEMBER_COUNT, HOST);
   static final int FEED_STREAM_ID = 1000;
-  static final int FEED_MTU = 32 * 1024;
+  static final int FEED_MTU = 60 * 1024;
+
+  /** The leader batches the feed this long, because a relay's cost is per datagram and receiver. */
+  static final long FEED_INTERVAL_NS = 250_000;
+
+  /** The messages that a thread's sessions offer in one pass share a datagram. */
+  static final long SEND_INTERVAL_NS = 50_000;
+
+  static final long RESOURCE_LINGER_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long IMAGE_LIVENESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+
+  /**
+   * A session first opens streams to all members. Unmapping the unused ones stalls a driver for
+   * tens of milliseconds, so the measurement starts only after they have timed out.
+   */
+  static final long MIN_WARM_UP_NS = 3 * IMAGE_LIVENESS_TIMEOUT_NS;
 
   static final int TERM_LENGTH = 16 * 1024 * 1024;
-  private static final int MTU = 8192;
+  private static final int MTU = 32 * 1024;
   static final String CHANNEL = "aeron:udp?mtu=" + MTU + "|term-length=" + TERM_LENGTH;
   static final int MAX_ORDER_MESSAGE_LENGTH =
       MTU - DataHeaderFlyweight.HEADER_LENGTH - AeronCluster.SESSION_HEADER_LENGTH;
@@ -37,7 +53,7 @@ final class AeronTuning {
   private static final long MIN_LINGER_NS = 50_000;
 
   /** Limits the leader's cost per message; see journal/peer.md. */
-  private static final double MAX_MESSAGES_PER_SECOND = 400_000;
+  private static final double MAX_MESSAGES_PER_SECOND = 1_300_000;
 
   private AeronTuning() {}
 
@@ -75,6 +91,8 @@ final class AeronTuning {
         .socketRcvbufLength(SOCKET_BUFFER_LENGTH)
         .socketSndbufLength(SOCKET_BUFFER_LENGTH)
         .initialWindowLength(SOCKET_BUFFER_LENGTH / 2)
+        .publicationLingerTimeoutNs(RESOURCE_LINGER_NS)
+        .imageLivenessTimeoutNs(IMAGE_LIVENESS_TIMEOUT_NS)
         .termBufferSparseFile(false)
         .dirDeleteOnStart(true)
         .dirDeleteOnShutdown(true);

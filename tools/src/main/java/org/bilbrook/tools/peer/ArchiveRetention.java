@@ -13,11 +13,16 @@ final class ArchiveRetention implements Agent {
   private static final long LOG_RECORDING_ID = 0;
   private static final long RETAINED_BYTES = 1L << 30;
 
+  /** The benchmark sets no retention for the service's log of this length either. */
+  private static final long MAX_UNPURGED_BYTES = 4L << 30;
+
   private final AeronArchive archive;
+  private final long retainedBytes;
   private final int segmentLength;
   private long startPosition;
 
-  ArchiveRetention(AeronArchive archive, int segmentLength) {
+  ArchiveRetention(AeronArchive archive, int segmentLength, long expectedLogBytes) {
+    retainedBytes = expectedLogBytes > MAX_UNPURGED_BYTES ? RETAINED_BYTES : Long.MAX_VALUE;
     this.archive = archive;
     this.segmentLength = segmentLength;
   }
@@ -29,7 +34,7 @@ final class ArchiveRetention implements Agent {
     int counterId =
         RecordingPos.findCounterIdByRecording(counters, LOG_RECORDING_ID, archive.archiveId());
     long endPosition = counterId < 0 ? 0 : counters.getCounterValue(counterId);
-    long position = (endPosition - RETAINED_BYTES) / segmentLength * segmentLength;
+    long position = (endPosition - retainedBytes) / segmentLength * segmentLength;
     if (position > startPosition) {
       archive.purgeSegments(LOG_RECORDING_ID, position);
       startPosition = position;

@@ -2,40 +2,49 @@ package org.bilbrook.tools.peer;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.math3.stat.descriptive.rank.Median;
-import org.bilbrook.checker.report.Report;
-import org.bilbrook.tools.run.LocalRun;
-import org.bilbrook.tools.run.RunOptions;
-import org.bilbrook.tools.run.RunResult;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.ScenarioParser;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the service and the peer alternately on a scenario's load, without its faults. */
 public final class Comparison {
+  /** A ratio of medians, the service's over the peer's. */
+  public enum Ratio {
+    /** The same job: the scenario's gateways and participants, timed to the last delivery. */
+    P99,
+
+    /**
+     * The service with one participant against the peer with one session and no participant, timed
+     * to the acknowledgement.
+     */
+    BARE_P99,
+
+    /** The highest rates at which each system does the same job with p99 under 20 ms. */
+    THROUGHPUT,
+
+    BARE_THROUGHPUT
+  }
 
   /** One system's runs at the scenario's rate, its searches' results and all of their trials. */
   public record SystemResult(
       List<TrialResult> latencyRuns, List<Double> highestRates, List<TrialResult> throughputRuns) {}
 
   /**
-   * The report. Ratios are of medians, the service's over the peer's, and null if a run at the
-   * scenario's rate failed or a search found no rate.
+   * The report. A ratio is null if it was not requested, if a run at the scenario's rate failed, or
+   * if a search found no rate.
    *
-   * @param p99Ratio for the same job: the scenario's gateways and participants, timed to the last
-   *     delivery
-   * @param throughputRatio of the highest rates at which each does the same job with p99 under 20
-   *     ms
-   * @param bareP99Ratio the service's whole job against the peer with one session and no
-   *     participants, both timed to the acknowledgement
-   * @param bareThroughputRatio the service with one participant against that peer
+   * @param trialSeconds the time for which the highest rates were held
+   * @param runFailed whether a requested ratio is null
    */
   public record Result(
       String scenario,
@@ -43,166 +52,179 @@ public final class Comparison {
       @Nullable Double throughputRatio,
       @Nullable Double bareP99Ratio,
       @Nullable Double bareThroughputRatio,
+      double trialSeconds,
       boolean promiseBroken,
+      boolean runFailed,
       SystemResult bilbrook,
       SystemResult aeron,
       SystemResult bareBilbrook,
       SystemResult bareAeron) {
-    /** Returns 1 if a promise was broken, otherwise 2 if a ratio is missing, otherwise 0. */
+    /** Returns 1 if a promise was broken, otherwise 2 if a run failed, otherwise 0. */
     public int computeExitStatus() {
-      boolean hasFailedRun =
-          Stream.of(p99Ratio, throughputRatio, bareP99Ratio, bareThroughputRatio)
-              .anyMatch(Objects::isNull);
-      return promiseBroken ? 1 : hasFailedRun ? 2 : 0;
+      return promiseBroken ? 1 : runFailed ? 2 : 0;
     }
   }
 
-  @FunctionalInterface
-  private interface SystemRunner {
-    TrialResult runAt(double ordersPerSecond, long durationNs)
-        throws IOException, InterruptedException;
-  }
-
-  private final Path scenarioFile;
   private final Scenario scenario;
+  private final int repeatCount;
+  private final long trialDurationNs;
   private final PrintWriter output;
+  private final RunSeries service;
+  private final RunSeries peer;
+  private final RunSeries bareService;
+  private final RunSeries barePeer;
   private boolean isPromiseBroken;
 
-  /** {@code output} receives a line for each run. */
-  public Comparison(Path scenarioFile, PrintWriter output) {
-    this.scenarioFile = scenarioFile;
-    this.scenario = ScenarioParser.readScenario(scenarioFile);
+  Comparison(
+      Scenario scenario,
+      SystemRunner serviceRunner,
+      SystemRunner peerRunner,
+      int repeatCount,
+      long trialDurationNs,
+      PrintWriter output) {
+    this.scenario = scenario;
+    this.repeatCount = repeatCount;
+    this.trialDurationNs = trialDurationNs;
     this.output = output;
+    service = new RunSeries("Bilbrook", serviceRunner, false);
+    peer = new RunSeries("Aeron", peerRunner, false);
+    bareService = new RunSeries("Bilbrook, bare", serviceRunner, true);
+    barePeer = new RunSeries("Aeron, bare", peerRunner, true);
   }
 
   /**
-   * Measures each figure {@code repeatCount} times.
+   * Returns a comparison that measures each figure {@code repeatCount} times.
    *
-   * @param trialDurationNs the measured time of each run of the throughput search
+   * @param trialDurationNs the measured time of each run of a throughput search
+   * @param output receives a line for each run
    */
-  public Result compareSystems(int repeatCount, long trialDurationNs)
-      throws IOException, InterruptedException {
-    double rate = scenario.load().ordersPerSecond();
-    List<SystemRunner> runners =
-        List.of(
-            (trialRate, durationNs) -> runService(trialRate, durationNs, false),
-            (trialRate, durationNs) -> runPeer(trialRate, durationNs, false),
-            (trialRate, durationNs) -> runService(trialRate, durationNs, true),
-            (trialRate, durationNs) -> runPeer(trialRate, durationNs, true));
-    List<RateSearch> searches =
-        runners.stream()
-            .map(
-                system ->
-                    new RateSearch(trialRate -> system.runAt(trialRate, trialDurationNs), rate))
-            .toList();
-    List<SystemResult> results =
-        searches.stream()
-            .map(
-                search ->
-                    new SystemResult(
-                        new ArrayList<>(), search.getHighestRates(), search.getTrials()))
-            .toList();
-    for (int run = 0; run < repeatCount * runners.size(); run++) {
-      int index = run % runners.size();
-      results.get(index).latencyRuns().add(runners.get(index).runAt(rate, scenario.durationNs()));
+  public static Comparison create(
+      Path scenarioFile, int repeatCount, long trialDurationNs, PrintWriter output) {
+    Scenario scenario = ScenarioParser.readScenario(scenarioFile);
+    // A sum of Poisson processes is one Poisson process, so one gateway has the same arrivals.
+    SystemRunner peerRunner =
+        (load, isBare) ->
+            AeronTrial.runTrial(scenarioFile, isBare ? load.withOneGateway() : load, isBare);
+    return new Comparison(
+        scenario, new ServiceTrial(scenario), peerRunner, repeatCount, trialDurationNs, output);
+  }
+
+  /** Measures {@code requestedRatios}. Call it once. */
+  public Result compareSystems(Set<Ratio> requestedRatios) throws InterruptedException {
+    Map<Ratio, Double> values = new EnumMap<>(Ratio.class);
+    for (Ratio ratio : requestedRatios) {
+      measureRatio(ratio).ifPresent(value -> values.put(ratio, value));
     }
-    for (int run = 0; run < repeatCount * searches.size(); run++) {
-      searches.get(run % searches.size()).searchOnce();
-    }
-    SystemResult service = results.get(0);
-    SystemResult peer = results.get(1);
-    SystemResult bareService = results.get(2);
-    SystemResult barePeer = results.get(3);
     return new Result(
         scenario.name(),
-        computeP99Ratio(service, peer),
-        computeThroughputRatio(service, peer),
-        computeP99Ratio(bareService, barePeer),
-        computeThroughputRatio(bareService, barePeer),
+        values.get(Ratio.P99),
+        values.get(Ratio.THROUGHPUT),
+        values.get(Ratio.BARE_P99),
+        values.get(Ratio.BARE_THROUGHPUT),
+        trialDurationNs / 1e9,
         isPromiseBroken,
-        service,
-        peer,
-        bareService,
-        barePeer);
+        values.size() < requestedRatios.size(),
+        service.createResult(),
+        peer.createResult(),
+        bareService.createResult(),
+        barePeer.createResult());
   }
 
-  static @Nullable Double computeP99Ratio(SystemResult service, SystemResult peer) {
-    return Stream.concat(service.latencyRuns().stream(), peer.latencyRuns().stream())
-            .allMatch(TrialResult::carriesLoad)
-        ? computeMedian(service.latencyRuns().stream().map(TrialResult::p99Us))
-            / computeMedian(peer.latencyRuns().stream().map(TrialResult::p99Us))
-        : null;
+  private OptionalDouble measureRatio(Ratio ratio) throws InterruptedException {
+    return switch (ratio) {
+      case P99 -> measureP99Ratio(service, peer);
+      case BARE_P99 -> measureP99Ratio(bareService, barePeer);
+      case THROUGHPUT -> measureThroughputRatio(service, peer);
+      case BARE_THROUGHPUT -> measureThroughputRatio(bareService, barePeer);
+    };
   }
 
-  static @Nullable Double computeThroughputRatio(SystemResult service, SystemResult peer) {
-    return service.highestRates().contains(0.0) || peer.highestRates().contains(0.0)
-        ? null
-        : computeMedian(service.highestRates().stream())
-            / computeMedian(peer.highestRates().stream());
+  private OptionalDouble measureP99Ratio(RunSeries numerator, RunSeries denominator)
+      throws InterruptedException {
+    for (int run = 0; run < repeatCount; run++) {
+      numerator.measureLatency();
+      denominator.measureLatency();
+    }
+    return divideFigures(numerator.computeP99Us(), denominator.computeP99Us());
   }
 
-  private TrialResult runService(double rate, long durationNs, boolean isBare)
-      throws IOException, InterruptedException {
-    var load =
-        new TrialLoad(
-            rate,
-            durationNs,
-            scenario.load().gatewayCount(),
-            isBare ? 1 : scenario.participants().count());
-    RunResult run =
-        new LocalRun(
-                load.applyTo(scenario), RunOptions.DEFAULTS, new PrintWriter(Writer.nullWriter()))
-            .run();
-    Report report = run.report();
-    isPromiseBroken |= report.hasViolation();
-    return printResult(
-        isBare ? "Bilbrook, bare" : "Bilbrook",
-        new TrialResult(
-            rate,
-            Objects.requireNonNullElse(
-                isBare ? report.ackLatencyUs().p50() : report.latencyUs().p50(),
-                Report.INFINITE_US),
-            Objects.requireNonNullElse(
-                isBare ? report.ackLatencyUs().p99() : report.latencyUs().p99(),
-                Report.INFINITE_US),
-            Objects.requireNonNullElse(
-                isBare ? report.ackLatencyUs().p999() : report.latencyUs().p999(),
-                Report.INFINITE_US),
-            Objects.requireNonNullElse(report.healthyRefusalShare(), 1.0),
-            run.getExitStatus() == 0));
+  private OptionalDouble measureThroughputRatio(RunSeries numerator, RunSeries denominator)
+      throws InterruptedException {
+    for (int run = 0; run < repeatCount; run++) {
+      numerator.search.searchOnce();
+      denominator.search.searchOnce();
+    }
+    return divideFigures(numerator.computeHighestRate(), denominator.computeHighestRate());
   }
 
-  /**
-   * A sum of Poisson processes is one Poisson process, so the bare job's one gateway has the same
-   * arrivals.
-   */
-  private TrialResult runPeer(double rate, long durationNs, boolean isBare)
-      throws IOException, InterruptedException {
-    var load =
-        new TrialLoad(
-            rate,
-            durationNs,
-            isBare ? 1 : scenario.load().gatewayCount(),
-            scenario.participants().count());
-    return printResult(
-        isBare ? "Aeron, bare" : "Aeron", AeronTrial.runTrial(scenarioFile, load, isBare));
+  private static OptionalDouble divideFigures(
+      OptionalDouble numerator, OptionalDouble denominator) {
+    return numerator.isPresent() && denominator.isPresent()
+        ? OptionalDouble.of(numerator.getAsDouble() / denominator.getAsDouble())
+        : OptionalDouble.empty();
   }
 
-  private TrialResult printResult(String systemName, TrialResult result) {
-    output.printf(
-        Locale.ROOT,
-        "%-14s %,11.0f orders/s  p50 %,9.0f us  p99 %,9.0f us  p99.9 %,9.0f us%s%n",
-        systemName,
-        result.ordersPerSecond(),
-        result.p50Us(),
-        result.p99Us(),
-        result.p999Us(),
-        result.carriesLoad() ? "" : "  (failed)");
-    output.flush();
-    return result;
+  private static OptionalDouble computeMedian(Stream<Double> values) {
+    return OptionalDouble.of(
+        new Median().evaluate(values.mapToDouble(Double::doubleValue).toArray()));
   }
 
-  private static double computeMedian(Stream<Double> values) {
-    return new Median().evaluate(values.mapToDouble(Double::doubleValue).toArray());
+  /** The runs of one system at one job. */
+  private final class RunSeries {
+    private final String name;
+    private final SystemRunner runner;
+    private final boolean isBare;
+    private final List<TrialResult> latencyRuns = new ArrayList<>();
+    private final RateSearch search =
+        new RateSearch(rate -> runTrial(rate, trialDurationNs), scenario.load().ordersPerSecond());
+
+    RunSeries(String name, SystemRunner runner, boolean isBare) {
+      this.name = name;
+      this.runner = runner;
+      this.isBare = isBare;
+    }
+
+    void measureLatency() throws InterruptedException {
+      latencyRuns.add(runTrial(scenario.load().ordersPerSecond(), scenario.durationNs()));
+    }
+
+    OptionalDouble computeP99Us() {
+      return latencyRuns.stream().allMatch(TrialResult::carriesLoad)
+          ? computeMedian(latencyRuns.stream().map(TrialResult::p99Us))
+          : OptionalDouble.empty();
+    }
+
+    OptionalDouble computeHighestRate() {
+      return search.getHighestRates().contains(0.0)
+          ? OptionalDouble.empty()
+          : computeMedian(search.getHighestRates().stream());
+    }
+
+    SystemResult createResult() {
+      return new SystemResult(latencyRuns, search.getHighestRates(), search.getTrials());
+    }
+
+    private TrialResult runTrial(double rate, long durationNs) throws InterruptedException {
+      var load =
+          new TrialLoad(
+              rate, durationNs, scenario.load().gatewayCount(), scenario.participants().count());
+      try {
+        TrialResult result = runner.runTrial(load, isBare);
+        isPromiseBroken |= result.outcome() == TrialResult.Outcome.PROMISE_BROKEN;
+        printLine(rate, result.formatFigures());
+        return result;
+      } catch (IOException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException(e.getMessage());
+        }
+        printLine(rate, "failed: " + e.getMessage());
+        return TrialResult.createError(rate);
+      }
+    }
+
+    private void printLine(double rate, String text) {
+      output.printf(Locale.ROOT, "%-14s %,11.0f orders/s  %s%n", name, rate, text);
+      output.flush();
+    }
   }
 }

@@ -104,7 +104,7 @@ final class LatencyRecorder {
         getPercentileUs(99),
         getPercentileUs(99.9),
         0,
-        missingCount == 0);
+        missingCount == 0 ? TrialResult.Outcome.COMPLETE : TrialResult.Outcome.INCOMPLETE);
   }
 
   private void recordOrders(DirectBuffer buffer, int firstOffset, int limit) {

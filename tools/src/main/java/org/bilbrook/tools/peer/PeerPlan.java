@@ -18,6 +18,7 @@ record PeerPlan(
     int gatewayThreadCount,
     int relayCount,
     int feedTermLength,
+    long expectedLogBytes,
     int basePort,
     String dataDirectory,
     String driverDirectory) {

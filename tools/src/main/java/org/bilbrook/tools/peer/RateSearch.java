@@ -1,6 +1,5 @@
 package org.bilbrook.tools.peer;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,33 +9,39 @@ final class RateSearch {
 
   private static final double RESOLUTION = 1.12;
   private static final double FIRST_STEP = 1.55;
-  private static final double MIN_RATE = 1000;
+  private static final double MIN_SHARE_OF_START_RATE = 0.05;
 
   /** Runs a system once. */
   @FunctionalInterface
   interface Trial {
-    TrialResult runAt(double ordersPerSecond) throws IOException, InterruptedException;
+    TrialResult runAt(double ordersPerSecond) throws InterruptedException;
   }
 
   private final Trial trial;
   private final List<TrialResult> trials = new ArrayList<>();
   private final List<Double> highestRates = new ArrayList<>();
+  private final double minRate;
   private double startRate;
 
   RateSearch(Trial trial, double startRate) {
     this.trial = trial;
     this.startRate = startRate;
+    minRate = MIN_SHARE_OF_START_RATE * startRate;
   }
 
   /** Searches once. A repetition starts at the previous result, in smaller steps. */
-  void searchOnce() throws IOException, InterruptedException {
+  void searchOnce() throws InterruptedException {
     double step = highestRates.isEmpty() ? FIRST_STEP : RESOLUTION;
     double heldRate = 0;
     double failedRate = Double.POSITIVE_INFINITY;
     double rate = startRate;
-    while (failedRate > heldRate * RESOLUTION * 1.001 && rate >= MIN_RATE) {
+    while (failedRate > heldRate * RESOLUTION * 1.001 && rate >= minRate) {
       TrialResult result = trial.runAt(rate);
       trials.add(result);
+      if (result.outcome() == TrialResult.Outcome.ERROR) {
+        highestRates.add(0.0);
+        return;
+      }
       if (result.carriesLoad() && result.p99Us() < MAX_P99_US) {
         heldRate = rate;
       } else {
@@ -49,10 +54,10 @@ final class RateSearch {
       }
     }
     highestRates.add(heldRate);
-    startRate = Math.max(heldRate, MIN_RATE);
+    startRate = Math.max(heldRate, minRate);
   }
 
-  /** Returns each search's result, which is 0 if no rate was held. */
+  /** Returns each search's result, which is 0 if no rate was held or a trial had an error. */
   List<Double> getHighestRates() {
     return highestRates;
   }

@@ -5,6 +5,14 @@ import org.bilbrook.tools.scenario.Scenario;
 
 /** What one run changes in the scenario. */
 record TrialLoad(double ordersPerSecond, long durationNs, int gatewayCount, int participantCount) {
+  TrialLoad withOneGateway() {
+    return new TrialLoad(ordersPerSecond, durationNs, 1, participantCount);
+  }
+
+  TrialLoad withOneParticipant() {
+    return new TrialLoad(ordersPerSecond, durationNs, gatewayCount, 1);
+  }
+
   /** Returns {@code scenario} with this load and without faults. */
   Scenario applyTo(Scenario scenario) {
     Scenario.Load load = scenario.load();

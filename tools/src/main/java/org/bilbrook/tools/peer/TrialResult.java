@@ -1,10 +1,12 @@
 package org.bilbrook.tools.peer;
 
+import java.util.Locale;
+import org.bilbrook.checker.report.Report;
+
 /**
  * One run of the service or the peer at one rate.
  *
  * @param p99Us a refused or missing order counts as infinitely slow
- * @param valid false if the run was void, broke a promise or left an order undelivered
  */
 public record TrialResult(
     double ordersPerSecond,
@@ -12,11 +14,45 @@ public record TrialResult(
     double p99Us,
     double p999Us,
     double refusedShare,
-    boolean valid) {
+    Outcome outcome) {
   private static final double MAX_REFUSED_SHARE = 1e-4;
+
+  /** How a run ended. */
+  public enum Outcome {
+    COMPLETE,
+
+    /** The load was not offered or not delivered in full. */
+    INCOMPLETE,
+
+    PROMISE_BROKEN,
+
+    /** The run measured nothing, so it is no evidence of the system's capacity. */
+    ERROR
+  }
+
+  static TrialResult createError(double ordersPerSecond) {
+    return new TrialResult(
+        ordersPerSecond,
+        Report.INFINITE_US,
+        Report.INFINITE_US,
+        Report.INFINITE_US,
+        1,
+        Outcome.ERROR);
+  }
+
+  String formatFigures() {
+    return String.format(
+        Locale.ROOT,
+        "p50 %,9.0f us  p99 %,9.0f us  p99.9 %,9.0f us  refused %.4f%%%s",
+        p50Us,
+        p99Us,
+        p999Us,
+        100 * refusedShare,
+        outcome != Outcome.COMPLETE ? "  failed: " + outcome : carriesLoad() ? "" : "  failed");
+  }
 
   /** Returns whether the system carried the load, at any latency. */
   boolean carriesLoad() {
-    return valid && refusedShare <= MAX_REFUSED_SHARE;
+    return outcome == Outcome.COMPLETE && refusedShare <= MAX_REFUSED_SHARE;
   }
 }

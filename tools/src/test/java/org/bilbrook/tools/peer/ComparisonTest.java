@@ -1,41 +1,76 @@
 package org.bilbrook.tools.peer;
 
+import static org.bilbrook.tools.peer.TrialResult.Outcome.COMPLETE;
+import static org.bilbrook.tools.peer.TrialResult.Outcome.INCOMPLETE;
+import static org.bilbrook.tools.peer.TrialResult.Outcome.PROMISE_BROKEN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import java.util.List;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.tools.peer.Comparison.SystemResult;
+import org.bilbrook.tools.scenario.ScenarioParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ComparisonTest {
-  private static final TrialResult FAST = new TrialResult(1, 1, 2, 3, 0, true);
-  private static final TrialResult SLOW = new TrialResult(1, 1, 8, 9, 0, true);
+  private static final SystemRunner SERVICE = createRunner(2000, 9e6);
+  private static final SystemRunner PEER = createRunner(8000, 3e6);
 
   @Test
-  void givesRatiosOfMedians() {
-    SystemResult service = createResult(6, FAST, SLOW, FAST);
-    SystemResult peer = createResult(2, SLOW, FAST, SLOW);
+  void givesRatiosOfMediansAtRatesWithinRefusalLimit() throws Exception {
+    Comparison.Result result =
+        compareSystems(
+            replaceFirstRun(SERVICE, new TrialResult(1, 1, 9e5, 9e5, 0, COMPLETE)), PEER);
 
-    assertEquals(0.25, Comparison.computeP99Ratio(service, peer));
-    assertEquals(3, Comparison.computeThroughputRatio(service, peer));
+    assertEquals(0.25, result.p99Ratio());
+    assertEquals(3, result.throughputRatio(), 0.36);
+    assertEquals(0, result.computeExitStatus());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, INCOMPLETE", "0, ERROR", "1.1e-4, COMPLETE"})
+  void givesNoRatioAfterOneFailedRun(double refusedShare, TrialResult.Outcome outcome)
+      throws Exception {
+    var failedRun = new TrialResult(1, 1, 1, 1, refusedShare, outcome);
+
+    Comparison.Result result = compareSystems(SERVICE, replaceFirstRun(PEER, failedRun));
+
+    assertNull(result.p99Ratio());
+    assertEquals(0.25, result.bareP99Ratio());
+    assertEquals(2, result.computeExitStatus());
+    assertNull(compareSystems(replaceFirstRun(SERVICE, failedRun), PEER).p99Ratio());
   }
 
   @Test
-  void givesNoRatioAfterOneFailedRun() {
-    SystemResult good = createResult(6, FAST, FAST, FAST);
-    SystemResult invalid = createResult(0, SLOW, new TrialResult(1, 1, 8, 9, 0, false), SLOW);
-    SystemResult refusing = createResult(2, new TrialResult(1, 1, 8, 9, 2e-4, true));
+  void doesNotTakeErrorInSearchForCapacity() throws Exception {
+    SystemRunner failingPeer =
+        (load, isBare) -> {
+          if (load.ordersPerSecond() > 2.5e6) {
+            throw new IOException("the peer's client exited with status 1");
+          }
+          return PEER.runTrial(load, isBare);
+        };
 
-    assertNull(Comparison.computeP99Ratio(good, invalid));
-    assertNull(Comparison.computeP99Ratio(refusing, good));
-    assertNull(Comparison.computeThroughputRatio(good, invalid));
-    assertEquals(
-        2,
-        new Comparison.Result("", 1.0, 1.0, null, 1.0, false, good, good, good, invalid)
-            .computeExitStatus());
+    Comparison.Result result = compareSystems(SERVICE, failingPeer);
+
+    assertNull(result.throughputRatio());
+    assertEquals(0.25, result.p99Ratio());
+    assertEquals(2, result.computeExitStatus());
+  }
+
+  @Test
+  void reportsBrokenPromiseBeforeFailedRun() throws Exception {
+    SystemRunner service = replaceFirstRun(SERVICE, new TrialResult(1, 1, 1, 1, 0, PROMISE_BROKEN));
+
+    assertEquals(1, compareSystems(service, PEER).computeExitStatus());
   }
 
   @Test
@@ -55,11 +90,35 @@ class ComparisonTest {
     recorder.completeNextMessage(0);
     assertEquals(1, recorder.recordNextMessage());
 
-    assertEquals(new TrialResult(1, 1, 1, 1, 0, true), recorder.createResult(1, 1));
-    assertFalse(recorder.createResult(1, 2).valid());
+    assertEquals(new TrialResult(1, 1, 1, 1, 0, COMPLETE), recorder.createResult(1, 1));
+    assertEquals(INCOMPLETE, recorder.createResult(1, 2).outcome());
   }
 
-  private static SystemResult createResult(double highestRate, TrialResult... runs) {
-    return new SystemResult(List.of(runs), List.of(highestRate), List.of());
+  /**
+   * Returns a system that refuses exactly 0.01% up to {@code capacity}, and slightly more above.
+   */
+  private static SystemRunner createRunner(double p99Us, double capacity) {
+    return (load, _) -> {
+      double refusedShare = load.ordersPerSecond() <= capacity ? 1e-4 : 1.1e-4;
+      return new TrialResult(load.ordersPerSecond(), 1, p99Us, p99Us, refusedShare, COMPLETE);
+    };
+  }
+
+  private static SystemRunner replaceFirstRun(SystemRunner runner, TrialResult firstResult) {
+    var isFirstRun = new AtomicBoolean(true);
+    return (load, isBare) ->
+        isFirstRun.getAndSet(false) ? firstResult : runner.runTrial(load, isBare);
+  }
+
+  private static Comparison.Result compareSystems(SystemRunner service, SystemRunner peer)
+      throws InterruptedException {
+    return new Comparison(
+            ScenarioParser.readScenario(Path.of("../scenarios/peak.toml")),
+            service,
+            peer,
+            3,
+            TimeUnit.SECONDS.toNanos(30),
+            new PrintWriter(Writer.nullWriter()))
+        .compareSystems(EnumSet.allOf(Comparison.Ratio.class));
   }
 }

@@ -15,7 +15,13 @@ class RateSearchTest {
     var search =
         new RateSearch(
             rate ->
-                new TrialResult(rate, 1, rate <= capacity ? 1 : RateSearch.MAX_P99_US, 1, 0, true),
+                new TrialResult(
+                    rate,
+                    1,
+                    rate <= capacity ? 1 : RateSearch.MAX_P99_US,
+                    1,
+                    0,
+                    TrialResult.Outcome.COMPLETE),
             2e6);
 
     search.searchOnce();
@@ -29,7 +35,9 @@ class RateSearchTest {
 
   @Test
   void invalidRunHoldsNoRate() throws Exception {
-    var search = new RateSearch(rate -> new TrialResult(rate, 1, 1, 1, 0, false), 2e6);
+    var search =
+        new RateSearch(
+            rate -> new TrialResult(rate, 1, 1, 1, 0, TrialResult.Outcome.INCOMPLETE), 2e6);
 
     search.searchOnce();
 
