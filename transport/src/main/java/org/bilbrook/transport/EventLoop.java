@@ -121,20 +121,33 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck")
   private void runDutyCycles() throws Exception {
     NanoClock clock = network.getClock();
     var controller = new IdleController(Processors.getCount(), IS_HOST_SHARED, clock.nanoTime());
     long timeoutNs = 0;
     while (isRunning) {
       int workCount = runDutyCycle(timeoutNs);
-      if (agents.length == 1 && agents[0] instanceof ScheduledAgent scheduledAgent) {
-        timeoutNs = scheduledAgent.getIdleTimeoutNs();
-      } else if (idlePolicy == IdlePolicy.BLOCKING || updatePassiveState()) {
-        timeoutNs = controller.selectBlockingTimeoutNs(workCount, clock.nanoTime());
-      } else {
-        timeoutNs = controller.selectTimeoutNs(workCount, clock.nanoTime());
+      timeoutNs = selectTimeoutNs(controller, workCount, clock.nanoTime());
+      if (workCount == 0 && timeoutNs == 0) {
+        // A thread that wakes on this CPU would otherwise wait for the end of this one's slice.
+        Thread.yield();
       }
     }
+  }
+
+  private long selectTimeoutNs(IdleController controller, int workCount, long nowNs) {
+    if (agents.length == 1 && agents[0] instanceof ScheduledAgent agent) {
+      return idlePolicy == IdlePolicy.BLOCKING
+          ? agent.getIdleTimeoutNs()
+          : controller.selectScheduledTimeoutNs(workCount, agent.getIdleTimeoutNs(), nowNs);
+    }
+    if (idlePolicy == IdlePolicy.BLOCKING || updatePassiveState()) {
+      return controller.selectBlockingTimeoutNs(workCount, nowNs);
+    }
+    return idlePolicy == IdlePolicy.EVENT_DRIVEN
+        ? controller.selectScheduledTimeoutNs(workCount, Long.MAX_VALUE, nowNs)
+        : controller.selectTimeoutNs(workCount, nowNs);
   }
 
   private boolean updatePassiveState() {

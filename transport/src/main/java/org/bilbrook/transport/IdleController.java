@@ -99,6 +99,18 @@ final class IdleController {
     return timeoutNs;
   }
 
+  /** Like {@link #selectTimeoutNs}, for a thread whose next timer is due in {@code delayNs}. */
+  long selectScheduledTimeoutNs(int workCount, long delayNs, long nowNs) {
+    if (selectTimeoutNs(workCount, nowNs) == 0) {
+      return 0;
+    }
+    // A timeout below a millisecond does not end on input, so it is short while a reply is likely.
+    boolean isReplyLikely = nowNs - lastWorkTimeNs < LONG_TIMEOUT_NS;
+    long maxTimeoutNs =
+        delayNs < LONG_TIMEOUT_NS && isReplyLikely ? SHORT_TIMEOUT_NS : longTimeoutNs;
+    return Math.max(0, Math.min(delayNs, maxTimeoutNs));
+  }
+
   private void recordPreemption(long nowNs) {
     if (nowNs - periodStartNs > PREEMPTION_PERIOD_NS) {
       periodStartNs = nowNs;

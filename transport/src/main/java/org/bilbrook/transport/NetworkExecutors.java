@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadFactory;
  * @param firmHandshakes runs TLS handshakes in which the client has no certificate
  */
 record NetworkExecutors(Executor nodeHandshakes, Executor firmHandshakes, HostResolver resolver) {
-  private static final int THREAD_COUNT = Math.max(2, Math.min(8, Processors.getCount() / 4));
+  private static final int THREAD_COUNT = Math.max(2, Math.min(4, Processors.getCount() / 8));
 
   static final NetworkExecutors SHARED =
       new NetworkExecutors(

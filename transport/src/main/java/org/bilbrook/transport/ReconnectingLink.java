@@ -69,7 +69,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     recordEvent(network.getClock().nanoTime());
   }
 
-  /** Abandons an attempt after {@code connectTimeoutNs}, instead of the network's own timeout. */
+  /**
+   * Abandons an attempt after {@code connectTimeoutNs}, if the network's own timeout is longer.
+   * Each consecutive failure doubles it, or a server with a longer queue of handshakes would
+   * complete none.
+   */
   public void setConnectTimeoutNs(long connectTimeoutNs) {
     this.connectTimeoutNs = connectTimeoutNs;
   }
@@ -140,7 +144,8 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       connection = network.connect(address, security, eventForwarder);
       return 1;
     }
-    long timeoutNs = isEstablished ? idleTimeoutNs : connectTimeoutNs;
+    long timeoutNs =
+        isEstablished ? idleTimeoutNs : (long) Math.scalb((double) connectTimeoutNs, failureCount);
     if (!timeoutClock.checkExpiry(nowNs, timeoutNs) || connection.isClosed()) {
       return 0;
     }

@@ -24,6 +24,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private static final int BLOCK_COUNT = 8;
   private static final int MAX_EVENT_LENGTH = 128;
   private static final int BLOCK_CAPACITY = 2 * Limits.MAX_BATCH_LENGTH;
+  private static final int STREAMING_BLOCK_CAPACITY = 256 << 10;
   private static final long TIME_MARK_INTERVAL_NS = 500_000;
   private static final long STREAMING_INTERVAL_NS = 10_000_000;
 
@@ -33,7 +34,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private final NanoClock clock;
   private final BlockingQueue<ByteBuffer> freeBlocks = new ArrayBlockingQueue<>(BLOCK_COUNT);
   private final FieldHistory history = new FieldHistory();
-  private ByteBuffer block = ByteBuffer.allocate(BLOCK_CAPACITY);
+  private ByteBuffer block;
   private long[] previousFields = new long[0];
   private int fieldIndex;
   private long lastMarkNs;
@@ -52,8 +53,9 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
     this.isStreaming = isStreaming;
     this.fileExecutor = fileExecutor;
     this.clock = clock;
+    block = ByteBuffer.allocate(isStreaming ? STREAMING_BLOCK_CAPACITY : BLOCK_CAPACITY);
     for (int count = 1; count < BLOCK_COUNT; count++) {
-      freeBlocks.add(ByteBuffer.allocate(BLOCK_CAPACITY));
+      freeBlocks.add(ByteBuffer.allocate(block.capacity()));
     }
     putVarLong(FieldHistory.FORMAT_VERSION);
   }
@@ -160,7 +162,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
       putField(nowNs);
       if (isStreaming && nowNs - lastStreamedNs >= STREAMING_INTERVAL_NS && !freeBlocks.isEmpty()) {
         lastStreamedNs = nowNs;
-        reserveSpace(BLOCK_CAPACITY);
+        reserveSpace(block.capacity());
       }
     }
   }
@@ -213,6 +215,9 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
     submitBlock();
     try {
       block = freeBlocks.take();
+      if (block.capacity() < length) {
+        block = ByteBuffer.allocate(BLOCK_CAPACITY);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while waiting for the disk", e);

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.ControlledMessageHandler;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
@@ -22,6 +21,7 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.ScheduledAgent;
 
 /**
  * A thread-safe gateway client with its own thread, on which it calls the listener. It moves to
@@ -34,9 +34,6 @@ public final class GatewayClient implements AutoCloseable {
    * accepted.
    */
   public static final long BACKPRESSURE = EmbeddedGatewayClient.BACKPRESSURE;
-
-  /** The thread blocks for whole milliseconds, so it polls this long before a frame is due. */
-  private static final long POLLING_LEAD_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
   /**
    * {@code connect} waits for eight frames, each of which calls the order supplier twice. A new JVM
@@ -294,7 +291,7 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** Runs the embedded client, and publishes its progress to the application's threads. */
-  private final class Driver implements Agent, GatewayListener {
+  private final class Driver implements ScheduledAgent, GatewayListener {
     private final GatewayListener listener;
     private long publishedOutcomeSequence;
     private String publishedFailure = "";
@@ -319,10 +316,12 @@ public final class GatewayClient implements AutoCloseable {
           lock.notifyAll();
         }
       }
-      boolean isFrameNear =
-          client.getState() == GatewayState.LOGGED_ON
-              && client.getNextDeadlineNs() - network.getClock().nanoTime() < POLLING_LEAD_NS;
-      return isFrameNear ? workCount + 1 : workCount;
+      return workCount;
+    }
+
+    @Override
+    public long getIdleTimeoutNs() {
+      return client.getNextDeadlineNs() - network.getClock().nanoTime();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.bilbrook.client.participant;
 
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -21,28 +22,26 @@ import org.jspecify.annotations.Nullable;
  * its own key's, and decrypts.
  */
 public final class BatchDecryptor {
-  /** More than the socket buffers by which clients that catch up together are apart. */
-  private static final long RETAINED_CIPHERTEXT_BYTES = 16 << 20;
 
   final MessageSeal seal = new MessageSeal();
   final FeedCodec codec = new FeedCodec();
   final KeyDecoder keyDecoder = new KeyDecoder();
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   final CiphertextDecoder ciphertextDecoder = new CiphertextDecoder();
-  final SharedBufferPool ciphertexts;
-  private final BatchCipher cipher = new BatchCipher();
+  final SharedBufferPool ciphertexts = new SharedBufferPool();
+  private final BatchCipher cipher;
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final BatchView batch = new BatchView();
   private @Nullable PublishedModel latestModel;
 
   /** Creates a decryptor. The first call in a process takes a fraction of a second. */
   public BatchDecryptor() {
-    this(RETAINED_CIPHERTEXT_BYTES);
+    this(BatchCipher.createSha256());
   }
 
-  /** {@code retainedCiphertextBytes} is 0 for a client that has its own thread. */
-  BatchDecryptor(long retainedCiphertextBytes) {
-    ciphertexts = new SharedBufferPool(retainedCiphertextBytes);
+  /** Uses the given implementation of SHA-256, which is a client's largest cost. */
+  public BatchDecryptor(MessageDigest sha256) {
+    cipher = new BatchCipher(sha256);
     BatchCipher.warmUp();
   }
 

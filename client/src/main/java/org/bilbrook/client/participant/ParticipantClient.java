@@ -119,7 +119,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       ParticipantSettings settings,
       FeedListener listener,
       Network network) {
-    var decryptor = new BatchDecryptor(0);
+    var decryptor = new BatchDecryptor();
     ParticipantClient client;
     try {
       client = new ParticipantClient(credentials, settings, network, decryptor, listener);
@@ -129,7 +129,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     client.eventLoop =
         EventLoop.start(
-            client.roleName(), network, IdlePolicy.LOW_LATENCY, client::failWith, List.of(client));
+            client.roleName(), network, IdlePolicy.EVENT_DRIVEN, client::failWith, List.of(client));
     return client;
   }
 

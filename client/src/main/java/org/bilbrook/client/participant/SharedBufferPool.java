@@ -15,18 +15,6 @@ final class SharedBufferPool {
 
   private final @Nullable SharedBuffer[] buffersById = new SharedBuffer[INDEX_LENGTH];
   private final ArrayDeque<SharedBuffer> spares = new ArrayDeque<>();
-  private final ArrayDeque<SharedBuffer> retained = new ArrayDeque<>();
-  private final long maxRetainedBytes;
-  private long retainedBytes;
-
-  SharedBufferPool() {
-    this(0);
-  }
-
-  /** Keeps the latest buffers, and thus their digests, for clients that receive them later. */
-  SharedBufferPool(long maxRetainedBytes) {
-    this.maxRetainedBytes = maxRetainedBytes;
-  }
 
   /**
    * Returns a buffer with the given identifier and content, for one call of {@link #releaseBuffer}.
@@ -38,16 +26,9 @@ final class SharedBufferPool {
       buffer = spare == null ? new SharedBuffer() : spare;
       buffer.copyFrom(id, source, offset, length);
       buffersById[getIndex(id)] = buffer;
-      buffer.referenceCount++;
-      retained.addLast(buffer);
-      retainedBytes += length;
     }
     buffer.referenceCount++;
-    while (retainedBytes > maxRetainedBytes || retained.size() > INDEX_LENGTH) {
-      SharedBuffer oldest = retained.removeFirst();
-      retainedBytes -= oldest.getLength();
-      releaseBuffer(oldest);
-    }
+
     return buffer;
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,7 +13,7 @@ class SharedBufferPoolTest {
   private static final int WRAP_OFFSET = 3;
   private static final int OFFSET = 5;
 
-  private SharedBufferPool pool = new SharedBufferPool();
+  private final SharedBufferPool pool = new SharedBufferPool();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -41,20 +40,6 @@ class SharedBufferPoolTest {
     pool.releaseBuffer(shared);
     assertSame(shared, acquireText(3, "three", isDirect));
     assertEquals("one", readText(acquireText(1, "one", isDirect)));
-  }
-
-  @Test
-  void retainsReleasedBuffersUpToItsLimit() {
-    pool = new SharedBufferPool(6);
-    SharedBuffer first = acquireText(1, "one", false);
-    pool.releaseBuffer(first);
-
-    assertNotSame(first, acquireText(2, "two", false));
-    assertSame(first, acquireText(1, "one", false));
-    pool.releaseBuffer(first);
-
-    acquireText(3, "six", false);
-    assertSame(first, acquireText(4, "ten", false));
   }
 
   private SharedBuffer acquireText(long id, String text, boolean isDirect) {

@@ -3,7 +3,6 @@ package org.bilbrook.local.node;
 import java.io.IOException;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
-import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.node.admin.CertificateStore;
@@ -41,19 +40,13 @@ final class NodeServices {
 
   private static void startIngress(NodeRuntime runtime) {
     IngressService.start(runtime);
-    startWarmUp(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
+    runtime.startWarmUp(() -> IngressWarmUp.runWarmUp(runtime.getTlsMaterial()));
   }
 
   private static void startRelay(NodeRuntime runtime) {
     DescriptorTable.reserveCapacity();
     RelayService.start(runtime);
     var certificates = new CertificateStore(runtime.getCluster());
-    startWarmUp(() -> RelayWarmUp.runWarmUp(runtime.getTlsMaterial(), certificates));
-  }
-
-  private static void startWarmUp(Runnable warmUp) {
-    if (NodeContext.isWarmUpEnabled()) {
-      Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
-    }
+    runtime.startWarmUp(() -> RelayWarmUp.runWarmUp(runtime.getTlsMaterial(), certificates));
   }
 }

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one {@link LogReplica} on its own threads, sockets and directory. */
 public final class LogService implements AutoCloseable {
+  public static final String WRITER_THREAD_NAME = "log-writer";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
   private static final long WRITER_INTERVAL_NS = 100_000_000;
   private static final long MAINTENANCE_INTERVAL_NS = 1_200_000;
@@ -55,7 +57,7 @@ public final class LogService implements AutoCloseable {
     try {
       Disk disk = diskFactory.apply(directory);
       resources.push(LogDirectory.lockDirectory(directory));
-      var writerThread = new DiskThread("log-writer", WRITER_INTERVAL_NS, errorHandler);
+      var writerThread = new DiskThread(WRITER_THREAD_NAME, WRITER_INTERVAL_NS, errorHandler);
       var maintenanceThread =
           new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);
       Network consensusNetwork = networkFactory.get();

@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class FrameIntervalController {
   /** Above this, frames queue behind each other for longer than a shorter interval saves. */
-  static final double TARGET_UTILIZATION = 0.65;
+  static final double TARGET_UTILIZATION = 0.8;
 
   /** The share of the time for which several firms may be late together. */
   private static final double TARGET_LATENESS_SHARE = 0.05;

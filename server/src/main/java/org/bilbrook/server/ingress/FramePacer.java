@@ -45,6 +45,7 @@ final class FramePacer {
   private final TokenBucket immediateReplies;
   private long intervalNs;
   private long lightHeartbeatIntervalNs;
+  private long replyIntervalNs;
   private long framesPerReply;
 
   FramePacer(IngressSettings settings, long nowNs) {
@@ -74,10 +75,16 @@ final class FramePacer {
     return 1e9 / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
   }
 
-  /** Spaces the replies in proportion to the worker's frame rate. */
+  /**
+   * Spaces the replies in proportion to the frame rate that {@code frame_interval} would give. The
+   * present rate would not do: a longer interval would then cause more replies, and their cost a
+   * still longer interval.
+   */
   void setFrameRate(double framesPerSecond) {
-    double share = Math.min(1, framesPerSecond / settings.maxFramesPerSecond());
-    framesPerReply = Math.round(share * FULL_LOAD_REPLY_INTERVAL_NS / intervalNs);
+    double stretch = (double) intervalNs / settings.frameIntervalNs();
+    double share = Math.min(1, stretch * framesPerSecond / settings.maxFramesPerSecond());
+    replyIntervalNs = (long) (share * FULL_LOAD_REPLY_INTERVAL_NS);
+    framesPerReply = Math.round((double) replyIntervalNs / intervalNs);
   }
 
   /** Returns the longest time between two frames of a gateway. */
@@ -136,7 +143,7 @@ final class FramePacer {
 
   /** Returns whether outcomes may be sent now, instead of after their gateway's next frame. */
   boolean tryReplyImmediately(long nowNs) {
-    return framesPerReply <= 1 || immediateReplies.tryTakeToken(nowNs);
+    return replyIntervalNs <= settings.frameIntervalNs() || immediateReplies.tryTakeToken(nowNs);
   }
 
   /**

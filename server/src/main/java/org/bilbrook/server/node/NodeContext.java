@@ -18,19 +18,10 @@ import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
-import org.bilbrook.transport.Processors;
 import org.bilbrook.transport.TlsMaterial;
 
 /** What the node process offers to the wiring class of each service. Thread-safe. */
 public interface NodeContext {
-  /** A host with fewer cores cannot take a load that needs the warm-ups, and would start slower. */
-  int MIN_WARM_UP_CORE_COUNT = 8;
-
-  /** Returns whether services run their code on synthetic input when they start. */
-  static boolean isWarmUpEnabled() {
-    return Processors.getCount() >= MIN_WARM_UP_CORE_COUNT;
-  }
-
   ClusterConfig getCluster();
 
   /** Returns this node's entry in the cluster file. */
@@ -85,6 +76,12 @@ public interface NodeContext {
 
   /** Lets every thread of this node use every CPU while {@code condition} holds. */
   void suspendPinningWhile(BooleanSupplier condition);
+
+  /**
+   * Runs {@code warmUp}, which compiles a service's code on synthetic input, in the background. The
+   * node serves meanwhile, but is not ready.
+   */
+  void startWarmUp(Runnable warmUp);
 
   /** Logs one line and ends the process; for a thread that is not an event loop. */
   void failNode(String component, Throwable cause);

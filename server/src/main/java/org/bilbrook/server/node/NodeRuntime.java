@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.replica.LogService;
 import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.CommandDispatcher;
@@ -43,6 +45,7 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Poller;
+import org.bilbrook.transport.Processors;
 import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,9 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private static final long LIVENESS_TIMEOUT_S = 2;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(1500);
+
+  /** A host with fewer cores cannot take a load that needs the warm-ups, and would start slower. */
+  private static final int MIN_WARM_UP_CORE_COUNT = 8;
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -74,6 +80,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private volatile @Nullable MarketClock marketClock;
   private volatile Runnable drainStart = () -> {};
   private volatile BooleanSupplier drainCondition = () -> true;
+  private volatile boolean isWarm;
   private volatile BooleanSupplier pinningSuspension = () -> false;
   private volatile UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
   private volatile boolean isClosing;
@@ -174,7 +181,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     EventLoop loop =
         EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
     eventLoops.add(loop);
-    if (idlePolicy == IdlePolicy.LOW_LATENCY) {
+    if (idlePolicy != IdlePolicy.BLOCKING) {
       addPollingLoop(loop);
     }
     closeOnShutdown(loop);
@@ -203,6 +210,23 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public void startWarmUp(Runnable warmUp) {
+    if (Processors.getCount() >= MIN_WARM_UP_CORE_COUNT) {
+      addReadinessCheck("the warm-up has ended", () -> isWarm);
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(
+              () -> {
+                warmUp.run();
+                isWarm = true;
+              });
+    } else {
+      isWarm = true;
+    }
+  }
+
+  @Override
   public void failNode(String component, Throwable cause) {
     if (isClosing) {
       LOG.warn("{} failed during shutdown: {}", component, cause.toString());
@@ -223,15 +247,28 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   /**
-   * Pins the polling threads if the cluster file asks for it. Call it before the services start, so
-   * that their start keeps off the CPUs of other nodes.
+   * Pins the polling threads if the cluster file asks for it. That begins after the warm-up,
+   * because the shared CPUs are far too few for the compilers of a whole cluster.
    */
   public void pinThreads() {
     closeOnShutdown(
         ThreadPinner.start(
             CpuAssignment.forNode(cluster, node),
-            pollingLoops,
-            () -> pinningSuspension.getAsBoolean()));
+            this::selectCpuIndexes,
+            () -> !isWarm || pinningSuspension.getAsBoolean()));
+  }
+
+  private Map<String, Integer> selectCpuIndexes() {
+    Map<String, Integer> indexesByThreadName = new HashMap<>();
+    // The log's writer runs briefly, when the first polling thread has just given it an entry.
+    indexesByThreadName.put(LogService.WRITER_THREAD_NAME, 0);
+    for (int index = 0; index < pollingLoops.size(); index++) {
+      // A passive thread is off the order path, however busy it is.
+      if (!pollingLoops.get(index).isPassive()) {
+        indexesByThreadName.put(pollingLoops.get(index).getName(), index);
+      }
+    }
+    return indexesByThreadName;
   }
 
   /** Hands this node's work to other nodes, as far as they take it within a timeout. */

@@ -50,7 +50,8 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
       }
     }
     var tree = new TreeAgent(treeNode, state, workers, spoolAllocator);
-    starter.startThread(tree.roleName(), treeNode.network(), IdlePolicy.LOW_LATENCY, List.of(tree));
+    starter.startThread(
+        tree.roleName(), treeNode.network(), IdlePolicy.EVENT_DRIVEN, List.of(tree));
     return new Relay(tree, List.copyOf(workers));
   }
 }

@@ -1,7 +1,9 @@
 package org.bilbrook.server.relay;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -156,9 +158,7 @@ public final class RelayWorker implements Agent {
   }
 
   private void removeSession(ParticipantSession session, String reason) {
-    if (releaser != null) {
-      releaser.getSpool().allowGrowth();
-    }
+
     sessions.remove(session);
     context.lostParticipantCount.incrementAndGet();
     lastLoss = session.getFirm().name() + ": " + reason;
@@ -185,9 +185,9 @@ public final class RelayWorker implements Agent {
       sessions.forEach(session -> session.revalidateFirm(currentRegistry));
     }
     limitQueuedBytes();
-    reportReaderPositions();
     logLosses(nowNs);
     if (releaser != null) {
+      reportReaderPositions(releaser.getSpool());
       List<ParticipantStatus> participants =
           sessions.stream().map(ParticipantSession::createStatus).toList();
       status =
@@ -201,13 +201,18 @@ public final class RelayWorker implements Agent {
     }
   }
 
-  /** While the total is above its limit, closes the sessions that hold more than an equal share. */
-  private void reportReaderPositions() {
-    for (int index = 0; releaser != null && index < sessions.size(); index++) {
-      releaser.getSpool().recordReaderPosition(sessions.get(index).stream.getNextBatchNumber());
+  private void reportReaderPositions(Spool spool) {
+    Map<Integer, Long> batchNumbersByFirmId = new HashMap<>();
+    for (ParticipantSession session : sessions) {
+      long batchNumber = session.stream.getNextBatchNumber();
+      if (batchNumber > 0) {
+        batchNumbersByFirmId.merge(session.getFirm().id(), batchNumber, Math::min);
+      }
     }
+    spool.getReaderPositions().setPositions(batchNumbersByFirmId);
   }
 
+  /** While the total is above its limit, closes the sessions that hold more than an equal share. */
   private void limitQueuedBytes() {
     long maxBytes = MAX_RELAY_QUEUED_BYTES / node.config().threadCount();
     long totalBytes = sessions.stream().mapToLong(RelayWorker::getHeldBytes).sum();

@@ -52,6 +52,7 @@ final class Spool {
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private final Queue<UnsafeBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong releasedBatchNumber = new AtomicLong(FeedCodec.UNKNOWN_BATCH_NUMBER);
+  private final ReaderPositions readerPositions = new ReaderPositions();
   private boolean isDiscarded;
   private volatile long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private volatile long leaderTimeNs;
@@ -59,15 +60,12 @@ final class Spool {
   private volatile long lastCiphertextBatchNumber;
   private volatile long lastAbandonedBatchNumber;
   private volatile long lastEvictedBatchNumber;
-  private volatile long laggingBatchNumber;
-  private volatile long growthEndNs;
 
   Spool(long epoch, long capacityBytes, IntFunction<ByteBuffer> allocator, NanoClock clock) {
     this.epoch = epoch;
     this.allocator = allocator;
     this.clock = clock;
     maxChunkCount = capacityBytes / CHUNK_LENGTH;
-    growthEndNs = clock.nanoTime();
   }
 
   long getEpoch() {
@@ -129,16 +127,8 @@ final class Spool {
         new SpoolEntry(entry.batchNumber(), entry.key(), null));
   }
 
-  /** Lets the spool grow for a minute, for a reader that has left or is behind. */
-  void allowGrowth() {
-    growthEndNs = clock.nanoTime() + MAX_AGE_NS;
-  }
-
-  /** Allows growth if a reader at {@code batchNumber} is behind by half of the base size. */
-  void recordReaderPosition(long batchNumber) {
-    if (batchNumber > 0 && batchNumber <= laggingBatchNumber) {
-      allowGrowth();
-    }
+  ReaderPositions getReaderPositions() {
+    return readerPositions;
   }
 
   /** Provides the next chunk in advance, because allocating it takes milliseconds. */
@@ -230,20 +220,15 @@ final class Spool {
     chunk.writeTimeNs = clock.nanoTime();
   }
 
+  private boolean isEvictable(Chunk oldest) {
+    return chunks.size() >= maxChunkCount
+        || clock.nanoTime() - oldest.writeTimeNs >= MAX_AGE_NS
+        || (chunks.size() >= BASE_CHUNK_COUNT
+            && !readerPositions.hasPositionIn(oldest.minBatchNumber, oldest.maxBatchNumber));
+  }
+
   private synchronized boolean evictOldestChunk() {
-    laggingBatchNumber =
-        chunks.reversed().stream()
-            .skip(BASE_CHUNK_COUNT / 2)
-            .mapToLong(chunk -> chunk.maxBatchNumber)
-            .findFirst()
-            .orElse(0);
-    long chunkLimit =
-        clock.nanoTime() - growthEndNs < 0
-            ? maxChunkCount
-            : Math.min(maxChunkCount, BASE_CHUNK_COUNT);
-    if (chunks.size() < 2
-        || (chunks.size() < chunkLimit
-            && clock.nanoTime() - chunks.getFirst().writeTimeNs < MAX_AGE_NS)) {
+    if (chunks.size() < 2 || !isEvictable(chunks.getFirst())) {
       return false;
     }
     Chunk chunk = chunks.removeFirst();

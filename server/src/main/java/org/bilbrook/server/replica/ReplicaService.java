@@ -42,10 +42,7 @@ public final class ReplicaService {
     ExecutorService modelExecutor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
-    if (NodeContext.isWarmUpEnabled()) {
-      // Not on the model thread, which must prepare the logged model meanwhile.
-      Thread.ofPlatform().name("warm-up").daemon().start(ReplicaService::runWarmUps);
-    }
+    context.startWarmUp(ReplicaService::runWarmUps);
     BatchDistributor distributor = ReleaseService.start(context, log);
     return startSequencer(
         context, network, log, distributor, modelExecutor, startOrderingThread(context));

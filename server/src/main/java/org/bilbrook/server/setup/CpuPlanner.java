@@ -23,6 +23,8 @@ public final class CpuPlanner {
   private final List<Integer> assignableCpus;
   private final Map<String, Queue<Integer>> freeCpusByHost = new HashMap<>();
 
+  private final Map<String, List<Integer>> treeCpusByHost = new HashMap<>();
+
   private CpuPlanner(List<Integer> assignableCpus) {
     this.assignableCpus = assignableCpus;
   }
@@ -55,10 +57,13 @@ public final class CpuPlanner {
     return assignedNodes;
   }
 
-  /** Tree threads come last, because an unpinned worker would disadvantage its participants. */
+  /**
+   * A host's tree threads share one CPU. They come last, because an unpinned worker would
+   * disadvantage its participants.
+   */
   private NodeConfig addTreeCpu(NodeConfig relay) {
     List<Integer> cpus = new ArrayList<>(relay.cpus());
-    cpus.addAll(takeCpus(relay.host(), 1));
+    cpus.addAll(treeCpusByHost.computeIfAbsent(relay.host(), host -> takeCpus(host, 1)));
     return relay.withCpus(cpus);
   }
 

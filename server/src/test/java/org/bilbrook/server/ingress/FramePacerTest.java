@@ -111,6 +111,14 @@ class FramePacerTest {
     }
   }
 
+  @Test
+  void limitsImmediateRepliesAtLongInterval() {
+    pacer.setIntervalNs(8_000_000);
+    pacer.setFrameRate(120 / 0.008);
+    long replyCount = IntStream.range(0, 120).filter(_ -> pacer.tryReplyImmediately(nowNs)).count();
+    assertEquals(8, replyCount);
+  }
+
   /** Returns the interval after 5 s in which each frame takes {@code frameCostNs}. */
   private double settleInterval(
       int gatewayCount, long frameCostNs, IntUnaryOperator arrivalsPerPeriod) {

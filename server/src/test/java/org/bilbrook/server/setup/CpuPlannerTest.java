@@ -18,7 +18,7 @@ class CpuPlannerTest {
     List<NodeConfig> assigned = CpuPlanner.assignCpus(nodes, CpuLists.parseCpus("0-9"));
 
     assertEquals(
-        List.of("0,1,2", "3,1,2", "4,1,2", "5", "6", "7,9", "8"),
+        List.of("0,1,2", "3,1,2", "4,1,2", "5", "6", "7,9", "8,9"),
         assigned.stream().map(node -> CpuLists.formatCpus(node.cpus())).toList());
   }
 }

@@ -148,6 +148,9 @@ final class SimulatedNodeContext implements NodeContext {
   public void suspendPinningWhile(BooleanSupplier condition) {}
 
   @Override
+  public void startWarmUp(Runnable warmUp) {}
+
+  @Override
   public void failNode(String component, Throwable cause) {
     throw new AssertionError(component + " of " + host + " failed", cause);
   }

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
@@ -172,16 +171,16 @@ public final class LoadGenerator implements AutoCloseable {
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
     threadedClients.startLoad(measurementStartNs);
-    // The further thread, of participants that a fault names, must not take a measured one's CPU.
-    pinning =
-        ThreadPinner.start(
-            cpuAssignment,
-            Stream.concat(
-                    gatewayThreads.stream(),
-                    participantThreads.stream().limit(pinnedParticipantThreadCount))
-                .<Executor>map(thread -> thread::executeTask)
-                .toList(),
-            () -> false);
+    // The further threads, of participants that a fault names, must not take a measured one's CPU.
+    Map<String, Integer> cpuIndexes = new HashMap<>();
+    Stream.concat(
+            gatewayThreads.stream(),
+            participantThreads.stream().limit(pinnedParticipantThreadCount))
+        .forEach(
+            thread ->
+                cpuIndexes.put(
+                    thread.getName(), ThreadedClientProcess.CPU_COUNT + cpuIndexes.size()));
+    pinning = ThreadPinner.start(cpuAssignment, () -> cpuIndexes, () -> false);
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);
@@ -266,7 +265,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void startParticipantThread(Clients clients, List<Integer> indexes) {
     ThreadContext context = createContext();
-    var decryptor = new BatchDecryptor();
+    var decryptor = new BatchDecryptor(new CachingSha256());
     List<SimulatedParticipant> participants = new ArrayList<>();
     for (int index : indexes) {
       Credentials credentials = Objects.requireNonNull(clients.participants().get(index));

@@ -37,6 +37,10 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     return clients;
   }
 
+  String getName() {
+    return eventLoop.getName();
+  }
+
   /** Sets the action that publishes recorded events. */
   void setRecorderFlusher(Runnable flusher) {
     executeTask(() -> recorderFlusher = flusher);

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.bilbrook.checker.recording.RecordingSet;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.server.node.affinity.CpuAssignment;
+import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +42,8 @@ public final class ThreadedClientMain {
   }
 
   /** {@code clockOffsetNs} is true time minus the host's monotonic clock. */
-  record Setup(Scenario scenario, long clockOffsetNs, LoadGenerator.Clients clients) {}
+  record Setup(
+      Scenario scenario, long clockOffsetNs, LoadGenerator.Clients clients, CpuAssignment cpus) {}
 
   /**
    * A request for the status, which can also start the recording or the load.
@@ -69,6 +74,9 @@ public final class ThreadedClientMain {
           clients.startRecording(recordings, request.recordsFeed());
         }
         if (request.measurementStartNs() != null) {
+          var _ =
+              ThreadPinner.start(
+                  setup.cpus(), () -> selectCpuIndexes(setup.clients()), () -> false);
           clients.startLoad(request.measurementStartNs());
         }
         System.out.println(
@@ -78,5 +86,18 @@ public final class ThreadedClientMain {
     if (recordings != null) {
       recordings.finish();
     }
+  }
+
+  private static Map<String, Integer> selectCpuIndexes(LoadGenerator.Clients clients) {
+    Map<String, Integer> indexesByThreadName = new HashMap<>();
+    for (int gatewayId : clients.gateways().keySet()) {
+      indexesByThreadName.put("gateway-" + gatewayId, 0);
+      indexesByThreadName.put("application-" + gatewayId, 0);
+    }
+    clients
+        .participants()
+        .values()
+        .forEach(credentials -> indexesByThreadName.put("participant-" + credentials.firm(), 1));
+    return indexesByThreadName;
   }
 }

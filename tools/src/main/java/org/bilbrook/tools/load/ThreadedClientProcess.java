@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,9 @@ import org.agrona.CloseHelper;
 import org.bilbrook.checker.RunRecorder;
 import org.bilbrook.checker.recording.RecordingReceiver;
 import org.bilbrook.local.JavaCommand;
+import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.affinity.ThreadPinner;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.tools.load.ThreadedClientMain.Reply;
 import org.bilbrook.tools.load.ThreadedClientMain.Request;
 import org.bilbrook.tools.load.ThreadedClientMain.Setup;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link ThreadedClients} in a child process, which ends when its standard input closes. */
 public final class ThreadedClientProcess implements ThreadedClients {
+  /** Its gateways share the first reserved CPU, and its participants the second. */
+  public static final int CPU_COUNT = 2;
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   private final Process process;
@@ -31,16 +35,22 @@ public final class ThreadedClientProcess implements ThreadedClients {
   private @Nullable RecordingReceiver receiver;
   private List<String> errors = List.of();
 
-  /** Starts the process; its JVM option files are written to {@code directory}. */
+  /** Starts the process; its JVM option files are written to the directory of {@code cluster}. */
   public ThreadedClientProcess(
-      Scenario scenario, TrueClock clock, LoadGenerator.Clients clients, Path directory)
+      Scenario scenario, TrueClock clock, LoadGenerator.Clients clients, ClusterConfig cluster)
       throws IOException {
     clientCount = clients.gateways().size() + clients.participants().size();
     process =
         ThreadPinner.startProcess(
-            new ProcessBuilder(JavaCommand.createNodeCommand(directory, ThreadedClientMain.class))
+            new ProcessBuilder(
+                    JavaCommand.createNodeCommand(cluster.getDirectory(), ThreadedClientMain.class))
                 .redirectError(ProcessBuilder.Redirect.INHERIT));
-    writeLine(new Setup(scenario, clock.toTrueTimeNs(0), clients));
+    writeLine(
+        new Setup(
+            scenario,
+            clock.toTrueTimeNs(0),
+            clients,
+            CpuAssignment.forReservedCpus(cluster, cluster.getNodes().getFirst().host())));
   }
 
   @Override

@@ -135,10 +135,7 @@ public final class LocalRun {
             clock,
             selection.selectEmbedded(clients),
             new ThreadedClientProcess(
-                scenario,
-                clock,
-                selection.selectThreaded(clients),
-                cluster.getConfig().getDirectory()),
+                scenario, clock, selection.selectThreaded(clients), cluster.getConfig()),
             layout.gatewayThreadCount(),
             layout.participantThreadCount())) {
       var control =

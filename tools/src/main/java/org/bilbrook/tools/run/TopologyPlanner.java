@@ -3,6 +3,7 @@ package org.bilbrook.tools.run;
 import java.util.Locale;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.tools.fault.NodeFaults;
+import org.bilbrook.tools.load.ThreadedClientProcess;
 import org.bilbrook.tools.scenario.Scenario;
 
 /** Divides a layout's workers among nodes, and chooses retention, as an operator would. */
@@ -47,7 +48,7 @@ final class TopologyPlanner {
             .withReplicas(scenario.service().replicaCount())
             .withIngresses(ingresses.nodeCount(), ingresses.threadCount())
             .withRelays(relays.nodeCount(), relays.threadCount())
-            .withPinnedThreads(loadThreadCount)
+            .withPinnedThreads(loadThreadCount + ThreadedClientProcess.CPU_COUNT)
             .withMainClass(NodeFaults.selectMainClass(scenario));
     return retentionBytes == 0 ? topology : topology.withRetention(0, retentionBytes);
   }

@@ -16,18 +16,15 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The Linux scheduler's view of this process's threads, by kernel thread identifier. */
 final class LinuxThreads {
   private static final int MAX_CPU_COUNT = 1024;
+  private static final int MAX_NAME_LENGTH = 15;
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
   private static final int MASK_WORD_COUNT = MAX_CPU_COUNT / Long.SIZE;
   private static final MethodHandle GET_AFFINITY = linkAffinityFunction("sched_getaffinity");
   private static final MethodHandle SET_AFFINITY = linkAffinityFunction("sched_setaffinity");
-
-  /** The time for which a thread has run, and has waited for a CPU, since it started. */
-  record SchedulerTimes(long runNs, long waitNs) {}
 
   private LinuxThreads() {}
 
@@ -45,14 +42,17 @@ final class LinuxThreads {
     }
   }
 
-  /** Returns null if the thread has ended. */
-  static @Nullable SchedulerTimes readSchedulerTimes(int threadId) {
+  /** Returns the part of a Java thread's name that the kernel keeps. */
+  static String truncateName(String name) {
+    return name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH));
+  }
+
+  /** Returns an empty string if the thread has ended. */
+  static String readName(int threadId) {
     try {
-      String[] fields =
-          Files.readString(TASK_DIRECTORY.resolve(threadId + "/schedstat")).split(" ", -1);
-      return new SchedulerTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+      return Files.readString(TASK_DIRECTORY.resolve(threadId + "/comm")).stripTrailing();
     } catch (IOException e) {
-      return null;
+      return "";
     }
   }
 

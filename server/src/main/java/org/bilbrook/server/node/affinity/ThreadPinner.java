@@ -7,16 +7,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
-import org.bilbrook.server.node.affinity.LinuxThreads.SchedulerTimes;
 import org.bilbrook.server.node.config.ConfigException;
-import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.Processors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,30 +40,24 @@ public final class ThreadPinner implements AutoCloseable {
 
   private static @Nullable ThreadPinner active;
 
-  private record LoopThread(Executor loop, BitSet cpus) {
-    /** Such a thread is off the order path, however busy it is. */
-    boolean isPassive() {
-      return loop instanceof EventLoop eventLoop && eventLoop.isPassive();
-    }
-  }
-
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("cpu-pinning").daemon().factory());
-  private final Map<Integer, LoopThread> loopThreadsById = new ConcurrentHashMap<>();
+
   private final BitSet allowedCpus = LinuxThreads.getAffinity(LinuxThreads.getCurrentThreadId());
   private final BitSet sharedCpus = new BitSet();
   private final List<Integer> ownCpus;
-  private final List<? extends Executor> loops;
+  private final Supplier<Map<String, Integer>> cpuIndexSource;
   private final BooleanSupplier suspension;
-  private final StarvationDetector starvation = new StarvationDetector(System.nanoTime());
-  private Map<Integer, BitSet> pinnedCpusByThreadId = Map.of();
-  private int registeredLoopCount;
+
+  private Map<String, BitSet> pinnedCpusByThreadName = Map.of();
   private long periodCount;
 
   private ThreadPinner(
-      CpuAssignment assignment, List<? extends Executor> loops, BooleanSupplier suspension) {
-    this.loops = loops;
+      CpuAssignment assignment,
+      Supplier<Map<String, Integer>> cpuIndexSource,
+      BooleanSupplier suspension) {
+    this.cpuIndexSource = cpuIndexSource;
     this.suspension = suspension;
     ownCpus = assignment.ownCpus();
     sharedCpus.or(allowedCpus);
@@ -80,7 +71,7 @@ public final class ThreadPinner implements AutoCloseable {
 
   /** Returns the CPUs on which this process was started; none if threads cannot be pinned. */
   public static List<Integer> getAllowedCpus() {
-    if (!Files.exists(Path.of("/proc/thread-self/schedstat"))) {
+    if (!Files.exists(Path.of("/proc/thread-self/comm"))) {
       return List.of();
     }
     synchronized (LOCK) {
@@ -93,23 +84,26 @@ public final class ThreadPinner implements AutoCloseable {
   }
 
   /**
-   * Starts to confine this process's threads, and to pin those of {@code loops}. Closing the result
-   * restores every thread's affinity. Until then {@link Runtime#availableProcessors()} counts only
-   * the caller's CPUs, unlike {@link Processors#getCount()}.
+   * Starts to confine this process's threads, and to pin some of them. Closing the result restores
+   * every thread's affinity. Until then {@link Runtime#availableProcessors()} counts only the
+   * caller's CPUs, unlike {@link Processors#getCount()}.
    *
-   * @param loops may grow, if it is thread-safe
+   * @param cpuIndexSource maps the name of each thread to be pinned to an index of the own CPUs. A
+   *     thread whose index is too high is not pinned
    * @param suspension while it holds, no thread is pinned or confined
    * @throws ConfigException if this process may not use the CPUs of {@code assignment}
    */
   public static AutoCloseable start(
-      CpuAssignment assignment, List<? extends Executor> loops, BooleanSupplier suspension) {
+      CpuAssignment assignment,
+      Supplier<Map<String, Integer>> cpuIndexSource,
+      BooleanSupplier suspension) {
     // The count is cached at its first call, which must precede any change of affinity.
     var _ = Processors.getCount();
     synchronized (LOCK) {
       if (active != null || assignment.dedicatedCpus().isEmpty() || getAllowedCpus().isEmpty()) {
         return () -> {};
       }
-      var pinner = new ThreadPinner(assignment, loops, suspension);
+      var pinner = new ThreadPinner(assignment, cpuIndexSource, suspension);
       active = pinner;
       var _ =
           pinner.scheduler.scheduleWithFixedDelay(
@@ -136,16 +130,8 @@ public final class ThreadPinner implements AutoCloseable {
       }
       scheduler.shutdown();
       active = null;
-      pinnedCpusByThreadId = Map.of();
+      pinnedCpusByThreadName = Map.of();
       CloseHelper.quietClose(() -> applyAffinities(allowedCpus));
-    }
-  }
-
-  private void registerNewLoops() {
-    while (registeredLoopCount < Math.min(loops.size(), ownCpus.size())) {
-      var thread = new LoopThread(loops.get(registeredLoopCount), new BitSet());
-      thread.cpus().set(ownCpus.get(registeredLoopCount++));
-      thread.loop().execute(() -> loopThreadsById.put(LinuxThreads.getCurrentThreadId(), thread));
     }
   }
 
@@ -153,7 +139,7 @@ public final class ThreadPinner implements AutoCloseable {
     synchronized (LOCK) {
       try {
         if (!scheduler.isShutdown()) {
-          registerNewLoops();
+
           updateAffinities();
         }
       } catch (IOException | RuntimeException e) {
@@ -165,38 +151,30 @@ public final class ThreadPinner implements AutoCloseable {
 
   private void updateAffinities() throws IOException {
     boolean isScanDue = periodCount++ % PERIODS_PER_SCAN == 0;
-    if (isScanDue) {
-      starvation.addSample(readUnpinnedTimes(), System.nanoTime());
-    }
-    boolean isSuspended = starvation.isStarved(System.nanoTime()) || suspension.getAsBoolean();
-    Map<Integer, BitSet> pinnedCpus = new HashMap<>();
-    loopThreadsById.forEach(
-        (threadId, thread) -> {
-          if (!isSuspended && !thread.isPassive()) {
-            pinnedCpus.put(threadId, thread.cpus());
-          }
-        });
+
+    boolean isSuspended = suspension.getAsBoolean();
+    Map<String, BitSet> pinnedCpus = new HashMap<>();
+    cpuIndexSource
+        .get()
+        .forEach(
+            (name, index) -> {
+              if (!isSuspended && index < ownCpus.size()) {
+                pinnedCpus
+                    .computeIfAbsent(LinuxThreads.truncateName(name), _ -> new BitSet())
+                    .set(ownCpus.get(index));
+              }
+            });
     // The scan finds new threads, which inherit the affinity of their creator.
-    if (isScanDue || !pinnedCpus.equals(pinnedCpusByThreadId)) {
-      pinnedCpusByThreadId = pinnedCpus;
+    if (isScanDue || !pinnedCpus.equals(pinnedCpusByThreadName)) {
+      pinnedCpusByThreadName = pinnedCpus;
       applyAffinities(isSuspended ? allowedCpus : sharedCpus);
     }
   }
 
-  private Map<Integer, SchedulerTimes> readUnpinnedTimes() throws IOException {
-    Map<Integer, SchedulerTimes> timesByThreadId = new HashMap<>();
-    for (int threadId : LinuxThreads.listThreadIds()) {
-      SchedulerTimes times = LinuxThreads.readSchedulerTimes(threadId);
-      if (times != null && !pinnedCpusByThreadId.containsKey(threadId)) {
-        timesByThreadId.put(threadId, times);
-      }
-    }
-    return timesByThreadId;
-  }
-
   private void applyAffinities(BitSet unpinnedCpus) throws IOException {
     for (int threadId : LinuxThreads.listThreadIds()) {
-      BitSet cpus = pinnedCpusByThreadId.getOrDefault(threadId, unpinnedCpus);
+      BitSet cpus =
+          pinnedCpusByThreadName.getOrDefault(LinuxThreads.readName(threadId), unpinnedCpus);
       if (!LinuxThreads.getAffinity(threadId).equals(cpus)) {
         LinuxThreads.setAffinity(threadId, cpus);
       }

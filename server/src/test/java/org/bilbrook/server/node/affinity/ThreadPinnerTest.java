@@ -6,14 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.config.ConfigException;
@@ -41,7 +39,7 @@ class ThreadPinnerTest {
 
   @Test
   void separatesBusyThreadFromOthersAndRestoresAffinity() throws Exception {
-    assumeTrue(Files.exists(Path.of("/proc/thread-self/schedstat")), "needs scheduler statistics");
+    assumeTrue(!ThreadPinner.getAllowedCpus().isEmpty(), "needs /proc/thread-self");
     int ownId = LinuxThreads.getCurrentThreadId();
     BitSet allCpus = LinuxThreads.getAffinity(ownId);
     assumeTrue(allCpus.cardinality() >= 2, "needs two CPUs");
@@ -51,10 +49,13 @@ class ThreadPinnerTest {
       int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
       int cpu = allCpus.length() - 1;
       var isSuspended = new AtomicBoolean();
-      List<EventLoop> loops = new CopyOnWriteArrayList<>();
+
       AutoCloseable pinning =
-          ThreadPinner.start(new CpuAssignment(List.of(cpu), Set.of(cpu)), loops, isSuspended::get);
-      loops.add(loop);
+          ThreadPinner.start(
+              new CpuAssignment(List.of(cpu), Set.of(cpu)),
+              () -> Map.of("busy", 0),
+              isSuspended::get);
+
       try {
         assertTrue(
             Poller.waitUntil(
@@ -86,7 +87,7 @@ class ThreadPinnerTest {
   @Test
   void refusesUnavailableCpuAndAssignmentOfEveryCpu() {
     List<Integer> cpus = ThreadPinner.getAllowedCpus();
-    assumeTrue(!cpus.isEmpty(), "needs scheduler statistics");
+    assumeTrue(!cpus.isEmpty(), "needs /proc/thread-self");
     int unavailableCpu = cpus.getLast() + 1;
 
     for (CpuAssignment assignment :
@@ -94,7 +95,7 @@ class ThreadPinnerTest {
             new CpuAssignment(List.of(unavailableCpu), Set.of(unavailableCpu)),
             new CpuAssignment(cpus, Set.copyOf(cpus)))) {
       assertThrows(
-          ConfigException.class, () -> ThreadPinner.start(assignment, List.of(), () -> false));
+          ConfigException.class, () -> ThreadPinner.start(assignment, Map::of, () -> false));
     }
   }
 }

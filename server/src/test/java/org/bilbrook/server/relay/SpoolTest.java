@@ -1,0 +1,48 @@
+package org.bilbrook.server.relay;
+
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class SpoolTest {
+  private static final int MAX_CHUNK_COUNT = 48;
+
+  /** The content is not read, so all chunks share their memory. */
+  private final ByteBuffer memory = ByteBuffer.allocate(Spool.CHUNK_LENGTH);
+
+  private final Spool spool =
+      new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> memory, new CachedNanoClock());
+
+  @Test
+  void keepsBatchesForReaderUpToCapacity() {
+    spool.getReaderPositions().setPositions(Map.of(7, 3L));
+    putChunkSizedBatches(1, 45);
+    assertNull(spool.getEntry(2));
+    assertNotNull(spool.getEntry(3));
+
+    putChunkSizedBatches(46, MAX_CHUNK_COUNT + 3);
+    assertNull(spool.getEntry(3));
+  }
+
+  @Test
+  void doesNotGrowForReaderThatHasReturned() {
+    spool.getReaderPositions().setPositions(Map.of(7, 3L));
+    putChunkSizedBatches(1, 20);
+    spool.getReaderPositions().setPositions(Map.of(7, 21L));
+    putChunkSizedBatches(21, 40);
+    assertNull(spool.getEntry(3));
+  }
+
+  private void putChunkSizedBatches(long firstBatchNumber, long lastBatchNumber) {
+    int length = Spool.CHUNK_LENGTH;
+    for (long batchNumber = firstBatchNumber; batchNumber <= lastBatchNumber; batchNumber++) {
+      spool.putCiphertext(
+          batchNumber, new Ciphertext(batchNumber, new UnsafeBuffer(memory), 0, length, length, 0));
+    }
+  }
+}
