@@ -16,6 +16,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.admin.NodeHealth;
+import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -57,7 +58,13 @@ public final class LocalCluster implements AutoCloseable {
     for (NodeConfig node : ownNodes) {
       List<String> command = new ArrayList<>(javaCommand);
       command.addAll(List.of(config.getFile().toString(), node.name()));
-      nodes.add(new LocalNode(node, command, logDirectory.resolve(node.name() + ".log"), watchdog));
+      nodes.add(
+          new LocalNode(
+              node,
+              command,
+              logDirectory.resolve(node.name() + ".log"),
+              watchdog,
+              this::findIdleCpus));
     }
   }
 
@@ -180,11 +187,29 @@ public final class LocalCluster implements AutoCloseable {
     CloseHelper.quietCloseAll(watchdog, adminClient, ports);
   }
 
+  /**
+   * Returns no CPU while the market trades. Without a majority of the replicas, only the ingresses
+   * have work, and the next leader will need its polling threads' CPUs.
+   */
+  private List<Integer> findIdleCpus() {
+    List<LocalNode> replicas = getNodes(NodeRole.REPLICA);
+    if (replicas.stream().filter(LocalNode::hasStarted).count() > replicas.size() / 2) {
+      return List.of();
+    }
+    List<Integer> cpus = new ArrayList<>(ThreadPinner.getAllowedCpus());
+    config.getNodes().stream()
+        .filter(node -> node.role() != NodeRole.RELAY)
+        .forEach(node -> cpus.removeAll(node.cpus()));
+    return cpus;
+  }
+
   private LocalCluster startNodes(boolean isCreatingCluster) throws IOException {
     try {
       for (LocalNode node : nodes) {
         boolean isNewReplica = isCreatingCluster && node.getConfig().role() == NodeRole.REPLICA;
-        node.startProcess(isNewReplica ? List.of(NodeMain.CREATE_CLUSTER_OPTION) : List.of());
+        node.startProcess(
+            ThreadPinner.getAllowedCpus(),
+            isNewReplica ? List.of(NodeMain.CREATE_CLUSTER_OPTION) : List.of());
       }
       return this;
     } catch (IOException | RuntimeException e) {

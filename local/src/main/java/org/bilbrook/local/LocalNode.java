@@ -7,20 +7,34 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
+import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.affinity.ThreadPinner;
+import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
 /** One node process of a {@link LocalCluster}. Thread-safe. */
 public final class LocalNode {
+  private static final long MIN_START_DURATION_NS = 500_000_000;
+
   private final NodeConfig config;
   private final List<String> command;
   private final Path logFile;
   private final ProcessWatchdog watchdog;
+  private final Supplier<List<Integer>> idleCpuSource;
   private @Nullable Process process;
   private boolean isStopRequested;
+  private long startTimeNs;
 
-  LocalNode(NodeConfig config, List<String> command, Path logFile, ProcessWatchdog watchdog) {
+  /** {@code idleCpuSource} gives the dedicated CPUs that a restart may use. */
+  LocalNode(
+      NodeConfig config,
+      List<String> command,
+      Path logFile,
+      ProcessWatchdog watchdog,
+      Supplier<List<Integer>> idleCpuSource) {
+    this.idleCpuSource = idleCpuSource;
     this.config = config;
     this.command = command;
     this.logFile = logFile;
@@ -62,7 +76,7 @@ public final class LocalNode {
 
   /** Starts the process, and does not wait for it to be ready. */
   public void start() throws IOException {
-    startProcess(List.of());
+    startProcess(idleCpuSource.get(), List.of());
   }
 
   /** Sends SIGKILL, and waits for the process to end. */
@@ -112,13 +126,22 @@ public final class LocalNode {
         .orElse(lines.isEmpty() ? "no output" : lines.getLast());
   }
 
-  synchronized void startProcess(List<String> extraArguments) throws IOException {
+  /** Returns whether the process is running, and may already serve. */
+  synchronized boolean hasStarted() {
+    return isAlive() && System.nanoTime() - startTimeNs > MIN_START_DURATION_NS;
+  }
+
+  synchronized void startProcess(List<Integer> idleCpus, List<String> extraArguments)
+      throws IOException {
     if (isAlive()) {
       throw new IllegalStateException(getName() + " is already running");
     }
     List<String> fullCommand = new ArrayList<>(command);
+    fullCommand.add(
+        1, "-D" + NodeRuntime.START_CPUS_PROPERTY + "=" + CpuLists.formatCpus(idleCpus));
     fullCommand.addAll(extraArguments);
     isStopRequested = false;
+    startTimeNs = System.nanoTime();
     process =
         ThreadPinner.startProcess(
             new ProcessBuilder(fullCommand)

@@ -47,7 +47,6 @@ public final class Consensus implements Agent {
   /**
    * The consensus part of {@link LogStatus}.
    *
-   * @param isClusterCold whether the replicas have started together in the last few seconds
    * @param detail why the replica cannot vote or confirm; empty if it can
    */
   public record Summary(
@@ -56,7 +55,6 @@ public final class Consensus implements Agent {
       @Nullable String leaderName,
       boolean isIntact,
       boolean isSpaceExhausted,
-      boolean isClusterCold,
       long electionCount,
       String detail,
       List<LogStatus.Follower> followers) {}
@@ -350,7 +348,6 @@ public final class Consensus implements Agent {
         leaderName,
         context.state().isIntact(),
         lowSpaceCount > 0 && reachable.size() - lowSpaceCount < context.quorumSize(),
-        recovery.isClusterCold(),
         election.getElectionCount(),
         describeProblem(leaderName != null),
         leader.describeFollowers());

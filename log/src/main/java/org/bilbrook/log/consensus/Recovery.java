@@ -3,7 +3,6 @@ package org.bilbrook.log.consensus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.bilbrook.log.consensus.RecoveryGate.Decision;
 import org.bilbrook.log.consensus.RecoveryGate.State;
@@ -22,15 +21,12 @@ final class Recovery {
   /** Election timeouts after which a floor is learned again, since its only holder may be gone. */
   private static final int FLOOR_TIMEOUT_COUNT = 5;
 
-  /** The replicas' compilers are busy for about this long after all of them have started. */
-  private static final long COLD_PERIOD_NS = TimeUnit.SECONDS.toNanos(4);
-
   private final ConsensusContext context;
   private final RecoveryGate gate;
   private final Follower follower;
   private final Supplier<ReplicaReport> ownReport;
   private long nextDecisionNs;
-  private long coldUntilNs;
+
   private boolean hasNewReport = true;
 
   /** The replicas that the operator has declared lost, and that have not reported since. */
@@ -126,13 +122,6 @@ final class Recovery {
     refusal = "";
   }
 
-  /**
-   * Returns whether the gate has recently been passed without a leader, as after a full restart.
-   */
-  boolean isClusterCold() {
-    return context.clock().getNowNs() < coldUntilNs;
-  }
-
   /** Returns why the gate is not open. */
   String describeWait() {
     if (!refusal.isEmpty() && follower.getLiveLeader() == null) {
@@ -155,7 +144,7 @@ final class Recovery {
     context.state().observeTerm(decision.term());
     context.state().spendVote();
     gate.restrictVotes(decision.floor());
-    coldUntilNs = context.clock().getNowNs() + COLD_PERIOD_NS;
+
     nextDecisionNs =
         context.clock().getNowNs() + FLOOR_TIMEOUT_COUNT * context.clock().getBaseTimeoutNs();
   }

@@ -135,10 +135,6 @@ public final class LogService implements AutoCloseable {
     return consensusLoop;
   }
 
-  public boolean isClusterCold() {
-    return replica.getConsensus().getSummary().isClusterCold();
-  }
-
   public DurationHistogram getSyncDurations() {
     return replica.getWriter().getSyncDurations();
   }

@@ -74,9 +74,6 @@ public interface NodeContext {
   /** Returns the delays and reports of the other nodes, which the time service maintains. */
   PeerTable getPeerTable();
 
-  /** Lets every thread of this node use every CPU while {@code condition} holds. */
-  void suspendPinningWhile(BooleanSupplier condition);
-
   /**
    * Runs {@code warmUp}, which compiles a service's code on synthetic input, in the background. The
    * node serves meanwhile, but is not ready.

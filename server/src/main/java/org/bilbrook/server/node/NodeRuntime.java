@@ -37,6 +37,7 @@ import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.server.node.config.ClusterClaims;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
@@ -58,6 +59,9 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private static final long LIVENESS_TIMEOUT_S = 2;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(1500);
+
+  /** Names dedicated CPUs that are idle, and which the node may use until its warm-up ends. */
+  public static final String START_CPUS_PROPERTY = "bilbrook.startCpus";
 
   /** A host with fewer cores cannot take a load that needs the warm-ups, and would start slower. */
   private static final int MIN_WARM_UP_CORE_COUNT = 8;
@@ -81,7 +85,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private volatile Runnable drainStart = () -> {};
   private volatile BooleanSupplier drainCondition = () -> true;
   private volatile boolean isWarm;
-  private volatile BooleanSupplier pinningSuspension = () -> false;
+
   private volatile UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
   private volatile boolean isClosing;
 
@@ -205,11 +209,6 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
-  public void suspendPinningWhile(BooleanSupplier condition) {
-    pinningSuspension = condition;
-  }
-
-  @Override
   public void startWarmUp(Runnable warmUp) {
     if (Processors.getCount() >= MIN_WARM_UP_CORE_COUNT) {
       addReadinessCheck("the warm-up has ended", () -> isWarm);
@@ -247,15 +246,16 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   /**
-   * Pins the polling threads if the cluster file asks for it. That begins after the warm-up,
-   * because the shared CPUs are far too few for the compilers of a whole cluster.
+   * Pins the polling threads if the cluster file asks for it. Call it before the services start, so
+   * that their start keeps off the CPUs of other nodes.
    */
   public void pinThreads() {
+    List<Integer> startCpus = CpuLists.parseCpus(System.getProperty(START_CPUS_PROPERTY, ""));
     closeOnShutdown(
         ThreadPinner.start(
             CpuAssignment.forNode(cluster, node),
             this::selectCpuIndexes,
-            () -> !isWarm || pinningSuspension.getAsBoolean()));
+            () -> isWarm ? List.of() : startCpus));
   }
 
   private Map<String, Integer> selectCpuIndexes() {

@@ -32,9 +32,10 @@ public final class CpuPlanner {
   /** Returns those of {@code hostCpus} that polling threads may have; none on a small host. */
   public static List<Integer> selectAssignableCpus(List<Integer> hostCpus) {
     int cpuCount = hostCpus.size();
+    // The last CPU stays shared, because it takes the interrupts of a disk that has one queue.
     return cpuCount < MIN_CPU_COUNT
         ? List.of()
-        : hostCpus.subList(Math.ceilDiv(cpuCount, CPUS_PER_SHARED_CPU), cpuCount);
+        : hostCpus.subList(Math.ceilDiv(cpuCount, CPUS_PER_SHARED_CPU) - 1, cpuCount - 1);
   }
 
   /** Divides {@code assignableCpus} among the nodes of each host, as far as they suffice. */

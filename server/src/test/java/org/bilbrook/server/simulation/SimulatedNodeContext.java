@@ -145,9 +145,6 @@ final class SimulatedNodeContext implements NodeContext {
   public void addPollingLoop(EventLoop loop) {}
 
   @Override
-  public void suspendPinningWhile(BooleanSupplier condition) {}
-
-  @Override
   public void startWarmUp(Runnable warmUp) {}
 
   @Override

@@ -180,7 +180,7 @@ public final class LoadGenerator implements AutoCloseable {
             thread ->
                 cpuIndexes.put(
                     thread.getName(), ThreadedClientProcess.CPU_COUNT + cpuIndexes.size()));
-    pinning = ThreadPinner.start(cpuAssignment, () -> cpuIndexes, () -> false);
+    pinning = ThreadPinner.start(cpuAssignment, () -> cpuIndexes, List::of);
     participantThreads.forEach(thread -> thread.setMeasurementStartNs(measurementStartNs));
     for (LoadThread<SimulatedGateway> thread : gatewayThreads) {
       thread.setMeasurementStartNs(measurementStartNs);

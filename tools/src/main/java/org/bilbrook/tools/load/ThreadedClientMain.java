@@ -75,8 +75,7 @@ public final class ThreadedClientMain {
         }
         if (request.measurementStartNs() != null) {
           var _ =
-              ThreadPinner.start(
-                  setup.cpus(), () -> selectCpuIndexes(setup.clients()), () -> false);
+              ThreadPinner.start(setup.cpus(), () -> selectCpuIndexes(setup.clients()), List::of);
           clients.startLoad(request.measurementStartNs());
         }
         System.out.println(
@@ -97,7 +96,7 @@ public final class ThreadedClientMain {
     clients
         .participants()
         .values()
-        .forEach(credentials -> indexesByThreadName.put("participant-" + credentials.firm(), 1));
+        .forEach(credentials -> indexesByThreadName.put("participant-" + credentials.firm(), 0));
     return indexesByThreadName;
   }
 }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link ThreadedClients} in a child process, which ends when its standard input closes. */
 public final class ThreadedClientProcess implements ThreadedClients {
-  /** Its gateways share the first reserved CPU, and its participants the second. */
-  public static final int CPU_COUNT = 2;
+  /** All its clients share the first reserved CPU. */
+  public static final int CPU_COUNT = 1;
 
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 

@@ -15,8 +15,11 @@ public record ThreadLayout(
     int relayWorkerCount,
     int participantThreadCount) {
 
-  /** The replicas' sequencer and log threads, the checker, and all background threads. */
-  private static final int FIXED_THREAD_COUNT = 8;
+  /**
+   * The replicas' sequencer and log threads, the checker, the threaded clients, and all background
+   * threads.
+   */
+  private static final int FIXED_THREAD_COUNT = 9;
 
   /**
    * Of the cores beyond this, a quarter stays free for the JIT, the collectors and threads that

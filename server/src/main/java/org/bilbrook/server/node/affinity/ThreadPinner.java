@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.bilbrook.server.node.config.ConfigException;
@@ -48,7 +47,7 @@ public final class ThreadPinner implements AutoCloseable {
   private final BitSet sharedCpus = new BitSet();
   private final List<Integer> ownCpus;
   private final Supplier<Map<String, Integer>> cpuIndexSource;
-  private final BooleanSupplier suspension;
+  private final Supplier<List<Integer>> extraCpuSource;
 
   private Map<String, BitSet> pinnedCpusByThreadName = Map.of();
   private long periodCount;
@@ -56,9 +55,9 @@ public final class ThreadPinner implements AutoCloseable {
   private ThreadPinner(
       CpuAssignment assignment,
       Supplier<Map<String, Integer>> cpuIndexSource,
-      BooleanSupplier suspension) {
+      Supplier<List<Integer>> extraCpuSource) {
     this.cpuIndexSource = cpuIndexSource;
-    this.suspension = suspension;
+    this.extraCpuSource = extraCpuSource;
     ownCpus = assignment.ownCpus();
     sharedCpus.or(allowedCpus);
     assignment.dedicatedCpus().forEach(sharedCpus::clear);
@@ -90,20 +89,20 @@ public final class ThreadPinner implements AutoCloseable {
    *
    * @param cpuIndexSource maps the name of each thread to be pinned to an index of the own CPUs. A
    *     thread whose index is too high is not pinned
-   * @param suspension while it holds, no thread is pinned or confined
+   * @param extraCpuSource the dedicated CPUs that the other threads may use at present
    * @throws ConfigException if this process may not use the CPUs of {@code assignment}
    */
   public static AutoCloseable start(
       CpuAssignment assignment,
       Supplier<Map<String, Integer>> cpuIndexSource,
-      BooleanSupplier suspension) {
+      Supplier<List<Integer>> extraCpuSource) {
     // The count is cached at its first call, which must precede any change of affinity.
     var _ = Processors.getCount();
     synchronized (LOCK) {
       if (active != null || assignment.dedicatedCpus().isEmpty() || getAllowedCpus().isEmpty()) {
         return () -> {};
       }
-      var pinner = new ThreadPinner(assignment, cpuIndexSource, suspension);
+      var pinner = new ThreadPinner(assignment, cpuIndexSource, extraCpuSource);
       active = pinner;
       var _ =
           pinner.scheduler.scheduleWithFixedDelay(
@@ -152,13 +151,12 @@ public final class ThreadPinner implements AutoCloseable {
   private void updateAffinities() throws IOException {
     boolean isScanDue = periodCount++ % PERIODS_PER_SCAN == 0;
 
-    boolean isSuspended = suspension.getAsBoolean();
     Map<String, BitSet> pinnedCpus = new HashMap<>();
     cpuIndexSource
         .get()
         .forEach(
             (name, index) -> {
-              if (!isSuspended && index < ownCpus.size()) {
+              if (index < ownCpus.size()) {
                 pinnedCpus
                     .computeIfAbsent(LinuxThreads.truncateName(name), _ -> new BitSet())
                     .set(ownCpus.get(index));
@@ -167,7 +165,9 @@ public final class ThreadPinner implements AutoCloseable {
     // The scan finds new threads, which inherit the affinity of their creator.
     if (isScanDue || !pinnedCpus.equals(pinnedCpusByThreadName)) {
       pinnedCpusByThreadName = pinnedCpus;
-      applyAffinities(isSuspended ? allowedCpus : sharedCpus);
+      BitSet unpinnedCpus = (BitSet) sharedCpus.clone();
+      extraCpuSource.get().forEach(unpinnedCpus::set);
+      applyAffinities(unpinnedCpus);
     }
   }
 

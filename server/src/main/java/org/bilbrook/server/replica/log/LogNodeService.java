@@ -61,8 +61,7 @@ public final class LogNodeService {
             error -> context.failNode("log", error));
     context.closeOnShutdown(service);
     context.addPollingLoop(service.getConsensusLoop());
-    // Nobody trades until the replicas have compiled their code, so they take every CPU for that.
-    context.suspendPinningWhile(service::isClusterCold);
+
     LogReplica log = service.getLog();
     context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
     context.addStatus("log", log::getStatus);

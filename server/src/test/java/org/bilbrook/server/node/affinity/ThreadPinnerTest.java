@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.transport.EventLoop;
@@ -48,13 +48,13 @@ class ThreadPinnerTest {
             "busy", new NioNetwork(), IdlePolicy.LOW_LATENCY, _ -> {}, List.of(new BusyAgent()))) {
       int loopId = CompletableFuture.supplyAsync(LinuxThreads::getCurrentThreadId, loop).get();
       int cpu = allCpus.length() - 1;
-      var isSuspended = new AtomicBoolean();
+      List<Integer> extraCpus = new CopyOnWriteArrayList<>();
 
       AutoCloseable pinning =
           ThreadPinner.start(
               new CpuAssignment(List.of(cpu), Set.of(cpu)),
               () -> Map.of("busy", 0),
-              isSuspended::get);
+              () -> extraCpus);
 
       try {
         assertTrue(
@@ -68,14 +68,14 @@ class ThreadPinnerTest {
         String output = new String(child.getInputStream().readAllBytes(), UTF_8);
         assertEquals(allCpus.cardinality(), Integer.parseInt(output.strip()));
 
-        isSuspended.set(true);
+        extraCpus.add(cpu);
         assertTrue(
             Poller.waitUntil(
-                () -> allCpus.equals(LinuxThreads.getAffinity(loopId)), Duration.ofSeconds(60)));
-        isSuspended.set(false);
+                () -> allCpus.equals(LinuxThreads.getAffinity(ownId)), Duration.ofSeconds(60)));
+        extraCpus.clear();
         assertTrue(
             Poller.waitUntil(
-                () -> LinuxThreads.getAffinity(loopId).cardinality() == 1, Duration.ofSeconds(60)));
+                () -> !LinuxThreads.getAffinity(ownId).get(cpu), Duration.ofSeconds(60)));
       } finally {
         pinning.close();
       }
@@ -94,8 +94,7 @@ class ThreadPinnerTest {
         List.of(
             new CpuAssignment(List.of(unavailableCpu), Set.of(unavailableCpu)),
             new CpuAssignment(cpus, Set.copyOf(cpus)))) {
-      assertThrows(
-          ConfigException.class, () -> ThreadPinner.start(assignment, Map::of, () -> false));
+      assertThrows(ConfigException.class, () -> ThreadPinner.start(assignment, Map::of, List::of));
     }
   }
 }
