@@ -178,6 +178,22 @@ class OrderEntryClusterTest {
   }
 
   @Test
+  void statusNamesGatewayThatSetsWindow() throws Exception {
+    Credentials credentials = addFirm("distant");
+    try (var _ = GatewayClient.connect(credentials, new RecordingListener())) {
+      String clusterFile = cluster.getConfig().getFile().toString();
+      ProcessResult result =
+          runJava("", BilbrookCommand.class.getName(), "status", "--config", clusterFile);
+
+      String expectedText =
+          "The window is set by gateway "
+              + credentials.gatewayIds().getFirst()
+              + " of firm distant";
+      assertTrue(result.output().contains(expectedText), result.output());
+    }
+  }
+
+  @Test
   void connectReturnsAfterFirstProbes() throws Exception {
     var probeCount = new AtomicInteger();
     var clockSource =

@@ -1,6 +1,5 @@
 package org.bilbrook.client.gateway;
 
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -8,10 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.ControlledMessageHandler;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
-import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
@@ -41,37 +37,27 @@ public final class GatewayClient implements AutoCloseable {
    */
   private static final int WARM_UP_SUPPLIER_CALL_COUNT = 2 * 8;
 
-  private static final int HANDOFF_CAPACITY = 1 << 20;
-  private static final int ORDER_TYPE_ID = 1;
+  /** Serializes the callers of {@code submit}. No frame needs it, so they cannot delay one. */
+  private final Object submitLock = new Object();
 
   private final Object lock = new Object();
-  private final OneToOneRingBuffer handoff =
-      new OneToOneRingBuffer(
-          new UnsafeBuffer(
-              ByteBuffer.allocateDirect(HANDOFF_CAPACITY + RingBufferDescriptor.TRAILER_LENGTH)));
-  private final ControlledMessageHandler handoffHandler = this::transferOrder;
+  private final OrderHandoff handoff = new OrderHandoff(this::transferOrder);
   private final ClockSource clockSource;
   private final Network network;
   private final EmbeddedGatewayClient client;
   private final EventLoop loop;
-
-  /** The length of the orders that the client's thread has taken. Only that thread uses it. */
-  private long transferredLength;
-
   private final boolean isPublisher;
 
-  /**
-   * Read without the lock, so that callers that retry in a loop cannot starve the client's thread.
-   */
-  private volatile boolean isLimitReached;
+  /** Orders are accepted while the handoff's offered length is below this. */
+  private volatile long maxOfferedLength = Long.MAX_VALUE;
 
-  // Guarded by lock.
-  private final SendLimit sendLimit = new SendLimit();
-  private long submittedLength;
-  private long sentLength;
-  private GatewayState state = GatewayState.CONNECTING;
-  private String stateReason = "no connection attempt has ended";
+  // Guarded by submitLock.
+  private final UnsafeBuffer arrayView = new UnsafeBuffer();
   private long nextSequence;
+
+  // Written under lock.
+  private volatile GatewayState state = GatewayState.CONNECTING;
+  private volatile String stateReason = "no connection attempt has ended";
   private long nextOutcomeSequence;
   private long epoch;
   private int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
@@ -109,6 +95,9 @@ public final class GatewayClient implements AutoCloseable {
   public static GatewayClient connect(
       GatewaySettings settings, GatewayListener listener, Network network)
       throws GatewayException, InterruptedException {
+    if (!settings.isPublisher()) {
+      ClientWarmUp.runOnce();
+    }
     var gateway = new GatewayClient(settings, listener, network);
     try {
       gateway.awaitLogon(settings.logonTimeout());
@@ -127,20 +116,26 @@ public final class GatewayClient implements AutoCloseable {
    * @throws IllegalArgumentException if the payload exceeds {@link Limits#MAX_PAYLOAD_LENGTH}
    */
   public long submit(byte[] payload) throws GatewayException {
-    return submit(new UnsafeBuffer(payload), 0, payload.length);
+    synchronized (submitLock) {
+      arrayView.wrap(payload);
+      return submit(arrayView, 0, payload.length);
+    }
   }
 
-  /** Like {@link #submit(byte[])}, without allocation. */
+  /** Like {@link #submit(byte[])}, for a part of a buffer. */
   public long submit(DirectBuffer payload, int offset, int length) throws GatewayException {
-    if (isLimitReached) {
-      return BACKPRESSURE;
+    synchronized (submitLock) {
+      if (!canAcceptOrder(payload, offset, length)) {
+        return BACKPRESSURE;
+      }
+      handoff.beginStamping();
+      try {
+        return enqueueOrder(clockSource.getTimeNs(), payload, offset, length);
+      } finally {
+        handoff.endStamping();
+        network.wakeup();
+      }
     }
-    long gatewaySequence;
-    synchronized (lock) {
-      gatewaySequence = enqueueOrder(clockSource.getTimeNs(), payload, offset, length);
-    }
-    network.wakeup();
-    return gatewaySequence;
   }
 
   /**
@@ -149,15 +144,14 @@ public final class GatewayClient implements AutoCloseable {
    */
   public long submit(long stampNs, DirectBuffer payload, int offset, int length)
       throws GatewayException {
-    if (isLimitReached) {
-      return BACKPRESSURE;
+    synchronized (submitLock) {
+      if (!canAcceptOrder(payload, offset, length)) {
+        return BACKPRESSURE;
+      }
+      long gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
+      network.wakeup();
+      return gatewaySequence;
     }
-    long gatewaySequence;
-    synchronized (lock) {
-      gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
-    }
-    network.wakeup();
-    return gatewaySequence;
   }
 
   /**
@@ -183,7 +177,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Returns the gateway sequence number of the next submitted order. */
   public long getNextGatewaySequence() {
-    synchronized (lock) {
+    synchronized (submitLock) {
       return nextSequence;
     }
   }
@@ -196,9 +190,7 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   public GatewayState getState() {
-    synchronized (lock) {
-      return state;
-    }
+    return state;
   }
 
   /**
@@ -239,60 +231,41 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  /** The caller holds the lock. */
-  private long enqueueOrder(long stampNs, DirectBuffer payload, int offset, int length)
+  /** The caller holds {@code submitLock}. */
+  private boolean canAcceptOrder(DirectBuffer payload, int offset, int length)
       throws GatewayException {
     EmbeddedGatewayClient.checkPayloadLength(length);
     payload.boundsCheck(offset, length);
     checkRunning();
-    int index = handoff.tryClaim(ORDER_TYPE_ID, Long.BYTES + length);
-    if (index < 0) {
-      return BACKPRESSURE;
-    }
-    handoff.buffer().putLong(index, stampNs);
-    handoff.buffer().putBytes(index + Long.BYTES, payload, offset, length);
-    handoff.commit(index);
-    submittedLength += Long.BYTES + length;
-    updateLimit();
-    return nextSequence++;
+    return handoff.getOfferedLength() < maxOfferedLength;
   }
 
-  /**
-   * Results have no window, and the market waits for a gateway that moves. The caller holds the
-   * lock.
-   */
-  private void updateLimit() {
-    isLimitReached =
-        !isPublisher
-            && state == GatewayState.LOGGED_ON
-            && submittedLength - sentLength >= sendLimit.getMaxLength();
+  /** The caller holds {@code submitLock}. */
+  private long enqueueOrder(long stampNs, DirectBuffer payload, int offset, int length) {
+    return handoff.offerOrder(stampNs, payload, offset, length) ? nextSequence++ : BACKPRESSURE;
   }
 
-  /** Orders are stamped under the lock, so holding it makes every stamped order visible. */
   private void transferStampedOrders() {
-    synchronized (lock) {
-      // One read stops at the end of the ring buffer, and the second continues from its start.
-      handoff.controlledRead(handoffHandler);
-      handoff.controlledRead(handoffHandler);
-      if (remainingWarmUpCallCount > 0 && --remainingWarmUpCallCount == 0) {
-        lock.notifyAll();
+    handoff.awaitStampedOrder();
+    handoff.transferOrders();
+    if (remainingWarmUpCallCount > 0) {
+      synchronized (lock) {
+        if (--remainingWarmUpCallCount == 0) {
+          lock.notifyAll();
+        }
       }
     }
   }
 
-  private ControlledMessageHandler.Action transferOrder(
-      int typeId, DirectBuffer buffer, int index, int length) {
-    long result =
-        client.submit(buffer.getLong(index), buffer, index + Long.BYTES, length - Long.BYTES);
-    transferredLength += result < 0 ? 0 : length;
-    return result < 0
-        ? ControlledMessageHandler.Action.ABORT
-        : ControlledMessageHandler.Action.CONTINUE;
+  private boolean transferOrder(long stampNs, DirectBuffer payload, int offset, int length) {
+    return client.submit(stampNs, payload, offset, length) >= 0;
   }
 
   /** Runs the embedded client, and publishes its progress to the application's threads. */
   private final class Driver implements ScheduledAgent, GatewayListener {
     private final GatewayListener listener;
+    private final SendLimit sendLimit = new SendLimit();
+    private long sentLength;
     private long publishedOutcomeSequence;
     private String publishedFailure = "";
 
@@ -302,7 +275,7 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public int doWork() {
-      int workCount = handoff.controlledRead(handoffHandler) + sendDueFrame();
+      int workCount = handoff.transferOrders() + sendDueFrame();
       long outcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
       String failure = client.getLastFailure();
       if (outcomeSequence != publishedOutcomeSequence || !failure.equals(publishedFailure)) {
@@ -339,14 +312,19 @@ public final class GatewayClient implements AutoCloseable {
       int workCount = client.doWork();
       if (workCount > 0 && !client.hasUnsentOrders()) {
         long delayNs = network.getClock().nanoTime() - dueNs;
-        synchronized (lock) {
-          sendLimit.recordFrame(
-              (int) (transferredLength - sentLength), delayNs, client.getLingerNs());
-          sentLength = transferredLength;
-          updateLimit();
-        }
+        long transferredLength = handoff.getTransferredLength();
+        sendLimit.recordFrame(
+            (int) (transferredLength - sentLength), delayNs, client.getLingerNs());
+        sentLength = transferredLength;
+        updateLimit();
       }
       return workCount;
+    }
+
+    /** Results have no window, and the market waits for a gateway that moves. */
+    private void updateLimit() {
+      boolean isLimited = !isPublisher && state == GatewayState.LOGGED_ON;
+      maxOfferedLength = isLimited ? sentLength + sendLimit.getMaxLength() : Long.MAX_VALUE;
     }
 
     void onError(Throwable error) {
@@ -365,8 +343,10 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public void onLoggedOn(long nextGatewaySequence) {
-      synchronized (lock) {
+      synchronized (submitLock) {
         nextSequence = nextGatewaySequence;
+      }
+      synchronized (lock) {
         epoch = client.getEpoch();
       }
       listener.onLoggedOn(nextGatewaySequence);
@@ -383,9 +363,9 @@ public final class GatewayClient implements AutoCloseable {
         if (state.isFinal()) {
           return;
         }
+        stateReason = reason;
         state = newState;
         updateLimit();
-        stateReason = reason;
         lock.notifyAll();
       }
       listener.onStateChanged(newState, reason);

@@ -84,8 +84,22 @@ final class HostMonitor {
     }
     if (workers.length() > 0) {
       lines.add("Ingress workers, gateways at frame interval in us: " + workers);
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Frames: %,d, of which %,d were datagrams; %,d requests for the stream",
+              sumWorkerCounts("frame_count"),
+              sumWorkerCounts("datagram_count"),
+              sumWorkerCounts("stream_request_count")));
     }
     return lines;
+  }
+
+  private long sumWorkerCounts(String key) {
+    return nodeStatuses.values().stream()
+        .flatMap(status -> status.path("ingress").valueStream())
+        .mapToLong(worker -> worker.path(key).asLong())
+        .sum();
   }
 
   HostReport createReport(LoadStatus finalStatus) {
