@@ -79,10 +79,6 @@ public final class EventLoop implements Executor, AutoCloseable {
     return thread.getName();
   }
 
-  public boolean isRunning() {
-    return isRunning;
-  }
-
   /** Returns whether a {@link PassiveAgent} was passive in the last duty cycle. Thread-safe. */
   public boolean isPassive() {
     return isPassive;

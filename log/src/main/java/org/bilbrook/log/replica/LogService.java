@@ -26,7 +26,6 @@ import org.bilbrook.transport.DurationHistogram;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
-import org.bilbrook.transport.NioNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +43,14 @@ public final class LogService implements AutoCloseable {
 
   private final LogReplica replica;
   private final EventLoop consensusLoop;
-  private volatile CompletableFuture<Void> handover = CompletableFuture.completedFuture(null);
+  private volatile CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
 
+  /**
+   * Loads the directory and starts the replica.
+   *
+   * @param wakeup wakes the thread that calls {@link ReplicatedLog#poll} when events are ready
+   * @param errorHandler receives a fatal failure, such as a failed write; it must stop the process
+   */
   public LogService(
       Path directory,
       LogMembership membership,
@@ -109,28 +114,6 @@ public final class LogService implements AutoCloseable {
     }
   }
 
-  /**
-   * Loads the directory and starts the replica.
-   *
-   * @param wakeup wakes the thread that calls {@link ReplicatedLog#poll} when events are ready
-   * @param errorHandler receives a fatal failure, such as a failed write; it must stop the process
-   */
-  public static LogService start(
-      Path directory,
-      LogMembership membership,
-      LogSettings settings,
-      Runnable wakeup,
-      ErrorHandler errorHandler) {
-    return new LogService(
-        directory,
-        membership,
-        settings,
-        NioNetwork::new,
-        FileDisk::createDirectory,
-        wakeup,
-        errorHandler);
-  }
-
   public EventLoop getConsensusLoop() {
     return consensusLoop;
   }
@@ -143,21 +126,25 @@ public final class LogService implements AutoCloseable {
     return replica;
   }
 
-  /** Starts to hand the leadership to {@code targetName}, or to any follower if that is empty. */
+  /**
+   * Starts to transfer the leadership to {@code targetName}, or to any follower if that is empty.
+   */
   public CompletableFuture<Void> transferLeadership(String targetName) {
     return CompletableFuture.runAsync(
         () -> replica.getConsensus().transferLeadership(targetName), consensusLoop);
   }
 
-  /** Starts to hand the leadership to any follower, if this replica leads and one can take it. */
-  public void startHandover() {
-    handover = transferLeadership("");
+  /**
+   * Starts to transfer the leadership to any follower, if this replica leads and one can take it.
+   */
+  public void startTransfer() {
+    transfer = transferLeadership("");
   }
 
-  /** Returns whether the handover was not possible, or another replica leads. */
-  public boolean isHandoverComplete() {
+  /** Returns whether the transfer was not possible, or another replica leads. */
+  public boolean isTransferComplete() {
     Consensus.Summary summary = replica.getConsensus().getSummary();
-    return handover.isCompletedExceptionally()
+    return transfer.isCompletedExceptionally()
         || (summary.role() != LogStatus.Role.LEADER && summary.leaderName() != null);
   }
 

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.log.LogStatus;
-import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.replica.log.LogOperations;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
@@ -32,10 +31,6 @@ public final class FaultableNode {
             node.getDataDirectory(),
             node.getConfig().getLogDirectory(),
             scratchDirectory.resolve("image"));
-  }
-
-  NodeConfig getConfig() {
-    return node.getConfig();
   }
 
   public void captureDiskImage(LogOperations log) throws IOException {

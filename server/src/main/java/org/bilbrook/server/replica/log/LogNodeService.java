@@ -63,7 +63,7 @@ public final class LogNodeService {
     context.addPollingLoop(service.getConsensusLoop());
 
     LogReplica log = service.getLog();
-    context.drainOnShutdown(service::startHandover, service::isHandoverComplete);
+    context.drainOnShutdown(service::startTransfer, service::isTransferComplete);
     context.addStatus("log", log::getStatus);
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     addMetrics(context, log);
