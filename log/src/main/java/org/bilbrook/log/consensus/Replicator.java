@@ -1,6 +1,5 @@
 package org.bilbrook.log.consensus;
 
-import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.log.storage.Snapshot;
@@ -11,9 +10,6 @@ import org.bilbrook.protocol.sbe.log.ProbeResult;
 final class Replicator {
   /** Bounds how long a follower that catches up delays the others in one duty cycle. */
   private static final int MAX_APPEND_LENGTH = 256 << 10;
-
-  /** A commit waits this long for an append to carry it before it is sent by itself. */
-  private static final long COMMIT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private enum Phase {
     IDLE,
@@ -35,7 +31,6 @@ final class Replicator {
   private long admissionPosition;
   private long gatedSinceNs;
   private long sentPosition;
-  private long sentCommitPosition;
   private long limit;
   private long matchPosition;
   private long lastSendNs;
@@ -109,7 +104,6 @@ final class Replicator {
       phase = Phase.GATED;
     } else {
       sentPosition = reply.result() == ProbeResult.MATCHED ? reply.endPosition() : -1;
-      sentCommitPosition = -1;
       lastReplyNs = context.clock().getNowNs();
       phase = Phase.STREAMING;
     }
@@ -170,16 +164,11 @@ final class Replicator {
       length += view.getLength();
       sentPosition = view.getEndPosition();
     }
-    long commitPosition = tail.getCommitPosition();
-    long maxIdleNs =
-        commitPosition > sentCommitPosition
-            ? COMMIT_DELAY_NS
-            : context.clock().getHeartbeatIntervalNs();
-    if (length == 0 && nowNs - lastSendNs < maxIdleNs) {
+    if (length == 0 && nowNs - lastSendNs < context.clock().getHeartbeatIntervalNs()) {
       return 0;
     }
+    long commitPosition = tail.getCommitPosition();
     context.messages().sendAppend(stream, term, commitPosition, view.getBuffer(), offset, length);
-    sentCommitPosition = commitPosition;
     lastSendNs = nowNs;
     return 1;
   }
