@@ -259,8 +259,8 @@ public final class MemoryDisk implements Disk {
         inode.durableContent = inode.content.clone();
       }
       if (isSyncSkipped) {
-        byte[] previous = inode.content.clone();
-        unsyncedWriteUndos.add(() -> inode.content = previous);
+        byte[] previous = Arrays.copyOfRange(inode.content, (int) offset, (int) offset + source.remaining());
+        unsyncedWriteUndos.add(() -> System.arraycopy(previous, 0, inode.content, (int) offset, previous.length));
         if (unsyncedWriteUndos.size() > 8) {
           unsyncedWriteUndos.removeFirst();
         }

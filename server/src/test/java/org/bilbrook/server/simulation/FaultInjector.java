@@ -49,7 +49,7 @@ final class FaultInjector {
   private static final long MAX_COMMON_OFFSET_NS = 2_000_000;
 
   private static final long MAX_LAG_NS = 50_000_000;
-  private static final long ELECTION_DURATION_NS = 500_000_000;
+  private static final long ELECTION_DURATION_NS = 1_200_000_000;
   private static final long MAX_DRAIN_DURATION_NS = 120_000_000;
   private static final long BASE_DELAY_NS = 50_000;
   private static final long BASE_JITTER_NS = 20_000;
@@ -74,7 +74,7 @@ final class FaultInjector {
     random = simulation.getRandom();
     simulation.setDelay(BASE_DELAY_NS, BASE_JITTER_NS);
     for (int count = 4 + random.nextInt(FAULTS.size()); count > 0; count--) {
-      enabledFaults.add(selectRandom(listFaults(cluster.bug)));
+      enabledFaults.add(selectRandom(FAULTS));
     }
   }
 
@@ -177,16 +177,6 @@ final class FaultInjector {
     cluster.hosts.forEach(SimulatedHost::repair);
   }
 
-  /** Returns the faults that can expose {@code bug}, so that few seeds suffice to catch it. */
-  private static List<Fault> listFaults(PlantedBug bug) {
-    return switch (bug) {
-      case NO_DEDUPLICATION -> List.of(Fault.POWER_LOSS, Fault.RESTART, Fault.PAUSE);
-      case NO_FSYNC -> List.of(Fault.RESTART_ALL_NODES);
-      case NO_RECOVERY_GATE -> List.of(Fault.FAIL_OVER_TO_STALE_MAJORITY, Fault.COPY_DISK);
-      default -> FAULTS;
-    };
-  }
-
   private void injectGreyFault(ServiceHost host) {
     GreyFault fault = selectRandom(List.of(GreyFault.values()));
     NodeRole role = selectRandom(List.of(NodeRole.values()));
@@ -272,6 +262,11 @@ final class FaultInjector {
     replaceDisk(target);
     target.repair();
     simulation.healPartitions();
+    if (random.nextBoolean()) {
+      // These hosts have seen the missing commits, which would hide a defect of the recovery gate.
+      cluster.services.stream().filter(it -> !(it instanceof ReplicaHost)).forEach(this::restartHost);
+      cluster.gateways.forEach(this::restartHost);
+    }
     runner.accept(ELECTION_DURATION_NS);
   }
 
