@@ -95,6 +95,12 @@ Each is a decorator in the test tree, and `catchesPlantedBug` requires the match
 
 The last two rates say how many seeds a bug of that depth needs: hundreds, not tens.
 
+For a while the three deepest bugs drew only the faults that expose them, to save time. That hid a loss of power. With the
+ordinary faults, seeds 0 to 299 showed the missing deduplication 20 times, the missing fsync 18 times, and the missing
+recovery gate **never**. Ingresses and relays now report the commits that they have seen, and that second defence kept the
+stale majority from electing a leader. The fault for this case now restarts those hosts and the gateways half of the time,
+and waits 1.2 s instead of 0.5 s, since those elections took longer than that. Every bug draws the ordinary faults again.
+
 ## Not covered
 
 TLS, real threads, changes of the firm registry, retention, overload and flipped bits; other tests

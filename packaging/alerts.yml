@@ -141,7 +141,7 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookclocksrefused
 
       - alert: BilbrookNodeAvoided
-        expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1
+        expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1 or bilbrook_ingress_evacuating == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -141,6 +141,7 @@ final class IngressMonitor {
 
   IngressStatus createStatus(
       boolean isReady,
+      boolean isEvacuating,
       List<GatewaySession> sessions,
       long frameIntervalNs,
       long retainedBytes,
@@ -169,6 +170,7 @@ final class IngressMonitor {
     return new IngressStatus(
         sourceId,
         isReady,
+        isEvacuating,
         gatewayCount,
         frameIntervalNs,
         retainedBytes,

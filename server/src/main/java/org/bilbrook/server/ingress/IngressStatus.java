@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of one ingress worker. Counts are totals since the process started.
  *
  * @param isReady whether the worker has market time, the firm registry and a leader
+ * @param isEvacuating whether the leader moves its gateways away, because it is slow or stopping
  * @param gatewayCount established sessions
  * @param frameIntervalNs time between the frames of a trading gateway
  * @param retainedBytes memory of the fragments that are not yet resolved
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record IngressStatus(
     int sourceId,
     boolean isReady,
+    boolean isEvacuating,
     int gatewayCount,
     long frameIntervalNs,
     long retainedBytes,

@@ -126,7 +126,7 @@ public final class IngressWorker implements Agent {
     fragmentDueNs = nowNs;
     maintenanceDueNs = nowNs;
     statusDueNs = nowNs;
-    status = monitor.createStatus(false, List.of(), pacer.getIntervalNs(), 0, nowNs);
+    status = monitor.createStatus(false, false, List.of(), pacer.getIntervalNs(), 0, nowNs);
   }
 
   /** Returns the address at which the worker accepts gateways. */
@@ -243,6 +243,7 @@ public final class IngressWorker implements Agent {
       status =
           monitor.createStatus(
               unavailableReason == null && leader.getConnection() != null,
+              leader.mustEvacuate(),
               openSessions,
               pacer.getIntervalNs(),
               fragments.getRetainedBytes(),

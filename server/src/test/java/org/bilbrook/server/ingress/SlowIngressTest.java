@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import java.util.stream.Stream;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -70,6 +71,7 @@ class SlowIngressTest {
     fixture.simulation.setDelay("ingress0", "replica0", 10 * MILLISECOND_NS, 0);
     assertEvacuated();
 
+    assertEquals(List.of(true, false), Stream.of(fixture.workers).map(it -> it.getStatus().isEvacuating()).toList());
     assertEquals(DisconnectCode.EVICTED, staying.disconnectCode);
     assertEquals(DisconnectCode.UNAVAILABLE, new RawGateway(fixture).logOn(10).disconnectCode);
   }
