@@ -124,7 +124,8 @@ public final class HistorySearch implements AutoCloseable {
         offset += block.getLength()) {
       block.wrap(entry.getBuffer(), offset).checkLength(entry.getControlOffset());
       Firm firm = registries.findOwner(block.getGatewayId());
-      for (int index = 0; index < block.getCount() && query.containsFirm(firm); index++) {
+      int count = query.containsFirm(firm) ? block.getCount() : 0;
+      for (int index = 0; index < count; index++) {
         long gatewaySequence = block.getFirstGatewaySequence() + index;
         if (!block.isRefusal()) {
           gatewaySequences[(int) (block.getSequence(index) - entry.getFirstSequence())] =
@@ -158,13 +159,20 @@ public final class HistorySearch implements AutoCloseable {
                 batch.isSessionEnd(index) ? 0 : gatewaySequences[index],
                 batch.getFirstSequence() + index,
                 batch.getBatchNumber(),
-                isResult,
+                getKind(batch, index),
                 isResult ? 0 : entry.getStampNs(index),
                 batch.getDeclaredBoundNs(index),
                 payload));
       }
       payloadOffset += batch.getPayloadLength(index);
     }
+  }
+
+  private static LoggedOutcome.Kind getKind(BatchView batch, int index) {
+    if (index < batch.getOrderCount()) {
+      return LoggedOutcome.Kind.ORDER;
+    }
+    return batch.isSessionEnd(index) ? LoggedOutcome.Kind.SESSION_END : LoggedOutcome.Kind.RESULT;
   }
 
   private EntryTimes findLastEntry() {

@@ -16,7 +16,14 @@ public sealed interface LoggedOutcome {
 
   long gatewaySequence();
 
-  /** A record of the feed. A result has neither a stamp nor a bound. */
+  /** What a record of the feed is. */
+  enum Kind {
+    ORDER,
+    RESULT,
+    SESSION_END
+  }
+
+  /** A record of the feed. Only an order has a stamp and a bound. */
   @SuppressWarnings("ArrayRecordComponent")
   record Sequenced(
       long utcNs,
@@ -25,7 +32,7 @@ public sealed interface LoggedOutcome {
       long gatewaySequence,
       long sequence,
       long batchNumber,
-      boolean isResult,
+      Kind kind,
       long stampNs,
       int declaredBoundNs,
       byte[] payload)

@@ -1,5 +1,7 @@
 package org.bilbrook.cli;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.bilbrook.cli.TimeRangeOptions.formatTime;
 
 import java.io.IOException;
@@ -40,6 +42,8 @@ final class OrdersCommand implements Callable<Integer> {
   private final StringBuilder output =
       new StringBuilder(
           "utc_time,firm,gateway_id,gateway_sequence,outcome,sequence,batch,stamp,declared_bound_ns,payload,reason,explanation\n");
+  private final TimeFormatter times = new TimeFormatter();
+  private final Map<String, String> quotedNames = new HashMap<>();
   private long rowCount;
 
   @Override
@@ -62,19 +66,25 @@ final class OrdersCommand implements Callable<Integer> {
 
   private void appendRow(LoggedOutcome outcome) {
     Firm firm = outcome.firm();
-    output.append(formatTime(outcome.utcNs())).append(',');
-    output.append(firm == null ? "" : CsvText.quoteText(firm.name())).append(',');
+    times.appendTime(output, outcome.utcNs()).append(',');
+    output.append(firm == null ? "" : quotedNames.computeIfAbsent(firm.name(), CsvText::quoteText)).append(',');
     output.append(outcome.gatewayId()).append(',').append(outcome.gatewaySequence());
     switch (outcome) {
       case LoggedOutcome.Sequenced record -> {
-        output.append(record.isResult() ? ",result," : ",acknowledged,");
-        output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
         output.append(
-            record.isResult()
-                ? ","
-                : formatTime(record.stampNs()) + "," + record.declaredBoundNs());
+switch (record.kind()) {
+case ORDER -> ",acknowledged,";
+case RESULT -> ",result,";
+case SESSION_END -> ",session_end,";
+});
+        output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
+        if (record.kind() == LoggedOutcome.Kind.ORDER) {
+          times.appendTime(output, record.stampNs()).append(',').append(record.declaredBoundNs());
+        } else {
+          output.append(',');
+        }
         // The prefix keeps a spreadsheet from reading the digits as a number.
-        HexFormat.of().formatHex(output.append(",0x"), record.payload()).append(",,\n");
+        output.append(",0x").append(HexFormat.of().formatHex(record.payload())).append(",,\n");
       }
       case LoggedOutcome.Refusal refusal -> {
         output.append(",refused,,,,,,").append(refusal.reason()).append(',');
@@ -94,7 +104,7 @@ final class OrdersCommand implements Callable<Integer> {
           "It reached the ingress after the window for its corrected time had closed.";
       case CLOCK_OUT_OF_RANGE ->
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
-      case SUSPENDED -> "an operator had suspended the firm";
+      case SUSPENDED -> "An operator had suspended the firm.";
       case RATE_LIMITED ->
           firm == null || firm.limits().maxOrdersPerSecond() == 0
               ? "The firm exceeded its rate limit."

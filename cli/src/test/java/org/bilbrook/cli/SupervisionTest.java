@@ -62,7 +62,7 @@ class SupervisionTest {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       runSuccessfully("firm", "add", config, "limited", "--output-directory", directory);
       runSuccessfully("firm", "limit", config, "limited", "--rate=50");
-      runSuccessfully("firm", "add", config, "bulk", "--output-directory", directory);
+      runSuccessfully("firm", "add", config, "bulk", "--cancel-on-disconnect=yes", "--output-directory", directory);
       startTime = Instant.now();
       int bulkCount = 2 * LogFiles.SEGMENT_LENGTH / Limits.MAX_PAYLOAD_LENGTH;
       sendOrders("bulk", outcomes -> outcomes.acknowledgedCount.get() > bulkCount);
@@ -107,6 +107,11 @@ class SupervisionTest {
 
     assertTrue(output.contains("its limit of 50 orders a second"), output);
     assertFalse(output.contains("acknowledged"), output);
+  }
+
+  @Test
+  void distinguishesSessionEndFromResult() {
+    assertTrue(readRows("orders", logDirectory, "--firm=bulk").stream().anyMatch(row -> row[4].equals("session_end")));
   }
 
   @Test
