@@ -203,7 +203,9 @@ record ClusterStatus(
           + (cause.isEmpty() ? "" : " (" + cause + ")");
     } else if (details.has("ingress")) {
       boolean isEvacuating = sumField(details.path("ingress"), "is_evacuating") > 0;
-      return sumField(details.path("ingress"), "gateway_count") + " gateways" + (isEvacuating ? "; evacuated, because it is slower than the others or stopping" : "");
+      return sumField(details.path("ingress"), "gateway_count")
+          + " gateways"
+          + (isEvacuating ? "; evacuated, because it is slower than the others or stopping" : "");
     } else if (details.has("relay")) {
       return sumField(details.path("relay"), "participant_count") + " participants";
     }

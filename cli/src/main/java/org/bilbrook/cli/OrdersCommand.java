@@ -1,14 +1,14 @@
 package org.bilbrook.cli;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.bilbrook.cli.TimeRangeOptions.formatTime;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.audit.LoggedOutcome;
@@ -67,16 +67,18 @@ final class OrdersCommand implements Callable<Integer> {
   private void appendRow(LoggedOutcome outcome) {
     Firm firm = outcome.firm();
     times.appendTime(output, outcome.utcNs()).append(',');
-    output.append(firm == null ? "" : quotedNames.computeIfAbsent(firm.name(), CsvText::quoteText)).append(',');
+    output
+        .append(firm == null ? "" : quotedNames.computeIfAbsent(firm.name(), CsvText::quoteText))
+        .append(',');
     output.append(outcome.gatewayId()).append(',').append(outcome.gatewaySequence());
     switch (outcome) {
       case LoggedOutcome.Sequenced record -> {
         output.append(
-switch (record.kind()) {
-case ORDER -> ",acknowledged,";
-case RESULT -> ",result,";
-case SESSION_END -> ",session_end,";
-});
+            switch (record.kind()) {
+              case ORDER -> ",acknowledged,";
+              case RESULT -> ",result,";
+              case SESSION_END -> ",session_end,";
+            });
         output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
         if (record.kind() == LoggedOutcome.Kind.ORDER) {
           times.appendTime(output, record.stampNs()).append(',').append(record.declaredBoundNs());

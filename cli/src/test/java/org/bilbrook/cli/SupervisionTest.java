@@ -62,7 +62,14 @@ class SupervisionTest {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       runSuccessfully("firm", "add", config, "limited", "--output-directory", directory);
       runSuccessfully("firm", "limit", config, "limited", "--rate=50");
-      runSuccessfully("firm", "add", config, "bulk", "--cancel-on-disconnect=yes", "--output-directory", directory);
+      runSuccessfully(
+          "firm",
+          "add",
+          config,
+          "bulk",
+          "--cancel-on-disconnect=yes",
+          "--output-directory",
+          directory);
       startTime = Instant.now();
       int bulkCount = 2 * LogFiles.SEGMENT_LENGTH / Limits.MAX_PAYLOAD_LENGTH;
       sendOrders("bulk", outcomes -> outcomes.acknowledgedCount.get() > bulkCount);
@@ -111,7 +118,9 @@ class SupervisionTest {
 
   @Test
   void distinguishesSessionEndFromResult() {
-    assertTrue(readRows("orders", logDirectory, "--firm=bulk").stream().anyMatch(row -> row[4].equals("session_end")));
+    assertTrue(
+        readRows("orders", logDirectory, "--firm=bulk").stream()
+            .anyMatch(row -> row[4].equals("session_end")));
   }
 
   @Test

@@ -259,8 +259,10 @@ public final class MemoryDisk implements Disk {
         inode.durableContent = inode.content.clone();
       }
       if (isSyncSkipped) {
-        byte[] previous = Arrays.copyOfRange(inode.content, (int) offset, (int) offset + source.remaining());
-        unsyncedWriteUndos.add(() -> System.arraycopy(previous, 0, inode.content, (int) offset, previous.length));
+        byte[] previous =
+            Arrays.copyOfRange(inode.content, (int) offset, (int) offset + source.remaining());
+        unsyncedWriteUndos.add(
+            () -> System.arraycopy(previous, 0, inode.content, (int) offset, previous.length));
         if (unsyncedWriteUndos.size() > 8) {
           unsyncedWriteUndos.removeFirst();
         }

@@ -5,11 +5,10 @@ import java.io.PrintStream;
 import java.security.Security;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.bilbrook.server.node.AsyncLogStream;
+import org.bilbrook.server.node.LivenessMonitor;
 import org.bilbrook.server.node.NodeRuntime;
-import org.bilbrook.server.node.SystemdNotifier;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -25,7 +24,6 @@ public final class NodeProcess {
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration READINESS_LOG_INTERVAL = Duration.ofSeconds(5);
 
-  private static final Duration LIVENESS_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofMillis(500);
   private static final AsyncLogStream LOG_STREAM = new AsyncLogStream(System.err);
 
@@ -57,7 +55,7 @@ public final class NodeProcess {
     runtime.pinThreads();
     NodeServices.startServices(runtime, host.clock());
     System.setErr(new PrintStream(LOG_STREAM, true, System.err.charset()));
-    Thread.ofPlatform().name("liveness").daemon().start(() -> monitorLiveness(runtime));
+    LivenessMonitor.start(runtime);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
     LOG.info(
         "{} started as {} of cluster {} on {} ports {}-{}",
@@ -68,23 +66,6 @@ public final class NodeProcess {
         node.ports().basePort(),
         node.ports().basePort() + node.getPortCount() - 1);
     logReadiness(runtime);
-  }
-
-  /** A node with a stalled thread is not ready, and lets the watchdog of systemd expire. */
-  private static void monitorLiveness(NodeRuntime runtime) {
-    var notifier = new SystemdNotifier();
-    var isLive = new AtomicBoolean(true);
-    runtime.addReadinessCheck("no thread is stalled", isLive::get);
-    while (true) {
-      List<String> stalledThreads = runtime.findStalledThreads();
-      isLive.set(stalledThreads.isEmpty());
-      if (stalledThreads.isEmpty()) {
-        notifier.notifyLive();
-      } else {
-        LOG.warn("these threads are stalled or stopped: {}", stalledThreads);
-      }
-      LockSupport.parkNanos(LIVENESS_POLL_INTERVAL.toNanos());
-    }
   }
 
   /** Logs each change of readiness, and periodically what a node that is not ready waits for. */

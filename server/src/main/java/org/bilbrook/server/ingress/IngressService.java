@@ -80,7 +80,10 @@ public final class IngressService {
         "outlier_gateways",
         "Gateways whose correction, round trip or stamp position stands out",
         it -> it.gateways().stream().filter(gateway -> gateway.outlier() != null).count());
-    metrics.addGauge("evacuating", "1 while gateways are moved off this slow or stopping worker", it -> it.isEvacuating() ? 1 : 0);
+    metrics.addGauge(
+        "evacuating",
+        "1 while gateways are moved off this slow or stopping worker",
+        it -> it.isEvacuating() ? 1 : 0);
     metrics.addGauge("retained_bytes", "Unresolved fragments", IngressStatus::retainedBytes);
     metrics.addGauge(
         "frame_interval_seconds", "Time between frames", it -> it.frameIntervalNs() * 1e-9);

@@ -1,6 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import java.util.stream.Stream;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +71,9 @@ class SlowIngressTest {
     fixture.simulation.setDelay("ingress0", "replica0", 10 * MILLISECOND_NS, 0);
     assertEvacuated();
 
-    assertEquals(List.of(true, false), Stream.of(fixture.workers).map(it -> it.getStatus().isEvacuating()).toList());
+    assertEquals(
+        List.of(true, false),
+        Stream.of(fixture.workers).map(it -> it.getStatus().isEvacuating()).toList());
     assertEquals(DisconnectCode.EVICTED, staying.disconnectCode);
     assertEquals(DisconnectCode.UNAVAILABLE, new RawGateway(fixture).logOn(10).disconnectCode);
   }

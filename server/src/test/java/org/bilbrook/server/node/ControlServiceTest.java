@@ -308,17 +308,25 @@ class ControlServiceTest {
   }
 
   @Test
-  void reportsStalledThreadAsNotLive() throws Exception {
+  void reportsStalledThreadAsNeitherLiveNorReady() throws Exception {
+    var isWatchdogReset = new AtomicBoolean();
+    var monitor = new LivenessMonitor(ingress, () -> isWatchdogReset.set(true));
     EventLoop loop =
         ingress.startEventLoop("worker", ingress.createNetwork(), IdlePolicy.BLOCKING, List.of());
     var resumption = new CompletableFuture<Void>();
     loop.execute(resumption::join);
     try {
       assertEquals("503 stalled: worker\n", fetchPage("/live"));
+      monitor.checkThreads();
+      assertTrue(fetchPage("/ready").contains("no thread is stalled"));
+      assertFalse(isWatchdogReset.get());
     } finally {
       resumption.complete(null);
     }
     assertEquals("200 ok\n", fetchPage("/live"));
+    monitor.checkThreads();
+    assertFalse(fetchPage("/ready").contains("no thread is stalled"));
+    assertTrue(isWatchdogReset.get());
   }
 
   @Test

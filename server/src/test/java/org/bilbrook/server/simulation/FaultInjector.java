@@ -264,7 +264,9 @@ final class FaultInjector {
     simulation.healPartitions();
     if (random.nextBoolean()) {
       // These hosts have seen the missing commits, which would hide a defect of the recovery gate.
-      cluster.services.stream().filter(it -> !(it instanceof ReplicaHost)).forEach(this::restartHost);
+      cluster.services.stream()
+          .filter(it -> !(it instanceof ReplicaHost))
+          .forEach(this::restartHost);
       cluster.gateways.forEach(this::restartHost);
     }
     runner.accept(ELECTION_DURATION_NS);
