@@ -11,7 +11,7 @@ import java.util.List;
  *
  * <p>Load is shed while memory is short, or while the part of the backlog that load has caused
  * exceeds the target delay. That part is what was admitted above the highest rate that the leader
- * has recently resolved. The rest is a fault's, and is never a reason to refuse. See
+ * has recently resolved. The rest is a fault's, and is a reason to refuse only if it is far more than one fault causes. See
  * journal/overload.md.
  */
 final class LoadShedder {
@@ -20,7 +20,11 @@ final class LoadShedder {
   /** A shorter backlog may be a burst in a quiet market, whose rate is not the leader's limit. */
   private static final long BURST_LENGTH = 2 << 20;
 
-  /** A younger backlog is orders in flight, however large it is. */
+  // The backlog of a full restart is shed, since a market at its peak would carry it for a minute.
+  private static final long MAX_DRAIN_TIME_NS = MILLISECONDS.toNanos(3000);
+  private static final double MIN_OUTAGE_LENGTH = 16 << 20;
+
+/** A younger backlog is orders in flight, however large it is. */
   private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
   /**
@@ -131,7 +135,8 @@ final class LoadShedder {
         isOverloaded
             ? backlogLength
                 > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
-            : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs;
+            : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs
+ || backlogLength > Math.max(MIN_OUTAGE_LENGTH, peakBytesPerNs * MAX_DRAIN_TIME_NS);
     isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
   }
 
@@ -141,6 +146,6 @@ final class LoadShedder {
    */
   private double computeAdmittedBytesPerNs() {
     double targetLength = resolvedBytesPerNs * targetDelayNs;
-    return resolvedBytesPerNs * Math.max(0.5, targetLength / fragments.getBacklogLength());
+    return resolvedBytesPerNs * Math.max(0.1, targetLength / fragments.getBacklogLength());
   }
 }
