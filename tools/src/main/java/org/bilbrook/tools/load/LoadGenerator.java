@@ -87,7 +87,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final BlockingQueue<String> clientErrors =
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
-  private final int pinnedParticipantThreadCount;
+  
   private volatile CpuAssignment cpuAssignment = CpuAssignment.NONE;
   private volatile AutoCloseable pinning = () -> {};
 
@@ -115,7 +115,7 @@ public final class LoadGenerator implements AutoCloseable {
     try {
       ThreadAssignment.assignParticipants(workers, clients.faultyRelays(), participantThreadCount)
           .forEach(indexes -> startParticipantThread(clients, indexes));
-      pinnedParticipantThreadCount = participantThreads.size();
+      
       double namedBytesPerSecond =
           named.size() * workload.getScenario().withPeakLoad().load().getFeedBytesPerSecond();
       int namedThreadCount =
@@ -171,11 +171,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Schedules warm-up so that it ends at {@code measurementStartNs}. */
   public void startLoad(long measurementStartNs) {
     threadedClients.startLoad(measurementStartNs);
-    // The further threads, of participants that a fault names, must not take a measured one's CPU.
+    // The threads of participants that a fault names come last, and get only CPUs that remain.
     Map<String, Integer> cpuIndexes = new HashMap<>();
     Stream.concat(
             gatewayThreads.stream(),
-            participantThreads.stream().limit(pinnedParticipantThreadCount))
+            participantThreads.stream())
         .forEach(
             thread ->
                 cpuIndexes.put(

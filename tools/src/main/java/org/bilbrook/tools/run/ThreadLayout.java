@@ -44,7 +44,7 @@ public record ThreadLayout(
   private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
   private static final int MAX_SMALL_RELAY_COUNT = 4;
   private static final int PARTICIPANTS_PER_LARGE_RELAY = 60;
-  private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.5e9;
+  private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.1e9;
 
   /** Validates the counts. */
   public ThreadLayout {
@@ -81,9 +81,9 @@ public record ThreadLayout(
             - FIXED_THREAD_COUNT
             - countExtraCheckerCores(scenario.load())
             - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
-    // Spread grows with the participants per pair, so a large audience gets one more core.
+    // Spread grows with the participants per pair, so a large audience gets two more cores.
     boolean isAudienceLarge = computeSpreadPairCount(participantCount) > MAX_SMALL_RELAY_COUNT;
-    availableCount += isAudienceLarge ? 1 : 0;
+    availableCount += isAudienceLarge ? 2 : 0;
     int copyPairCount =
         Math.clamp(
             (long) Math.ceil(copyCores / MAX_UTILIZATION), 1, Math.max(1, availableCount / 3));
