@@ -51,9 +51,13 @@ final class CutOffDetector implements ConnectionHandler {
   /** Counts silence while a link is open. A replica that closed its link is down for everyone. */
   void checkSilence(long nowNs) {
     if (!isAnyLinkConnected()) {
-      if (isCutOff()) { silence.advanceTo(nowNs, 0); } else {
- // Neither the silence nor the probes of a replica's last moments may count against its successor.
- recordMessage(nowNs); }
+      if (isCutOff()) {
+        silence.advanceTo(nowNs, 0);
+      } else {
+        // Neither the silence nor the probes of a replica's last moments may count against its
+        // successor.
+        recordMessage(nowNs);
+      }
       return;
     }
     isSilent = silence.checkExpiry(nowNs, timeoutNs);

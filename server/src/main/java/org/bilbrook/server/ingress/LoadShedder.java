@@ -11,8 +11,8 @@ import java.util.List;
  *
  * <p>Load is shed while memory is short, or while the part of the backlog that load has caused
  * exceeds the target delay. That part is what was admitted above the highest rate that the leader
- * has recently resolved. The rest is a fault's, and is a reason to refuse only if it is far more than one fault causes. See
- * journal/overload.md.
+ * has recently resolved. The rest is a fault's, and is a reason to refuse only if it is far more
+ * than one fault causes. See journal/overload.md.
  */
 final class LoadShedder {
   private static final long MIN_TARGET_DELAY_NS = MILLISECONDS.toNanos(250);
@@ -24,7 +24,7 @@ final class LoadShedder {
   private static final long MAX_DRAIN_TIME_NS = MILLISECONDS.toNanos(3000);
   private static final double MIN_OUTAGE_LENGTH = 16 << 20;
 
-/** A younger backlog is orders in flight, however large it is. */
+  /** A younger backlog is orders in flight, however large it is. */
   private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
   /**
@@ -136,7 +136,7 @@ final class LoadShedder {
             ? backlogLength
                 > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
             : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs
- || backlogLength > Math.max(MIN_OUTAGE_LENGTH, peakBytesPerNs * MAX_DRAIN_TIME_NS);
+                || backlogLength > Math.max(MIN_OUTAGE_LENGTH, peakBytesPerNs * MAX_DRAIN_TIME_NS);
     isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
   }
 

@@ -253,8 +253,4 @@ final class FeedStream {
       context.recorder.recordReplay(firmId, firstBatchNumber, batchCount, marketTimeNs);
     }
   }
-
-  long getNextBatchNumber() {
-    return nextBatchNumber;
-  }
 }

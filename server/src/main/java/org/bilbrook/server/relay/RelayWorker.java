@@ -1,9 +1,7 @@
 package org.bilbrook.server.relay;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -187,7 +185,7 @@ public final class RelayWorker implements Agent {
     limitQueuedBytes();
     logLosses(nowNs);
     if (releaser != null) {
-      reportReaderPositions(releaser.getSpool());
+
       List<ParticipantStatus> participants =
           sessions.stream().map(ParticipantSession::createStatus).toList();
       status =
@@ -199,17 +197,6 @@ public final class RelayWorker implements Agent {
               releaser.takeLagNs(),
               measureTiming());
     }
-  }
-
-  private void reportReaderPositions(Spool spool) {
-    Map<Integer, Long> batchNumbersByFirmId = new HashMap<>();
-    for (ParticipantSession session : sessions) {
-      long batchNumber = session.stream.getNextBatchNumber();
-      if (batchNumber > 0) {
-        batchNumbersByFirmId.merge(session.getFirm().id(), batchNumber, Math::min);
-      }
-    }
-    spool.getReaderPositions().setPositions(batchNumbersByFirmId);
   }
 
   /** While the total is above its limit, closes the sessions that hold more than an equal share. */

@@ -28,8 +28,8 @@ final class Spool {
   /** Keeps a quiet market from growing to {@code spool_bytes}. */
   private static final long MAX_AGE_NS = TimeUnit.MINUTES.toNanos(1);
 
-  /** The spool grows beyond this only for a reader, because new memory is slow to touch. */
-  private static final int BASE_CHUNK_COUNT = 32;
+  /** At the peak rate these last for longer than the thread that prepares them stalls. */
+  private static final int MAX_SPARE_COUNT = 4;
 
   private static final class Chunk {
     final UnsafeBuffer buffer;
@@ -52,7 +52,7 @@ final class Spool {
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private final Queue<UnsafeBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong releasedBatchNumber = new AtomicLong(FeedCodec.UNKNOWN_BATCH_NUMBER);
-  private final ReaderPositions readerPositions = new ReaderPositions();
+
   private boolean isDiscarded;
   private volatile long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private volatile long leaderTimeNs;
@@ -127,13 +127,10 @@ final class Spool {
         new SpoolEntry(entry.batchNumber(), entry.key(), null));
   }
 
-  ReaderPositions getReaderPositions() {
-    return readerPositions;
-  }
-
   /** Provides the next chunk in advance, because allocating it takes milliseconds. */
   void prepareSpareChunk() {
-    if (spareBuffers.isEmpty() && !evictOldestChunk()) {
+    if (spareBuffers.size() < Math.clamp(chunks.size() / 4, 1, MAX_SPARE_COUNT)
+        && !evictOldestChunk()) {
       spareBuffers.add(new UnsafeBuffer(allocator.apply(CHUNK_LENGTH)));
     }
   }
@@ -207,7 +204,9 @@ final class Spool {
       return;
     }
     if (chunks.isEmpty() || chunks.getLast().length + ciphertext.totalLength() > CHUNK_LENGTH) {
-      prepareSpareChunk();
+      if (spareBuffers.isEmpty()) {
+        prepareSpareChunk();
+      }
       chunks.addLast(new Chunk(spareBuffers.remove()));
     }
     Chunk chunk = chunks.getLast();
@@ -221,10 +220,7 @@ final class Spool {
   }
 
   private boolean isEvictable(Chunk oldest) {
-    return chunks.size() >= maxChunkCount
-        || clock.nanoTime() - oldest.writeTimeNs >= MAX_AGE_NS
-        || (chunks.size() >= BASE_CHUNK_COUNT
-            && !readerPositions.hasPositionIn(oldest.minBatchNumber, oldest.maxBatchNumber));
+    return chunks.size() >= maxChunkCount || clock.nanoTime() - oldest.writeTimeNs >= MAX_AGE_NS;
   }
 
   private synchronized boolean evictOldestChunk() {

@@ -79,15 +79,17 @@ final class IngressHealth {
    *     lag is the leader's own
    */
   void updateSources(long elapsedNs, long usualCommitNs, boolean wasLeaderIdle) {
-    health.setToleranceNs(
-        Math.max(
-                windowNs / TOLERANCES_PER_EVICTION_TIMEOUT,
-                TOLERANCE_IN_COMMIT_TIMES * usualCommitNs)
-            + findSecondHighestPeakNs());
+
     isAnyExcluded = false;
     for (int index = 0; index < ingresses.size(); index++) {
       isAnyExcluded |= ingresses.get(index).isConnected && ingresses.get(index).node.isExcluded();
     }
+    // The delays of taking over an ingress's gateways must not readmit it.
+    health.setToleranceNs(
+        Math.max(
+                windowNs / TOLERANCES_PER_EVICTION_TIMEOUT,
+                TOLERANCE_IN_COMMIT_TIMES * usualCommitNs)
+            + (isAnyExcluded ? 0 : findSecondHighestPeakNs()));
     double totalBytesPerNs = 0;
     boolean isAnyLagging = false;
     for (int index = 0; index < ingresses.size(); index++) {

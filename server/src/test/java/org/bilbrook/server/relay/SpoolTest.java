@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.nio.ByteBuffer;
-import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -15,27 +15,24 @@ class SpoolTest {
   /** The content is not read, so all chunks share their memory. */
   private final ByteBuffer memory = ByteBuffer.allocate(Spool.CHUNK_LENGTH);
 
+  private final CachedNanoClock clock = new CachedNanoClock();
   private final Spool spool =
-      new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> memory, new CachedNanoClock());
+      new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> memory, clock);
 
   @Test
-  void keepsBatchesForReaderUpToCapacity() {
-    spool.getReaderPositions().setPositions(Map.of(7, 3L));
-    putChunkSizedBatches(1, 45);
+  void keepsBatchesUpToCapacity() {
+    putChunkSizedBatches(1, MAX_CHUNK_COUNT + 2);
     assertNull(spool.getEntry(2));
     assertNotNull(spool.getEntry(3));
-
-    putChunkSizedBatches(46, MAX_CHUNK_COUNT + 3);
-    assertNull(spool.getEntry(3));
   }
 
   @Test
-  void doesNotGrowForReaderThatHasReturned() {
-    spool.getReaderPositions().setPositions(Map.of(7, 3L));
-    putChunkSizedBatches(1, 20);
-    spool.getReaderPositions().setPositions(Map.of(7, 21L));
-    putChunkSizedBatches(21, 40);
-    assertNull(spool.getEntry(3));
+  void reusesChunkAfterOneMinute() {
+    putChunkSizedBatches(1, 2);
+    clock.advance(TimeUnit.MINUTES.toNanos(1));
+    putChunkSizedBatches(3, 3);
+    assertNull(spool.getEntry(1));
+    assertNotNull(spool.getEntry(2));
   }
 
   private void putChunkSizedBatches(long firstBatchNumber, long lastBatchNumber) {

@@ -87,7 +87,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final BlockingQueue<String> clientErrors =
       new LinkedBlockingQueue<>(MAX_CLIENT_ERROR_COUNT);
   private final CompletableFuture<Void> threadFailure = new CompletableFuture<>();
-  
+
   private volatile CpuAssignment cpuAssignment = CpuAssignment.NONE;
   private volatile AutoCloseable pinning = () -> {};
 
@@ -115,7 +115,7 @@ public final class LoadGenerator implements AutoCloseable {
     try {
       ThreadAssignment.assignParticipants(workers, clients.faultyRelays(), participantThreadCount)
           .forEach(indexes -> startParticipantThread(clients, indexes));
-      
+
       double namedBytesPerSecond =
           named.size() * workload.getScenario().withPeakLoad().load().getFeedBytesPerSecond();
       int namedThreadCount =
@@ -173,9 +173,7 @@ public final class LoadGenerator implements AutoCloseable {
     threadedClients.startLoad(measurementStartNs);
     // The threads of participants that a fault names come last, and get only CPUs that remain.
     Map<String, Integer> cpuIndexes = new HashMap<>();
-    Stream.concat(
-            gatewayThreads.stream(),
-            participantThreads.stream())
+    Stream.concat(gatewayThreads.stream(), participantThreads.stream())
         .forEach(
             thread ->
                 cpuIndexes.put(
