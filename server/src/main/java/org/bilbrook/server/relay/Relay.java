@@ -21,7 +21,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
   }
 
   /**
-   * Starts the tree thread and, on an edge relay, the workers and the fetch thread.
+   * Starts the tree thread and, on an edge relay, the workers and the background threads.
    *
    * @param nodeFactory creates the environment of each thread
    * @param spoolAllocator provides memory that the relay keeps until it ends
@@ -42,6 +42,12 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
       var server = new FetchServer(fetchNode, config.ports().getFirmReplayPort(0), keeper);
       starter.startThread(
           "fetch", fetchNode.network(), IdlePolicy.BLOCKING, List.of(keeper, fetcher, server));
+      var allocator = new SpoolAllocator(state);
+      starter.startThread(
+          allocator.roleName(),
+          nodeFactory.get().network(),
+          IdlePolicy.BLOCKING,
+          List.of(allocator));
       for (int index = 0; index < config.threadCount(); index++) {
         TreeNode node = nodeFactory.get();
         workers.add(new RelayWorker(node, index, registry, state, fetcher));

@@ -1,6 +1,5 @@
 package org.bilbrook.server.relay;
 
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -15,7 +14,7 @@ import org.bilbrook.transport.Network;
 
 /** Starts a relay: its threads, the writer of its delivery record, and its monitoring. */
 public final class RelayService {
-  /** A larger spool uses the global arena, to which the direct memory limit does not apply. */
+  /** A larger spool would exceed the direct memory limit. */
   private static final long MAX_DIRECT_SPOOL_BYTES = 256 << 20;
 
   private RelayService() {}
@@ -26,7 +25,7 @@ public final class RelayService {
     IntFunction<ByteBuffer> allocator =
         settings.spoolBytes() <= MAX_DIRECT_SPOOL_BYTES
             ? ByteBuffer::allocateDirect
-            : length -> Arena.global().allocate(length).asByteBuffer();
+            : SpoolAllocator::allocateChunk;
     Relay relay =
         Relay.start(
             () -> TreeNode.create(context),

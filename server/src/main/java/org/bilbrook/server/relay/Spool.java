@@ -28,8 +28,8 @@ final class Spool {
   /** Keeps a quiet market from growing to {@code spool_bytes}. */
   private static final long MAX_AGE_NS = TimeUnit.MINUTES.toNanos(1);
 
-  /** At the peak rate these last for longer than the thread that prepares them stalls. */
-  private static final int MAX_SPARE_COUNT = 4;
+  /** So many chunks are prepared in advance. They hold about a second of the peak rate. */
+  private static final int MIN_CHUNK_COUNT = 12;
 
   private static final class Chunk {
     final UnsafeBuffer buffer;
@@ -127,12 +127,13 @@ final class Spool {
         new SpoolEntry(entry.batchNumber(), entry.key(), null));
   }
 
-  /** Provides the next chunk in advance, because allocating it takes milliseconds. */
-  void prepareSpareChunk() {
-    if (spareBuffers.size() < Math.clamp(chunks.size() / 4, 1, MAX_SPARE_COUNT)
-        && !evictOldestChunk()) {
-      spareBuffers.add(new UnsafeBuffer(allocator.apply(CHUNK_LENGTH)));
+  /** Provides a chunk in advance if one is needed, and returns whether it did. */
+  boolean prepareSpareChunk() {
+    if (spareBuffers.size() >= Math.clamp(maxChunkCount / 4, 1, MIN_CHUNK_COUNT)) {
+      return false;
     }
+    addSpareChunk(maxChunkCount);
+    return true;
   }
 
   /** Stops storing batches, and gives all memory to the spool of the next epoch. */
@@ -205,7 +206,8 @@ final class Spool {
     }
     if (chunks.isEmpty() || chunks.getLast().length + ciphertext.totalLength() > CHUNK_LENGTH) {
       if (spareBuffers.isEmpty()) {
-        prepareSpareChunk();
+        // Live batches do not wait for new memory; the spool grows more slowly instead.
+        addSpareChunk(Math.min(maxChunkCount, MIN_CHUNK_COUNT));
       }
       chunks.addLast(new Chunk(spareBuffers.remove()));
     }
@@ -219,12 +221,16 @@ final class Spool {
     chunk.writeTimeNs = clock.nanoTime();
   }
 
-  private boolean isEvictable(Chunk oldest) {
-    return chunks.size() >= maxChunkCount || clock.nanoTime() - oldest.writeTimeNs >= MAX_AGE_NS;
+  private void addSpareChunk(long chunkLimit) {
+    if (!evictOldestChunk(chunkLimit)) {
+      spareBuffers.add(new UnsafeBuffer(allocator.apply(CHUNK_LENGTH)));
+    }
   }
 
-  private synchronized boolean evictOldestChunk() {
-    if (chunks.size() < 2 || !isEvictable(chunks.getFirst())) {
+  private synchronized boolean evictOldestChunk(long chunkLimit) {
+    if (chunks.size() < 2
+        || (chunks.size() < chunkLimit
+            && clock.nanoTime() - chunks.getFirst().writeTimeNs < MAX_AGE_NS)) {
       return false;
     }
     Chunk chunk = chunks.removeFirst();

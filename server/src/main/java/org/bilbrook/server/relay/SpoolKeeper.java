@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The background work on a relay's spool: it allocates memory ahead of the tree thread, removes
- * ciphertexts whose digest is wrong, and serves the others to sibling relays. Clients verify every
- * digest themselves, so the live path does not wait for this.
+ * The background work on a relay's spool: it removes ciphertexts whose digest is wrong, and serves
+ * the others to sibling relays. Clients verify every digest themselves, so the live path does not
+ * wait for this.
  */
 final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpoolKeeper.class);
@@ -41,7 +41,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
     if (spool == null) {
       return 0;
     }
-    spool.prepareSpareChunk();
+
     long lastBatchNumber =
         Math.min(spool.getLastKeyBatchNumber(), spool.getLastCiphertextBatchNumber());
     verifiedBatchNumber =
@@ -64,7 +64,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
 
   @Override
   public String roleName() {
-    return "spool";
+    return "spool-keeper";
   }
 
   @Override

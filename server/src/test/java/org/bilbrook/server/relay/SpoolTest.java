@@ -19,6 +19,17 @@ class SpoolTest {
   private final Spool spool =
       new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> memory, clock);
 
+  private boolean isPreparingChunks = true;
+
+  @Test
+  void reusesOldestChunkInsteadOfWaitingForMemory() {
+    putChunkSizedBatches(1, 20);
+    isPreparingChunks = false;
+    putChunkSizedBatches(21, 21);
+    assertNull(spool.getEntry(1));
+    assertNotNull(spool.getEntry(2));
+  }
+
   @Test
   void keepsBatchesUpToCapacity() {
     putChunkSizedBatches(1, MAX_CHUNK_COUNT + 2);
@@ -38,6 +49,9 @@ class SpoolTest {
   private void putChunkSizedBatches(long firstBatchNumber, long lastBatchNumber) {
     int length = Spool.CHUNK_LENGTH;
     for (long batchNumber = firstBatchNumber; batchNumber <= lastBatchNumber; batchNumber++) {
+      if (isPreparingChunks) {
+        spool.prepareSpareChunk();
+      }
       spool.putCiphertext(
           batchNumber, new Ciphertext(batchNumber, new UnsafeBuffer(memory), 0, length, length, 0));
     }
