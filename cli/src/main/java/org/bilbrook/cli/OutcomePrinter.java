@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import java.util.function.BiPredicate;
 import java.io.PrintWriter;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,10 +34,13 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private final PrintWriter output;
   private final boolean isPrintingUnconfirmed;
+  private final BiPredicate<Long, RefusalReason> resubmission;
   private long firstOwnSequence;
   private int permitCount = INITIAL_PERMIT_COUNT;
 
-  OutcomePrinter(PrintWriter output, boolean isPrintingUnconfirmed) {
+  /** A refusal is not printed if {@code resubmission} returns true for its gateway sequence number. */
+  OutcomePrinter(PrintWriter output, boolean isPrintingUnconfirmed, BiPredicate<Long, RefusalReason> resubmission) {
+    this.resubmission = resubmission;
     this.output = output;
     this.isPrintingUnconfirmed = isPrintingUnconfirmed;
     // Starts the thread now, instead of on the client's thread with the first outcome.
@@ -71,6 +75,9 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
 
   @Override
   public void onRefused(long gatewaySequence, RefusalReason reason) {
+    if (resubmission.test(gatewaySequence, reason)) {
+      return;
+    }
     if (gatewaySequence >= firstOwnSequence) {
       refusedCount.incrementAndGet();
     }

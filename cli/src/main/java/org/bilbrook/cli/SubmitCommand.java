@@ -31,6 +31,8 @@ final class SubmitCommand implements Callable<Integer> {
   /** After a pause in the input, at most this much of the unused rate is made up for. */
   private static final long MAX_BURST_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private final OrderResubmitter resubmitter = new OrderResubmitter(System::nanoTime);
+
   @Spec private @Nullable CommandSpec spec;
 
   @Option(
@@ -79,9 +81,10 @@ final class SubmitCommand implements Callable<Integer> {
                 ? GatewaySettings.create(credentials)
                 : GatewaySettings.create(credentials, gatewayId))
             .withLogonTimeout(timeout);
+    // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(
-            Objects.requireNonNull(spec).commandLine().getOut(), isPrintingUnconfirmed);
+            Objects.requireNonNull(spec).commandLine().getOut(), isPrintingUnconfirmed, maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
     try (printer;
         var client =
             GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
@@ -89,10 +92,10 @@ final class SubmitCommand implements Callable<Integer> {
         submitOrders(new OrderReader(System.in), client, printer);
       } catch (IllegalArgumentException e) {
         // The orders before a malformed line are already sent, so their outcomes are printed.
-        client.awaitOutcomes(timeout);
+        awaitFinalOutcomes(client);
         throw e;
       }
-      client.awaitOutcomes(timeout);
+      awaitFinalOutcomes(client);
     } catch (TimeoutException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -113,10 +116,19 @@ final class SubmitCommand implements Callable<Integer> {
         dueTimeNs = waitUntilDue(dueTimeNs) + intervalNs;
       }
       // The client's buffer holds every permitted order, so only its handoff queue can be full.
-      while (client.submit(payload) == GatewayClient.BACKPRESSURE) {
+      while (!resubmitter.trySubmitOrder(client::submit, payload)) {
         LockSupport.parkNanos(BACKPRESSURE_DELAY_NS);
       }
     }
+  }
+
+  /** Also waits for the orders that are submitted again meanwhile. */
+  private void awaitFinalOutcomes(GatewayClient client) throws IOException, InterruptedException, TimeoutException {
+    long endSequence;
+    do {
+      endSequence = client.getNextGatewaySequence();
+      client.awaitOutcomes(timeout);
+    } while (endSequence < client.getNextGatewaySequence());
   }
 
   /** Returns the time from which the next interval counts. */
