@@ -36,6 +36,12 @@ final class FramePacer {
   /** The time between the replies to a gateway at {@code max_frames_per_second}. */
   private static final long FULL_LOAD_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
+  /** Below the 30 ms after which a worker replies without a frame. */
+  private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(20);
+
+  /** The cost of a frame as a datagram, relative to one on the stream. */
+  private static final double DATAGRAM_WEIGHT = 0.7;
+
   private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
   private static final double IMMEDIATE_REPLY_SHARE = 0.02;
   private static final int IMMEDIATE_REPLY_BURST_COUNT = 8;
@@ -70,9 +76,9 @@ final class FramePacer {
     lightHeartbeatIntervalNs = (long) (intervalNs * Math.pow(ratio, HEARTBEAT_EXPONENT));
   }
 
-  /** Returns a gateway's frames a second, without the minimum that no interval can lower. */
+  /** Returns a gateway's weighted frames a second, without the minimum that no interval can lower. */
   double computeFrameRate(SessionPace pace) {
-    return 1e9 / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
+    return (pace.isUsingDatagrams ? DATAGRAM_WEIGHT : 1) * 1e9 / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
   }
 
   /**
@@ -82,8 +88,10 @@ final class FramePacer {
    */
   void setFrameRate(double framesPerSecond) {
     double stretch = (double) intervalNs / settings.frameIntervalNs();
-    double share = Math.min(1, stretch * framesPerSecond / settings.maxFramesPerSecond());
-    replyIntervalNs = (long) (share * FULL_LOAD_REPLY_INTERVAL_NS);
+    double load = stretch * framesPerSecond / settings.maxFramesPerSecond();
+    // Above full load, the reply rate may double before the interval grows again.
+    double factor = Math.clamp(1, load / 2, load);
+    replyIntervalNs = Math.min(MAX_REPLY_INTERVAL_NS, (long) (factor * FULL_LOAD_REPLY_INTERVAL_NS));
     framesPerReply = Math.round((double) replyIntervalNs / intervalNs);
   }
 

@@ -21,6 +21,12 @@ final class FrameReceiver implements DatagramHandler {
   /** A frame below this length is mostly overhead, and counts towards the frame rate limit. */
   private static final int SHORT_FRAME_LENGTH = 4096;
 
+  /**
+   * A single loss shows as a gap at the next datagram. A shorter timeout would fire for all gateways
+   * of a host at each of its stalls, and their resends would prolong the stall.
+   */
+  private static final int OVERDUE_TIME_IN_SLACKS = 3;
+
   private final Frame frame = new Frame();
   private final UnsafeBuffer datagram =
       new UnsafeBuffer(new byte[DatagramSender.MAX_DATAGRAM_LENGTH]);
@@ -63,6 +69,7 @@ final class FrameReceiver implements DatagramHandler {
         return;
       }
       frame.decode(buffer, offset, length);
+      session.pace.isUsingDatagrams = false;
       if (session.datagrams != null) {
         session.datagrams.resetBaseDelay(frame.probe.getMonotonicNs(), nowNs);
       }
@@ -115,6 +122,7 @@ final class FrameReceiver implements DatagramHandler {
         requestStream(session);
       } else {
         monitor.recordDatagram();
+        session.pace.isUsingDatagrams = true;
         processor.processFrame(session, frame, nowNs);
       }
     } catch (FormatException e) {
@@ -128,12 +136,12 @@ final class FrameReceiver implements DatagramHandler {
     drainTimeNs = timeNs;
   }
 
-  /** Asks for the stream where a datagram is overdue, before its gateway counts as late. */
+  /** Asks for the stream where a datagram is overdue, before the wait for its gateway ends. */
   void repairOverdueFrames() {
     List<GatewaySession> openSessions = sessions.getSessions();
     for (int index = 0; index < openSessions.size(); index++) {
       GatewaySession session = openSessions.get(index);
-      long timeoutNs = pacer.computeDatagramTimeoutNs(session.pace) + slackNs / 2;
+      long timeoutNs = pacer.computeDatagramTimeoutNs(session.pace) + OVERDUE_TIME_IN_SLACKS * slackNs;
       if (drainTimeNs - session.lastFrameTimeNs > timeoutNs) {
         requestStream(session);
       }

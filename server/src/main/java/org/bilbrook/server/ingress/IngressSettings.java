@@ -13,7 +13,7 @@ import org.bilbrook.server.node.config.HostSize;
  * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
  * @param frameIntervalNs time between the frames of a trading gateway. A worker lengthens it when
  *     it would receive more than {@code maxFramesPerSecond}
- * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways
+ * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways; a datagram counts as 0.7
  * @param slackNs how late a frame may be before the wait is charged to its firm
  * @param maxSharedStallNs longest wait when the gateways of many firms are late together
  * @param silenceTimeoutNs silence after which a gateway leaves its ingress, and after which an
@@ -21,9 +21,8 @@ import org.bilbrook.server.node.config.HostSize;
  *     leader's {@code eviction_timeout}. An ingress leaves a replica after twice this
  * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
  *     workers. The heaviest senders are refused from half of it on
- * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Off,
- *     because more orders were refused with them between hosts with a congested network. Turn it on
- *     where the network has spare capacity and the workers' CPU sets the frame interval; see
+ * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Each
+ *     uses them only while they arrive as well as its stream; see
  *     journal/datagram-frames.md
  */
 public record IngressSettings(
@@ -72,6 +71,6 @@ public record IngressSettings(
         MILLISECONDS.toNanos(factor == 1 ? 50 : 150),
         factor * MILLISECONDS.toNanos(150),
         384L << 20,
-        false);
+        true);
   }
 }

@@ -112,6 +112,16 @@ class FramePacerTest {
   }
 
   @Test
+  void limitsReplyRateOfCrowdedWorker() {
+    pacer.setIntervalNs(PERIOD_NS);
+    pacer.setFrameRate(400 * 1e9 / PERIOD_NS);
+
+    long replyCount = IntStream.range(0, 400).filter(id -> pacer.countFrame(new SessionPace(id), true, 0)).count();
+
+    assertEquals(200, (double) replyCount, 30);
+  }
+
+  @Test
   void limitsImmediateRepliesAtLongInterval() {
     pacer.setIntervalNs(8_000_000);
     pacer.setFrameRate(120 / 0.008);
