@@ -1,5 +1,6 @@
 package org.bilbrook.client.gateway;
 
+import java.util.concurrent.locks.LockSupport;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -37,10 +38,11 @@ public final class GatewayClient implements AutoCloseable {
    */
   private static final int WARM_UP_SUPPLIER_CALL_COUNT = 2 * 8;
 
+  private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
   /** Serializes the callers of {@code submit}. No frame needs it, so they cannot delay one. */
   private final Object submitLock = new Object();
 
-  private final Object lock = new Object();
   private final OrderHandoff handoff = new OrderHandoff(this::transferOrder);
   private final ClockSource clockSource;
   private final Network network;
@@ -55,12 +57,12 @@ public final class GatewayClient implements AutoCloseable {
   private final UnsafeBuffer arrayView = new UnsafeBuffer();
   private long nextSequence;
 
-  // Written under lock.
+  // Written by the client's thread.
   private volatile GatewayState state = GatewayState.CONNECTING;
   private volatile String stateReason = "no connection attempt has ended";
-  private long nextOutcomeSequence;
-  private long epoch;
-  private int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
+  private volatile long nextOutcomeSequence;
+  private volatile long epoch;
+  private volatile int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
 
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
     this.network = network;
@@ -163,16 +165,12 @@ public final class GatewayClient implements AutoCloseable {
   public void awaitOutcomes(Duration timeout)
       throws GatewayException, InterruptedException, TimeoutException {
     long endSequence = getNextGatewaySequence();
-    // Linking a lambda takes milliseconds, during which the lock would hold back every frame.
-    BooleanSupplier hasOutcomes = () -> nextOutcomeSequence >= endSequence;
-    synchronized (lock) {
-      if (!waitUntil(hasOutcomes, timeout)) {
+      if (!waitUntil(() -> nextOutcomeSequence >= endSequence, timeout)) {
         throw new TimeoutException(
             "%d orders have no outcome after %d ms; the client is %s: %s"
                 .formatted(
                     endSequence - nextOutcomeSequence, timeout.toMillis(), state, stateReason));
       }
-    }
   }
 
   /** Returns the gateway sequence number of the next submitted order. */
@@ -184,9 +182,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Returns the identifier of the history that sequence numbers refer to. A restore changes it. */
   public long getEpoch() {
-    synchronized (lock) {
       return epoch;
-    }
   }
 
   public GatewayState getState() {
@@ -203,14 +199,15 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   private void awaitLogon(Duration timeout) throws GatewayException, InterruptedException {
-    synchronized (lock) {
       if (!waitUntil(() -> remainingWarmUpCallCount == 0, timeout)) {
         throw new GatewayException("no logon within " + timeout.toMillis() + " ms; " + stateReason);
       }
-    }
   }
 
-  /** The caller holds the lock. */
+  /**
+   * Polls instead of being notified, because Linux may run a woken thread on the CPU of the thread
+   * that woke it, which would then miss its frames.
+   */
   private boolean waitUntil(BooleanSupplier condition, Duration timeout)
       throws GatewayException, InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
@@ -220,7 +217,10 @@ public final class GatewayClient implements AutoCloseable {
       if (remainingNs <= 0) {
         return false;
       }
-      TimeUnit.NANOSECONDS.timedWait(lock, remainingNs);
+      LockSupport.parkNanos(Math.min(remainingNs, POLL_INTERVAL_NS));
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
     }
     return true;
   }
@@ -249,11 +249,7 @@ public final class GatewayClient implements AutoCloseable {
     handoff.awaitStampedOrder();
     handoff.transferOrders();
     if (remainingWarmUpCallCount > 0) {
-      synchronized (lock) {
-        if (--remainingWarmUpCallCount == 0) {
-          lock.notifyAll();
-        }
-      }
+      remainingWarmUpCallCount = remainingWarmUpCallCount - 1;
     }
   }
 
@@ -266,8 +262,6 @@ public final class GatewayClient implements AutoCloseable {
     private final GatewayListener listener;
     private final SendLimit sendLimit = new SendLimit();
     private long sentLength;
-    private long publishedOutcomeSequence;
-    private String publishedFailure = "";
 
     Driver(GatewayListener listener) {
       this.listener = listener;
@@ -276,18 +270,9 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public int doWork() {
       int workCount = handoff.transferOrders() + sendDueFrame();
-      long outcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
-      String failure = client.getLastFailure();
-      if (outcomeSequence != publishedOutcomeSequence || !failure.equals(publishedFailure)) {
-        publishedOutcomeSequence = outcomeSequence;
-        publishedFailure = failure;
-        synchronized (lock) {
-          nextOutcomeSequence = outcomeSequence;
-          if (state == GatewayState.CONNECTING) {
-            stateReason = failure;
-          }
-          lock.notifyAll();
-        }
+      nextOutcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
+      if (state == GatewayState.CONNECTING) {
+        stateReason = client.getLastFailure();
       }
       return workCount;
     }
@@ -346,9 +331,7 @@ public final class GatewayClient implements AutoCloseable {
       synchronized (submitLock) {
         nextSequence = nextGatewaySequence;
       }
-      synchronized (lock) {
         epoch = client.getEpoch();
-      }
       listener.onLoggedOn(nextGatewaySequence);
     }
 
@@ -359,15 +342,12 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public void onStateChanged(GatewayState newState, String reason) {
-      synchronized (lock) {
         if (state.isFinal()) {
           return;
         }
         stateReason = reason;
         state = newState;
         updateLimit();
-        lock.notifyAll();
-      }
       listener.onStateChanged(newState, reason);
     }
   }
