@@ -22,6 +22,7 @@ final class OrderResubmitter {
     long submitOrder(byte[] payload) throws GatewayException;
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Order(Submitter submitter, byte[] payload, long firstSubmitTimeNs) {}
 
   private final NanoClock clock;

@@ -1,6 +1,5 @@
 package org.bilbrook.cli;
 
-import java.util.function.BiPredicate;
 import java.io.PrintWriter;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -8,6 +7,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.core.clock.ClockStatus;
@@ -38,8 +38,13 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   private long firstOwnSequence;
   private int permitCount = INITIAL_PERMIT_COUNT;
 
-  /** A refusal is not printed if {@code resubmission} returns true for its gateway sequence number. */
-  OutcomePrinter(PrintWriter output, boolean isPrintingUnconfirmed, BiPredicate<Long, RefusalReason> resubmission) {
+  /**
+   * A refusal is not printed if {@code resubmission} returns true for its gateway sequence number.
+   */
+  OutcomePrinter(
+      PrintWriter output,
+      boolean isPrintingUnconfirmed,
+      BiPredicate<Long, RefusalReason> resubmission) {
     this.resubmission = resubmission;
     this.output = output;
     this.isPrintingUnconfirmed = isPrintingUnconfirmed;

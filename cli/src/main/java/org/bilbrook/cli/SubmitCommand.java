@@ -84,7 +84,9 @@ final class SubmitCommand implements Callable<Integer> {
     // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(
-            Objects.requireNonNull(spec).commandLine().getOut(), isPrintingUnconfirmed, maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
+            Objects.requireNonNull(spec).commandLine().getOut(),
+            isPrintingUnconfirmed,
+            maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
     try (printer;
         var client =
             GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
@@ -123,7 +125,8 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   /** Also waits for the orders that are submitted again meanwhile. */
-  private void awaitFinalOutcomes(GatewayClient client) throws IOException, InterruptedException, TimeoutException {
+  private void awaitFinalOutcomes(GatewayClient client)
+      throws IOException, InterruptedException, TimeoutException {
     long endSequence;
     do {
       endSequence = client.getNextGatewaySequence();

@@ -30,7 +30,8 @@ class OrderResubmitterTest {
   @Test
   void printsOnlyTheLastOutcomeOfResubmittedOrder() {
     var output = new StringWriter();
-    try (var printer = new OutcomePrinter(new PrintWriter(output), false, resubmitter::tryResubmitOrder)) {
+    try (var printer =
+        new OutcomePrinter(new PrintWriter(output), false, resubmitter::tryResubmitOrder)) {
       printer.onRefused(1, WINDOW_CLOSED);
       printer.onRefused(2, WINDOW_CLOSED);
       printer.onAcknowledged(3, 70, 5);

@@ -45,6 +45,7 @@ final class DatagramPath {
   private @Nullable DatagramCipher cipher;
   private State state = State.SUSPENDED;
   private long lastNumber;
+  private long confirmedNumber;
   private int remainingSampleCount;
 
   /** The orders below this were on the stream before the confirmation request. */
@@ -59,6 +60,7 @@ final class DatagramPath {
     cipher = sessionCipher;
     state = State.SUSPENDED;
     lastNumber = 0;
+    confirmedNumber = 0;
     remainingSampleCount = SAMPLE_COUNT;
     lostCount = 0;
     backoffNs = MIN_BACKOFF_NS;
@@ -70,7 +72,15 @@ final class DatagramPath {
     return state == State.ACTIVE;
   }
 
-  /** Sends nothing for at least {@code durationNs}. The path needs no new samples after that. */
+  /** Returns whether a copy of a frame on the stream is likely to arrive. Its loss does no harm. */
+  boolean canSendCopy(Connection connection) {
+    return hasDatagrams(connection) && lastNumber - confirmedNumber < SAMPLE_COUNT;
+  }
+
+  /**
+   * Sends no frame or test for at least {@code durationNs}. The path needs no new samples after
+   * that.
+   */
   void suspendPath(long durationNs, long nowNs) {
     if (state != State.SUSPENDED || testDueNs - nowNs < durationNs) {
       testDueNs = nowNs + durationNs;
@@ -79,10 +89,11 @@ final class DatagramPath {
   }
 
   void applyStatus(StatusDecoder status, long nowNs) {
+    confirmedNumber = status.datagramNumber();
     if (status.lostDatagramCount() != lostCount) {
       lostCount = status.lostDatagramCount();
       startBackoff(nowNs);
-    } else if (state == State.AWAITING_CONFIRMATION && status.datagramNumber() == lastNumber) {
+    } else if (state == State.AWAITING_CONFIRMATION && confirmedNumber == lastNumber) {
       // Datagrams that overtake a congested stream leave a gap, whose repair congests it further.
       boolean hasOvertaken = status.nextGatewaySequence() < streamSequence;
       state = hasOvertaken ? State.SUSPENDED : State.ACTIVE;
@@ -97,7 +108,7 @@ final class DatagramPath {
    * @param firstSequence the sequence number of that frame's first order
    */
   void testPath(Connection connection, long probeMonotonicNs, long firstSequence, long nowNs) {
-    if (cipher == null || !(connection instanceof DatagramSender) || nowNs - testDueNs < 0) {
+    if (!hasDatagrams(connection) || nowNs - testDueNs < 0) {
       return;
     }
     if (state == State.AWAITING_CONFIRMATION) {
@@ -126,6 +137,10 @@ final class DatagramPath {
     if (lastNumber % DATAGRAMS_PER_BACKOFF_HALVING == 0) {
       backoffNs = Math.max(MIN_BACKOFF_NS, backoffNs / 2);
     }
+  }
+
+  private boolean hasDatagrams(Connection connection) {
+    return cipher != null && connection instanceof DatagramSender;
   }
 
   private void startBackoff(long nowNs) {

@@ -54,6 +54,7 @@ final class FrameSender {
   private long lastSendTimeNs;
   private long firstUnreceivedSequence;
   private boolean isPhaseStale;
+  private boolean isFollowUpDue;
 
   /** False while unsent orders may be older than the previous frame. */
   private boolean isCaughtUp;
@@ -162,6 +163,10 @@ final class FrameSender {
     if (datagrams.isActive()) {
       sendAsDatagram(connection, probe, confirmedSequence, nowNs);
     } else {
+      if (isFollowUpDue && canUseDatagram() && datagrams.canSendCopy(connection)) {
+        // A datagram is microseconds faster, so probes on the stream alone would bias this clock.
+        writeDatagram(connection, probe, confirmedSequence);
+      }
       long sentSequence = orders.getRunFirstSequence();
       sendOnStream(connection, probe, confirmedSequence, nowNs);
       datagrams.testPath(connection, probe.getMonotonicNs(), sentSequence, nowNs);
@@ -188,11 +193,15 @@ final class FrameSender {
 
   private void sendAsDatagram(
       Connection connection, Probe probe, long confirmedSequence, long nowNs) {
-    encodeFrame(datagrams.getFrameBuffer(), probe, confirmedSequence, true);
-    datagrams.sendFrame(connection, GatewayMessages.FRAME_HEADER_LENGTH + orders.getRunLength());
+    writeDatagram(connection, probe, confirmedSequence);
     orders.markRunSent();
     isCaughtUp = true;
     scheduleNextFrame(nowNs, 0, true);
+  }
+
+  private void writeDatagram(Connection connection, Probe probe, long confirmedSequence) {
+    encodeFrame(datagrams.getFrameBuffer(), probe, confirmedSequence, true);
+    datagrams.sendFrame(connection, GatewayMessages.FRAME_HEADER_LENGTH + orders.getRunLength());
   }
 
   private void sendOnStream(
@@ -251,9 +260,10 @@ final class FrameSender {
       periodicDueNs += ((nowNs - periodicDueNs + intervalNs / 4) / intervalNs + 1) * intervalNs;
     }
     dueNs = periodicDueNs;
+    isFollowUpDue = wasPeriodic && sentLength > MAX_UNBIASED_LENGTH;
     if (!isComplete) {
       limitDueTime(nowNs + BACKLOG_RETRY_DELAY_NS);
-    } else if (wasPeriodic && sentLength > MAX_UNBIASED_LENGTH) {
+    } else if (isFollowUpDue) {
       limitDueTime(nowNs + FOLLOW_UP_DELAY_NS);
     }
   }

@@ -1,11 +1,12 @@
 package org.bilbrook.client.gateway;
 
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicLong;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -62,7 +63,7 @@ public final class GatewayClient implements AutoCloseable {
   private volatile String stateReason = "no connection attempt has ended";
   private volatile long nextOutcomeSequence;
   private volatile long epoch;
-  private volatile int remainingWarmUpCallCount = WARM_UP_SUPPLIER_CALL_COUNT;
+  private final AtomicLong supplierCallCount = new AtomicLong();
 
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
     this.network = network;
@@ -165,12 +166,12 @@ public final class GatewayClient implements AutoCloseable {
   public void awaitOutcomes(Duration timeout)
       throws GatewayException, InterruptedException, TimeoutException {
     long endSequence = getNextGatewaySequence();
-      if (!waitUntil(() -> nextOutcomeSequence >= endSequence, timeout)) {
-        throw new TimeoutException(
-            "%d orders have no outcome after %d ms; the client is %s: %s"
-                .formatted(
-                    endSequence - nextOutcomeSequence, timeout.toMillis(), state, stateReason));
-      }
+    if (!waitUntil(() -> nextOutcomeSequence >= endSequence, timeout)) {
+      throw new TimeoutException(
+          "%d orders have no outcome after %d ms; the client is %s: %s"
+              .formatted(
+                  endSequence - nextOutcomeSequence, timeout.toMillis(), state, stateReason));
+    }
   }
 
   /** Returns the gateway sequence number of the next submitted order. */
@@ -182,7 +183,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Returns the identifier of the history that sequence numbers refer to. A restore changes it. */
   public long getEpoch() {
-      return epoch;
+    return epoch;
   }
 
   public GatewayState getState() {
@@ -199,9 +200,9 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   private void awaitLogon(Duration timeout) throws GatewayException, InterruptedException {
-      if (!waitUntil(() -> remainingWarmUpCallCount == 0, timeout)) {
-        throw new GatewayException("no logon within " + timeout.toMillis() + " ms; " + stateReason);
-      }
+    if (!waitUntil(() -> supplierCallCount.get() >= WARM_UP_SUPPLIER_CALL_COUNT, timeout)) {
+      throw new GatewayException("no logon within " + timeout.toMillis() + " ms; " + stateReason);
+    }
   }
 
   /**
@@ -248,9 +249,7 @@ public final class GatewayClient implements AutoCloseable {
   private void transferStampedOrders() {
     handoff.awaitStampedOrder();
     handoff.transferOrders();
-    if (remainingWarmUpCallCount > 0) {
-      remainingWarmUpCallCount = remainingWarmUpCallCount - 1;
-    }
+    supplierCallCount.incrementAndGet();
   }
 
   private boolean transferOrder(long stampNs, DirectBuffer payload, int offset, int length) {
@@ -331,7 +330,7 @@ public final class GatewayClient implements AutoCloseable {
       synchronized (submitLock) {
         nextSequence = nextGatewaySequence;
       }
-        epoch = client.getEpoch();
+      epoch = client.getEpoch();
       listener.onLoggedOn(nextGatewaySequence);
     }
 
@@ -342,12 +341,12 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public void onStateChanged(GatewayState newState, String reason) {
-        if (state.isFinal()) {
-          return;
-        }
-        stateReason = reason;
-        state = newState;
-        updateLimit();
+      if (state.isFinal()) {
+        return;
+      }
+      stateReason = reason;
+      state = newState;
+      updateLimit();
       listener.onStateChanged(newState, reason);
     }
   }

@@ -76,9 +76,13 @@ final class FramePacer {
     lightHeartbeatIntervalNs = (long) (intervalNs * Math.pow(ratio, HEARTBEAT_EXPONENT));
   }
 
-  /** Returns a gateway's weighted frames a second, without the minimum that no interval can lower. */
+  /**
+   * Returns a gateway's weighted frames a second, without the minimum that no interval can lower.
+   */
   double computeFrameRate(SessionPace pace) {
-    return (pace.isUsingDatagrams ? DATAGRAM_WEIGHT : 1) * 1e9 / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
+    return (pace.isUsingDatagrams ? DATAGRAM_WEIGHT : 1)
+        * 1e9
+        / (pace.isOnDemand ? lightHeartbeatIntervalNs : intervalNs);
   }
 
   /**
@@ -91,7 +95,8 @@ final class FramePacer {
     double load = stretch * framesPerSecond / settings.maxFramesPerSecond();
     // Above full load, the reply rate may double before the interval grows again.
     double factor = Math.clamp(1, load / 2, load);
-    replyIntervalNs = Math.min(MAX_REPLY_INTERVAL_NS, (long) (factor * FULL_LOAD_REPLY_INTERVAL_NS));
+    replyIntervalNs =
+        Math.min(MAX_REPLY_INTERVAL_NS, (long) (factor * FULL_LOAD_REPLY_INTERVAL_NS));
     framesPerReply = Math.round((double) replyIntervalNs / intervalNs);
   }
 

@@ -22,8 +22,8 @@ final class FrameReceiver implements DatagramHandler {
   private static final int SHORT_FRAME_LENGTH = 4096;
 
   /**
-   * A single loss shows as a gap at the next datagram. A shorter timeout would fire for all gateways
-   * of a host at each of its stalls, and their resends would prolong the stall.
+   * A single loss shows as a gap at the next datagram. A shorter timeout would fire for all
+   * gateways of a host at each of its stalls, and their resends would prolong the stall.
    */
   private static final int OVERDUE_TIME_IN_SLACKS = 3;
 
@@ -141,7 +141,8 @@ final class FrameReceiver implements DatagramHandler {
     List<GatewaySession> openSessions = sessions.getSessions();
     for (int index = 0; index < openSessions.size(); index++) {
       GatewaySession session = openSessions.get(index);
-      long timeoutNs = pacer.computeDatagramTimeoutNs(session.pace) + OVERDUE_TIME_IN_SLACKS * slackNs;
+      long timeoutNs =
+          pacer.computeDatagramTimeoutNs(session.pace) + OVERDUE_TIME_IN_SLACKS * slackNs;
       if (drainTimeNs - session.lastFrameTimeNs > timeoutNs) {
         requestStream(session);
       }

@@ -13,7 +13,8 @@ import org.bilbrook.server.node.config.HostSize;
  * @param slotNs granularity at which windows close and fragments are sent; equal on all ingresses
  * @param frameIntervalNs time between the frames of a trading gateway. A worker lengthens it when
  *     it would receive more than {@code maxFramesPerSecond}
- * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways; a datagram counts as 0.7
+ * @param maxFramesPerSecond periodic frames that one worker requests from all its gateways; a
+ *     datagram counts as 0.7
  * @param slackNs how late a frame may be before the wait is charged to its firm
  * @param maxSharedStallNs longest wait when the gateways of many firms are late together
  * @param silenceTimeoutNs silence after which a gateway leaves its ingress, and after which an
@@ -22,8 +23,7 @@ import org.bilbrook.server.node.config.HostSize;
  * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
  *     workers. The heaviest senders are refused from half of it on
  * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Each
- *     uses them only while they arrive as well as its stream; see
- *     journal/datagram-frames.md
+ *     uses them only while they arrive as well as its stream; see journal/datagram-frames.md
  */
 public record IngressSettings(
     long slotNs,

@@ -1,8 +1,8 @@
 package org.bilbrook.server.ingress;
 
-/** The minimum of the last 4 to 8 values. */
+/** The minimum of the last 2 or 3 values. */
 final class RecentMinimum {
-  private static final int VALUES_PER_BUCKET = 4;
+  private static final int VALUES_PER_BUCKET = 2;
 
   private long previousMinimum;
   private long currentMinimum = Long.MAX_VALUE;

@@ -114,6 +114,22 @@ class DatagramTest {
   }
 
   @Test
+  void probesWithDatagramsAlthoughPeriodicFramesNeedTheStream() {
+    fixture.gateways.getFirst().setOrderRate(60_000);
+    fixture.runMilliseconds(20);
+    var datagramCount = new AtomicLong();
+    setFilter(
+        (host, bytes) ->
+            host.equals("gateway0") && datagramCount.incrementAndGet() % 5 == 0
+                ? List.of()
+                : List.of(bytes));
+    fixture.runMilliseconds(300);
+
+    assertEquals(300, (double) datagramCount.get(), 10);
+    assertUnharmed();
+  }
+
+  @Test
   void toleratesReorderingAndSwitchesOfChannel() {
     SimulatedGateway gateway = fixture.gateways.getFirst();
     fixture.simulation.setDelay("gateway0", "ingress0", 50_000, 1_200_000);

@@ -116,7 +116,10 @@ class FramePacerTest {
     pacer.setIntervalNs(PERIOD_NS);
     pacer.setFrameRate(400 * 1e9 / PERIOD_NS);
 
-    long replyCount = IntStream.range(0, 400).filter(id -> pacer.countFrame(new SessionPace(id), true, 0)).count();
+    long replyCount =
+        IntStream.range(0, 400)
+            .filter(id -> pacer.countFrame(new SessionPace(id), true, 0))
+            .count();
 
     assertEquals(200, (double) replyCount, 30);
   }

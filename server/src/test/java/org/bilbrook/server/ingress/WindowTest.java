@@ -266,7 +266,8 @@ class WindowTest {
     List.of(0, 2, 4, 1).forEach(market::logOn);
     market.runMilliseconds(3000);
 
-    assertEquals(1.5e6, (double) market.workers[1].getStatus().frameIntervalNs(), 5e4);
+    // Each of the three gateways' datagrams counts as 0.7 frames.
+    assertEquals(1.05e6, (double) market.workers[1].getStatus().frameIntervalNs(), 5e3);
   }
 
   /** A stall is detected from overdue idle frames, so it takes the gateways of a loaded worker. */
