@@ -80,7 +80,9 @@ final class SubmitCommand implements Callable<Integer> {
         (gatewayId == null
                 ? GatewaySettings.create(credentials)
                 : GatewaySettings.create(credentials, gatewayId))
-            .withLogonTimeout(timeout);
+            .withLogonTimeout(timeout)
+            // The printer's permits keep the first frames short instead.
+            .withWarmUpTime(Duration.ZERO);
     // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(

@@ -1,5 +1,7 @@
 package org.bilbrook.client.gateway;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
@@ -44,6 +46,16 @@ final class ClientWarmUp {
       tlsWarmUp.processRecord(sequence);
     }
     hasRun = true;
+  }
+
+  /** Call it after a logon. Returns once {@code warmUpTime} has passed since the first call in this JVM. */
+  static void awaitCompilation(Duration warmUpTime) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(warmUpTime.toNanos() - (System.nanoTime() - FirstLogon.TIME_NS));
+  }
+
+  /** Initialized on first use. */
+  private static final class FirstLogon {
+    static final long TIME_NS = System.nanoTime();
   }
 
   private void processOrder(long sequence) {

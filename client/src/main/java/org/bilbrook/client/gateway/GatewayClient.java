@@ -85,7 +85,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Starts a client and waits for its first logon, which fences any other client of the gateway,
-   * and for its first few clock probes.
+   * for its first few clock probes, and for {@code warmUpTime}.
    *
    * @throws GatewayException if the logon is rejected or {@code logonTimeout} elapses
    */
@@ -104,6 +104,9 @@ public final class GatewayClient implements AutoCloseable {
     var gateway = new GatewayClient(settings, listener, network);
     try {
       gateway.awaitLogon(settings.logonTimeout());
+      if (!settings.isPublisher()) {
+        ClientWarmUp.awaitCompilation(settings.warmUpTime());
+      }
       return gateway;
     } catch (GatewayException | InterruptedException e) {
       gateway.close();

@@ -23,6 +23,7 @@ import org.bilbrook.transport.TlsMaterial;
  * @param maxBufferedBytes memory for orders without an outcome, allocated on demand; beyond it,
  *     {@code submit} signals backpressure
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
+ * @param warmUpTime how long after the JVM's first logon {@link GatewayClient#connect} returns at the earliest. Until then compilation delays frames, so that bursts are refused
  */
 public record GatewaySettings(
     String firm,
@@ -33,9 +34,10 @@ public record GatewaySettings(
     ClockSource clockSource,
     boolean isPublisher,
     long maxBufferedBytes,
-    Duration logonTimeout) {
+    Duration logonTimeout, Duration warmUpTime) {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
   private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(3);
 
   /** Validates the values. */
   public GatewaySettings {
@@ -54,6 +56,9 @@ public record GatewaySettings(
     }
     if (logonTimeout.isNegative() || logonTimeout.isZero()) {
       throw new IllegalArgumentException("logonTimeout must be positive, but is " + logonTimeout);
+    }
+    if (warmUpTime.isNegative()) {
+      throw new IllegalArgumentException("warmUpTime must not be negative, but is " + warmUpTime);
     }
   }
 
@@ -95,24 +100,28 @@ public record GatewaySettings(
         SystemClockSource.createWithoutBound(),
         false,
         DEFAULT_MAX_BUFFERED_BYTES,
-        DEFAULT_LOGON_TIMEOUT);
+        DEFAULT_LOGON_TIMEOUT, DEFAULT_WARM_UP_TIME);
   }
 
   public GatewaySettings withClockSource(ClockSource value) {
-    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout);
+    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime);
   }
 
   /** Returns these settings with {@code isPublisher} set. */
   public GatewaySettings asPublisher() {
-    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout);
+    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime);
   }
 
   public GatewaySettings withMaxBufferedBytes(long value) {
-    return withOptions(clockSource, isPublisher, value, logonTimeout);
+    return withOptions(clockSource, isPublisher, value, logonTimeout, warmUpTime);
   }
 
   public GatewaySettings withLogonTimeout(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, value);
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, warmUpTime);
+  }
+
+  public GatewaySettings withWarmUpTime(Duration value) {
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value);
   }
 
   /** Omits the token, so that settings can be logged. */
@@ -122,7 +131,7 @@ public record GatewaySettings(
   }
 
   private GatewaySettings withOptions(
-      ClockSource clockSource, boolean isPublisher, long maxBufferedBytes, Duration logonTimeout) {
+      ClockSource clockSource, boolean isPublisher, long maxBufferedBytes, Duration logonTimeout, Duration warmUpTime) {
     return new GatewaySettings(
         firm,
         token,
@@ -132,6 +141,6 @@ public record GatewaySettings(
         clockSource,
         isPublisher,
         maxBufferedBytes,
-        logonTimeout);
+        logonTimeout, warmUpTime);
   }
 }
