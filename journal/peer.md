@@ -77,5 +77,30 @@ The first guess was a storm of NAKs, of which the leader sent 1.5 million. Slowi
 datagram from a socket and then visits every stream, so its rate falls with the number of streams. The sessions of a thread now
 share one stream in each direction.
 
-**Not done.** That design has only had a functional run. Its message rate and MTU are untuned, and the single session's tail is worse
-than the 4 to 7 ms measured for a separate batched client. Both need work before a ratio is quoted.
+## Tuning the same job
+
+Single runs of 7 to 25 s on four machines with 32 vCPUs. Their host's contention differed, and set much of the tail: the single
+session's p99 was 12 to 22 ms while the vCPUs waited for a tenth of the time.
+
+| One session | Orders a second | p50 / p99, ms |
+|---|---|---|
+| MTU 8 KiB | 8M | Fell behind, twice |
+| **MTU 32 KiB**, spinning; yielding | 2M | 1.2 / 2.3; 1.1 / 2.9 |
+| The same, without retention | 8M | 2.5, until the disk slowed after 13 GB |
+| 1 GiB retained in segments of 128 MiB | 8M | 2.3 / 40 |
+| **1 GiB in segments of 16 MiB** | 8M | 2.1 / 8.2 |
+
+Each deletion stalls the syncs. A log under 4 GiB is therefore kept whole, as the service's is.
+
+| 600 sessions and 32 participants, at 2M/s | p50 / p99, ms |
+|---|---|
+| 400,000 messages a second; 200,000 | 65 / 167; 3.8 / 38 |
+| 400,000, with a thread's messages sent together every 50 µs | 6.0 / 111 |
+| 800,000, a feed MTU of 60 KiB, and the feed batched for 100; 250; 500 µs | 1.9 / 42; 3.8 / 102; 2.4 / 84 |
+| Feed terms of 4 MiB instead of 16 | 1.8 / 98, after a start that took 3 s |
+| **1.3 million, 250 µs, and the measurement 12 s after the logons** | 2.3 / 8.6; 1.7 / 5.0 |
+| The same with yielding threads; with 100 µs | 2.0 / 6.9; 1.9 / 6.4 |
+| The bold row at 4M/s; yielding at 6M/s | 3.1 / 9.1; fell behind |
+
+**Wrong guess.** The stalls of 100 ms looked like lost datagrams, but the kernel dropped none. They all came 8 to 14 s after the
+logons. Each session first opens streams to all three members, and the drivers then unmapped the unused ones.

@@ -51,7 +51,7 @@ stalls. Rare waits cost nothing at p99.
 
 The expected transit time came from the clock estimator, whose minima follow a longer path only after many seconds. A gateway
 whose path grew by 3 ms used up its credit, and 69% of its orders were refused. The transit time is now also at least the
-smallest age of the last 4 to 8 watermarks on arrival. That adapts within the firm's credit, and the simulated case refuses
+smallest age of the last 2 or 3 watermarks on arrival. With 4 to 8, the wait ran out first at some phases of the frames. That adapts within the firm's credit, and the simulated case refuses
 nothing. A gateway that stalls gains nothing from it, because its frames are fresh when they do arrive.
 
 ## Gateways on demand

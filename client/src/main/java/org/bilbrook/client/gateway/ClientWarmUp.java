@@ -1,7 +1,7 @@
 package org.bilbrook.client.gateway;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
@@ -48,7 +48,10 @@ final class ClientWarmUp {
     hasRun = true;
   }
 
-  /** Call it after a logon. Returns once {@code warmUpTime} has passed since the first call in this JVM. */
+  /**
+   * Call it after a logon. Returns once {@code warmUpTime} has passed since the first call in this
+   * JVM.
+   */
   static void awaitCompilation(Duration warmUpTime) throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(warmUpTime.toNanos() - (System.nanoTime() - FirstLogon.TIME_NS));
   }

@@ -23,7 +23,8 @@ import org.bilbrook.transport.TlsMaterial;
  * @param maxBufferedBytes memory for orders without an outcome, allocated on demand; beyond it,
  *     {@code submit} signals backpressure
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
- * @param warmUpTime how long after the JVM's first logon {@link GatewayClient#connect} returns at the earliest. Until then compilation delays frames, so that bursts are refused
+ * @param warmUpTime how long after the JVM's first logon {@link GatewayClient#connect} returns at
+ *     the earliest. Until then compilation delays frames, so that bursts are refused
  */
 public record GatewaySettings(
     String firm,
@@ -34,7 +35,8 @@ public record GatewaySettings(
     ClockSource clockSource,
     boolean isPublisher,
     long maxBufferedBytes,
-    Duration logonTimeout, Duration warmUpTime) {
+    Duration logonTimeout,
+    Duration warmUpTime) {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
   private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(3);
@@ -100,7 +102,8 @@ public record GatewaySettings(
         SystemClockSource.createWithoutBound(),
         false,
         DEFAULT_MAX_BUFFERED_BYTES,
-        DEFAULT_LOGON_TIMEOUT, DEFAULT_WARM_UP_TIME);
+        DEFAULT_LOGON_TIMEOUT,
+        DEFAULT_WARM_UP_TIME);
   }
 
   public GatewaySettings withClockSource(ClockSource value) {
@@ -131,7 +134,11 @@ public record GatewaySettings(
   }
 
   private GatewaySettings withOptions(
-      ClockSource clockSource, boolean isPublisher, long maxBufferedBytes, Duration logonTimeout, Duration warmUpTime) {
+      ClockSource clockSource,
+      boolean isPublisher,
+      long maxBufferedBytes,
+      Duration logonTimeout,
+      Duration warmUpTime) {
     return new GatewaySettings(
         firm,
         token,
@@ -141,6 +148,7 @@ public record GatewaySettings(
         clockSource,
         isPublisher,
         maxBufferedBytes,
-        logonTimeout, warmUpTime);
+        logonTimeout,
+        warmUpTime);
   }
 }
