@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds orders and refusals in a log, a backup or an export by UTC time and firm. */
 public final class HistorySearch implements AutoCloseable {
-  /** Exceeds any race penalty, by which a corrected time can be below the preceding horizon. */
-  private static final long TIME_MARGIN_NS = 1_000_000_000;
+  /** The largest penalty plus the largest shape movement that {@code BoundLimits} allows. */
+  private static final long TIME_MARGIN_NS = 200_000_000;
 
   /**
    * Selects the outcomes in {@code [fromUtcNs, toUtcNs)}.

@@ -150,7 +150,7 @@ final class FirmCsvReader {
     Set<FirmRole> roles = parseRoles(values.getOrDefault("roles", DEFAULT_ROLES));
     var limits =
         new FirmLimitOptions(
-            values.get("rate"),
+            normalizeInteger(values.get("rate")),
             values.get("pinned_delay"),
             values.get("max_uplink_delay"),
             values.get("cancel_on_disconnect"));
@@ -158,7 +158,7 @@ final class FirmCsvReader {
         new FirmSpec(
             name,
             roles,
-            parseGatewayCount(values.get("gateways"), roles),
+            parseGatewayCount(normalizeInteger(values.get("gateways")), roles),
             zone,
             limits.applyOptions(FirmLimits.NONE)));
   }
@@ -194,6 +194,13 @@ final class FirmCsvReader {
       throw new IllegalArgumentException("gateways must have only digits, but is \"" + text + "\"");
     }
     return Integer.parseInt(text);
+  }
+
+  /**
+   * Accepts "2.0" and "50 000", but not "50.000" or "50,000", whose value depends on the locale.
+   */
+  private static @Nullable String normalizeInteger(@Nullable String text) {
+    return text == null ? null : text.replaceAll("(?<=\\d)([ '](?=\\d{3}\\b)|[.,]00?$)", "");
   }
 
   private static String normalizeColumn(String heading) {

@@ -146,6 +146,9 @@ final class TailCommand implements Callable<Integer> {
 
     /** A batch whose model has expired cannot be verified, so the recording starts after it. */
     private synchronized void recordBatch(Delivery delivery) throws IOException {
+      if (recording != null && delivery.getBatch().getModelVersion() == 0) {
+        throw new IOException("--record needs the full feed, but this firm receives only results");
+      }
       if (recording != null && delivery.hasModel()) {
         recording.appendBatch(delivery.getBatch(), delivery.getModel());
       }

@@ -52,6 +52,9 @@ final class VerifyCommand implements Callable<Integer> {
           "the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds"
               .formatted(result.skippedBatchCount(), source));
     }
+    if (result.batchCount() == 0) {
+      throw new IOException(source + " holds no batch to verify");
+    }
     System.out.println("No difference.");
     return 0;
   }

@@ -46,6 +46,16 @@ class FirmCsvReaderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"1250000.0", "1 250 000", "1'250'000", "1\u00A0250\u00A0000,00"})
+  void readsUnambiguousIntegers(String rate) throws IOException {
+    FirmSpec firm =
+        FirmCsvReader.readFirms("name;gateways;rate\na;2.0;" + rate, List.of()).getFirst();
+
+    assertEquals(2, firm.gatewayCount());
+    assertEquals(1_250_000, firm.limits().maxOrdersPerSecond());
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
@@ -56,6 +66,7 @@ class FirmCsvReaderTest {
           Title/name/a//A        | line 5: firm A is also on line 3
           name,rate/a,1,000      | line 2: "000" is in column 3
           name,rate/a,1.000      | line 2: the rate must be
+          name,rate/a,1 00       | line 2: the rate must be
           name,zone/a,b/,west    | line 3: a firm name
           name,roles/a,trader    | line 2: a role is
           name,zone/a,"west      | line 2: Missing closing quote

@@ -21,7 +21,9 @@ public record FirmSpec(
     roles = Set.copyOf(roles);
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
-          "a firm name has up to 63 letters, digits, '.', '_' or '-', but got \"" + name + "\"");
+          "a firm name has up to 63 ASCII letters, digits, '.', '_' or '-', but got \""
+              + name
+              + "\"");
     }
     checkZone(zone);
     if (roles.contains(FirmRole.PARTICIPANT) && roles.contains(FirmRole.RESULTS)) {
@@ -65,7 +67,7 @@ public record FirmSpec(
   static void checkZone(String zone) {
     if (!zone.equals(Firm.NO_ZONE) && !NAME.matcher(zone).matches()) {
       throw new IllegalArgumentException(
-          "a zone has up to 63 letters, digits, '.', '_' or '-', but got \"" + zone + "\"");
+          "a zone has up to 63 ASCII letters, digits, '.', '_' or '-', but got \"" + zone + "\"");
     }
   }
 
