@@ -35,8 +35,8 @@ final class FeedWindow {
   static final int MAX_PAYLOADS_LENGTH = Limits.MAX_BATCH_LENGTH;
   static final int MAX_ORDER_COUNT = Limits.MAX_BATCH_RECORD_COUNT;
 
-  /** A shard's part of a larger window would not stay in its processor's cache. */
-  private static final int TARGET_ORDER_COUNT = 12 * 1024;
+  /** Each window waits for the slowest shard's CPU, so small ones cannot work off a backlog. */
+  private static final int TARGET_ORDER_COUNT = 32 * 1024;
 
   private static final int ORDERS_PER_PREFETCH = 128;
   private static final int MAX_BATCH_COUNT = 256;
