@@ -26,7 +26,7 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
 
   private static final int MAX_PERMIT_COUNT = 2048;
   private static final int OUTCOMES_PER_ADDED_PERMIT = 16;
-  private static final long PERMIT_TIMEOUT_MS = 100;
+  private static final long PERMIT_POLL_INTERVAL_MS = 100;
 
   private final Semaphore permits = new Semaphore(INITIAL_PERMIT_COUNT);
   private final AtomicInteger queuedCount = new AtomicInteger();
@@ -54,7 +54,7 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
 
   /** Returns false if no outcome was printed for a while, and too many are outstanding. */
   boolean tryAcquirePermit() throws InterruptedException {
-    return permits.tryAcquire(PERMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    return permits.tryAcquire(PERMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns how many of this process's orders were refused. */
