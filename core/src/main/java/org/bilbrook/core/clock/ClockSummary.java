@@ -14,6 +14,8 @@ import org.agrona.DirectBuffer;
  * @param jitterKnotsNs {@link #KNOT_COUNT} strictly increasing quantiles of the zero-mean jitter,
  *     at probabilities i/32; callers must not modify the array
  * @param offsetDeviationNs standard deviation of the correction's error
+ * @param outlierDeviationNs the same, if the clock is an outlier that its path hides. It sets the
+ *     published tails
  * @param ordersPerSecond recent order rate
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
@@ -27,13 +29,14 @@ public record ClockSummary(
     ClockStatus underlyingStatus,
     int[] jitterKnotsNs,
     int offsetDeviationNs,
+    int outlierDeviationNs,
     double ordersPerSecond,
     int backdatingExcessNs,
     PathEvidence path) {
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
-      23 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
-  private static final byte VERSION = 3;
+      27 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
+  private static final byte VERSION = 4;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -42,7 +45,7 @@ public record ClockSummary(
     }
   }
 
-  /** Creates a summary whose {@code underlyingStatus} equals {@code status}. */
+  /** Creates a summary whose {@code underlyingStatus} equals {@code status}, without wide tails. */
   public ClockSummary(
       int gatewayId,
       ClockStatus status,
@@ -57,6 +60,7 @@ public record ClockSummary(
         status,
         jitterKnotsNs,
         offsetDeviationNs,
+        0,
         ordersPerSecond,
         backdatingExcessNs,
         path);
@@ -67,7 +71,8 @@ public record ClockSummary(
     ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
     output.put(VERSION).put((byte) status.getCode()).put((byte) underlyingStatus.getCode());
     output.putInt(gatewayId);
-    output.putInt(offsetDeviationNs).putDouble(ordersPerSecond).putInt(backdatingExcessNs);
+    output.putInt(offsetDeviationNs).putInt(outlierDeviationNs);
+ output.putDouble(ordersPerSecond).putInt(backdatingExcessNs);
     for (int knotNs : jitterKnotsNs) {
       output.putInt(knotNs);
     }
@@ -83,6 +88,7 @@ public record ClockSummary(
     ClockStatus underlyingStatus = ClockStatus.fromCode(input.get());
     int gatewayId = input.getInt();
     int offsetDeviationNs = input.getInt();
+    int outlierDeviationNs = input.getInt();
     double ordersPerSecond = input.getDouble();
     int backdatingExcessNs = input.getInt();
     int[] knotsNs = new int[KNOT_COUNT];
@@ -95,6 +101,7 @@ public record ClockSummary(
         underlyingStatus,
         knotsNs,
         offsetDeviationNs,
+        outlierDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
         PathEvidence.decode(input));

@@ -140,7 +140,7 @@ final class ErrorFitter {
       long baselineId = gateway.summary.path().baselineId();
       estimates.put(
           gateway.summary.gatewayId(),
-          new MarketFit.Estimate(baselineId, Math.round(errorNs), deviationNs));
+          new MarketFit.Estimate(baselineId, Math.round(errorNs), deviationNs, (int) gateway.model.computeOutlierDeviationNs(errorNs)));
     }
     return estimates;
   }

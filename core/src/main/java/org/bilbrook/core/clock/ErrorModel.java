@@ -89,6 +89,12 @@ final class ErrorModel {
     return precisionSum / weightSum;
   }
 
+  /** Returns a third of the largest plausible distance of an outlier from {@code errorNs}. */
+  double computeOutlierDeviationNs(double errorNs) {
+    int index = 2 * CLASS_COUNT;
+    return deviationsNs[index] + Math.abs(meansNs[index] - errorNs) / 3;
+  }
+
   double findQuantileNs(double probability) {
     double highNs = 2 * (Math.abs(offsetNs) + Math.abs(path.inheritedErrorNs())) + 1e6;
     double lowNs = -highNs;

@@ -16,12 +16,17 @@ public final class MarketFit {
   /** The state before any fit. */
   public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, Map.of());
 
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
   private static final int HEADER_LENGTH = 17;
-  private static final int ESTIMATE_LENGTH = 22;
+  private static final int ESTIMATE_LENGTH = 26;
 
-  /** A clock's error at the baseline {@code baselineId}, and the deviation of what remains. */
-  record Estimate(long baselineId, long errorNs, int deviationNs) {}
+  /**
+   * A clock's error at the baseline {@code baselineId}.
+   *
+   * @param deviationNs the deviation of what remains, if the clock is typical of the market
+   * @param outlierDeviationNs the same, if it is an outlier that its path hides
+   */
+  record Estimate(long baselineId, long errorNs, int deviationNs, int outlierDeviationNs) {}
 
   private final MarketOffset marketOffset;
   private final Int2ObjectHashMap<Estimate> estimatesByGateway = new Int2ObjectHashMap<>();
@@ -53,7 +58,7 @@ public final class MarketFit {
                 .putChar((char) gatewayId)
                 .putLong(estimate.baselineId())
                 .putLong(estimate.errorNs())
-                .putInt(estimate.deviationNs()));
+                .putInt(estimate.deviationNs()).putInt(estimate.outlierDeviationNs()));
     return output.array();
   }
 
@@ -67,7 +72,7 @@ public final class MarketFit {
     for (int index = 0; index < count; index++) {
       int gatewayId = input.getChar();
       fit.estimatesByGateway.put(
-          gatewayId, new Estimate(input.getLong(), input.getLong(), input.getInt()));
+          gatewayId, new Estimate(input.getLong(), input.getLong(), input.getInt(), input.getInt()));
     }
     return fit;
   }

@@ -49,6 +49,7 @@ final class OffsetEstimator {
   private double inheritedErrorNs;
   private double baselineErrorNs;
   private double baselineDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
+  private double outlierDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
 
   OffsetEstimator(int gatewayId, WorkerClocks worker) {
     this.gatewayId = gatewayId;
@@ -119,10 +120,12 @@ final class OffsetEstimator {
 
   /** Returns the standard deviation of the estimated error's own error. */
   double getDeviationNs() {
-    double baselineNs =
-        Math.min(baselineDeviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
-    return Math.sqrt(
-        readings.getOffsetVariance() + shift.getClockShiftVariance() + baselineNs * baselineNs);
+    return addTrackingError(baselineDeviationNs);
+  }
+
+  /** Returns {@link #getDeviationNs()} for the case that the path hides an outlier. */
+  double getOutlierDeviationNs() {
+    return addTrackingError(outlierDeviationNs);
   }
 
   /**
@@ -183,6 +186,13 @@ final class OffsetEstimator {
         getErrorNs());
   }
 
+  private double addTrackingError(double deviationNs) {
+    double baselineNs =
+        Math.min(deviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
+    return Math.sqrt(
+        readings.getOffsetVariance() + shift.getClockShiftVariance() + baselineNs * baselineNs);
+  }
+
   private double getMinOffsetNs() {
     return readings.getOffsetNs() + bracket.getMinNs() - marketBoundNs;
   }
@@ -205,6 +215,7 @@ final class OffsetEstimator {
     if (estimate != null && estimate.baselineId() == shift.getStartTimeNs()) {
       baselineErrorNs = (double) estimate.errorNs();
       baselineDeviationNs = estimate.deviationNs();
+      outlierDeviationNs = Math.max(baselineDeviationNs, estimate.outlierDeviationNs());
     }
   }
 

@@ -183,7 +183,7 @@ final class ShiftTracker {
 
   /** Returns {@link #isShifted()} once the standby flow has enough samples. */
   boolean isShiftConfirmed() {
-    return isShifted() && (isLocalShift || !standby.isPending(nowNs));
+    return isShifted() && (isLocalShift || !standby.isPending(nowNs, getShiftNs()));
   }
 
   /** Returns the part of the shift that is the clock's. */

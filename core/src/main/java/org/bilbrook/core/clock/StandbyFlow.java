@@ -35,13 +35,13 @@ final class StandbyFlow {
   }
 
   /** Returns whether the flow can judge the current shift soon, but not yet. */
-  boolean isPending(long nowNs) {
-    return isUsable(nowNs) && transitsSinceShiftNs.getSize() < MIN_SAMPLE_COUNT;
+  boolean isPending(long nowNs, double shiftNs) {
+    return canResolveShift(nowNs, shiftNs) && transitsSinceShiftNs.getSize() < MIN_SAMPLE_COUNT;
   }
 
   /** Returns whether the flow's transit time has moved by under a quarter of {@code shiftNs}. */
   boolean contradictsShift(long nowNs, double shiftNs) {
-    if (!isUsable(nowNs) || isPending(nowNs)) {
+    if (!canResolveShift(nowNs, shiftNs) || isPending(nowNs, shiftNs)) {
       return false;
     }
     double changeNs =
@@ -54,7 +54,11 @@ final class StandbyFlow {
     return transitsSinceShiftNs.isFull();
   }
 
-  private boolean isUsable(long nowNs) {
-    return transitsBeforeShiftNs.isFull() && nowNs - lastSampleTimeNs <= TIMEOUT_NS;
+  /** A flow whose queueing is near the size of the shift would contradict it by chance. */
+  private boolean canResolveShift(long nowNs, double shiftNs) {
+    double queueingNs = transitsBeforeShiftNs.getMedian() - transitsBeforeShiftNs.getQuantile(0);
+    return transitsBeforeShiftNs.isFull()
+        && nowNs - lastSampleTimeNs <= TIMEOUT_NS
+        && Math.abs(shiftNs) > 3 * queueingNs;
   }
 }

@@ -17,8 +17,8 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
     int[] quantilesNs =
         summary.status().isBeyondWindow()
             ? getQuantiles(model.getDefaultEntry())
-            : ResidualQuantiles.computeQuantiles(
-                summary.jitterKnotsNs(), summary.ordersPerSecond(), summary.offsetDeviationNs());
+            : ResidualQuantiles.extendTails(ResidualQuantiles.computeQuantiles(
+                summary.jitterKnotsNs(), summary.ordersPerSecond(), summary.offsetDeviationNs()), summary.outlierDeviationNs());
     return new Residual(summary, quantilesNs, new Shape(quantilesNs));
   }
 

@@ -28,11 +28,11 @@ final class ResidualQuantiles {
   private static final int MAX_OFFSET_DEVIATION_NS = 1_000_000;
 
   /**
-   * How far the outer knots move outward, in units of the offset's deviation beyond {@link
+   * How far the outer knots move outward, in units of an outlier's deviation beyond {@link
    * #MAX_RESOLVED_DEVIATION_NS}. An unresolved offset recurs in every race, where a large gap
    * between two times is more likely that offset than a real gap. See journal/path-asymmetry.md.
    */
-  private static final double[] TAIL_EXTENSIONS = {9, 7, 5, 2.5};
+  private static final double[] TAIL_EXTENSIONS = {7, 6, 5, 3.5};
 
   private static final int MAX_RESOLVED_DEVIATION_NS = 3_000;
 
@@ -63,7 +63,7 @@ final class ResidualQuantiles {
   }
 
   /**
-   * Returns the knots of the handed jitter plus a heavy-tailed error of the learned offset.
+   * Returns the knots of the handed jitter plus a normal error of the learned offset.
    *
    * @param arrivalsPerSecond rate of distinct clock readings; a basket of orders counts once
    */
@@ -81,15 +81,22 @@ final class ResidualQuantiles {
             i ->
                 handedNs[Shape.MEDIAN_INDEX]
                     + handed.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
-    int unresolvedNs = Math.max(0, deviationNs - MAX_RESOLVED_DEVIATION_NS);
-    for (int i = 0; i < TAIL_EXTENSIONS.length; i++) {
-      knotsNs[i] -= (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
-      knotsNs[Shape.BIN_COUNT - i] += (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
-    }
     // Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that.
     return isSymmetric(jitterNs)
         ? roundKnots(i -> Math.rint((knotsNs[i] - knotsNs[Shape.BIN_COUNT - i]) / 2.0))
         : knotsNs;
+  }
+
+  /** Returns {@code knotsNs} with tails that cover an offset which probes cannot resolve. */
+  static int[] extendTails(int[] knotsNs, int outlierDeviationNs) {
+    int deviationNs = Math.max(MAX_RESOLVED_DEVIATION_NS, outlierDeviationNs);
+    int unresolvedNs = Math.min(MAX_OFFSET_DEVIATION_NS, deviationNs) - MAX_RESOLVED_DEVIATION_NS;
+    int[] extendedNs = knotsNs.clone();
+    for (int i = 0; i < TAIL_EXTENSIONS.length; i++) {
+      extendedNs[i] -= (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
+      extendedNs[Shape.BIN_COUNT - i] += (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
+    }
+    return extendedNs;
   }
 
   private static boolean isSymmetric(int[] knotsNs) {

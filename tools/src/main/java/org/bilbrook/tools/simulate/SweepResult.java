@@ -40,15 +40,11 @@ public record SweepResult(
         computeSum(reports, ModelResult::outOfBoundCount));
   }
 
-  /**
-   * Returns whether the limits hold. A hidden skew is exempt from those on accuracy. Outliers are
-   * exempt from the one on confident pairs, since uneven paths can hide them.
-   */
+  /** Returns whether the limits hold. A hidden skew is exempt from those on accuracy. */
   public boolean meetsLimits() {
     boolean isAccurate =
         accuracy >= rawAccuracy - MAX_ACCURACY_LOSS
-            && (wrongConfidentPairCount <= MAX_WRONG_CONFIDENT_SHARE * confidentPairCount
-                || kind.clocks() == MarketKind.Clocks.OUTLIERS);
+            && wrongConfidentPairCount <= MAX_WRONG_CONFIDENT_SHARE * confidentPairCount;
     return falseFlagCount == 0 && outOfBoundCount == 0 && (isAccurate || kind.isSkewHidden());
   }
 
