@@ -1,8 +1,5 @@
 package org.bilbrook.core.clock;
 
-import java.util.Arrays;
-import org.bilbrook.protocol.Limits;
-
 /**
  * What the gateways of one worker share in a block: the median over the firms of the distance from
  * their baselines. It is the worker's, whether its market time has moved or its link is congested.
@@ -13,47 +10,45 @@ final class CommonShift {
 
   private static final int RECENT_BLOCK_COUNT = 8;
 
-  private final double[] offsetVotesNs = new double[Limits.MAX_GATEWAY_COUNT];
-  private final double[] delayVotesNs = new double[Limits.MAX_GATEWAY_COUNT];
-  private final double[] delayDeviationsNs = new double[Limits.MAX_GATEWAY_COUNT];
-  private final double[] baselineDelaysNs = new double[Limits.MAX_GATEWAY_COUNT];
-  private final double[] recentOwnDelaysNs = new double[Limits.MAX_GATEWAY_COUNT];
+  private final FirmVotes offsetVotes = new FirmVotes();
+  private final FirmVotes delayVotes = new FirmVotes();
+  private final FirmVotes shiftVotes = new FirmVotes();
+  private final FirmVotes deviationVotes = new FirmVotes();
+  private final FirmVotes baselineDelayVotes = new FirmVotes();
+  private final FirmVotes recentDelayVotes = new FirmVotes();
   private final SampleWindow recentOffsetsNs = new SampleWindow(RECENT_BLOCK_COUNT);
   private final SampleWindow recentDelaysNs = new SampleWindow(RECENT_BLOCK_COUNT);
   private final SampleWindow recentVoteCounts = new SampleWindow(RECENT_BLOCK_COUNT);
-  private int voteCount;
   private double offsetNs;
   private double delayNs;
   private double scatterNs;
+  private double typicalShiftNs;
   private long marketBoundNs;
 
   /** The node's own vote, which breaks ties: the last values that enough firms decided. */
   private double tieOffsetNs;
 
   private double tieDelayNs;
-  private double baselineDelayNs;
   private boolean wereBaselinesCongested;
 
   void addVote(ShiftTracker voter) {
-    if (voteCount < Limits.MAX_GATEWAY_COUNT) {
-      offsetVotesNs[voteCount] = voter.getOffsetVoteNs();
-      recentOwnDelaysNs[voteCount] = voter.getRecentDelayNs();
-      delayDeviationsNs[voteCount] = voter.getDelayDeviationNs();
-      baselineDelaysNs[voteCount] = voter.baseline.getCommonDelayNs();
-      delayVotesNs[voteCount++] = voter.getDelayVoteNs();
-    }
+    offsetVotes.addVote(voter.getOffsetVoteNs());
+    delayVotes.addVote(voter.getDelayVoteNs());
+    shiftVotes.addVote(Math.abs(voter.getShiftNs()));
+    deviationVotes.addVote(voter.getDelayDeviationNs());
+    baselineDelayVotes.addVote(voter.baseline.getCommonDelayNs());
+    recentDelayVotes.addVote(voter.getRecentDelayNs());
   }
 
   /** Computes the block's values from the votes since the last call. */
   void countVotes(long newMarketBoundNs) {
-    offsetNs = findMedian(offsetVotesNs, tieOffsetNs);
-    delayNs = findMedian(delayVotesNs, tieDelayNs);
-    baselineDelayNs = findMedian(baselineDelaysNs, baselineDelayNs);
-    double deviationNs = findMedian(delayDeviationsNs, 0);
-    for (int index = 0; index < voteCount; index++) {
-      delayDeviationsNs[index] = Math.abs(delayDeviationsNs[index] - deviationNs);
-    }
-    scatterNs = findMedian(delayDeviationsNs, Math.abs(deviationNs));
+    int voteCount = offsetVotes.getCount();
+    offsetNs = offsetVotes.takeMedian(tieOffsetNs);
+    delayNs = delayVotes.takeMedian(tieDelayNs);
+    scatterNs = deviationVotes.takeScatter();
+    typicalShiftNs = shiftVotes.takeMedian(0);
+    double baselineDelayNs = baselineDelayVotes.takeMedian(0);
+    double recentDelayNs = recentDelayVotes.takeMedian(0);
     recentOffsetsNs.addValue(offsetNs);
     recentDelaysNs.addValue(delayNs);
     recentVoteCounts.addValue(voteCount);
@@ -63,9 +58,8 @@ final class CommonShift {
     }
     wereBaselinesCongested =
         voteCount >= MIN_VOTE_COUNT
-            && baselineDelayNs - tieDelayNs > findMedian(recentOwnDelaysNs, 0);
+            && baselineDelayNs - tieDelayNs > recentDelayNs;
     marketBoundNs = newMarketBoundNs;
-    voteCount = 0;
   }
 
   /** Returns whether the worker usually has several firms to compare. */
@@ -94,27 +88,18 @@ final class CommonShift {
     return delayNs;
   }
 
-  /** Returns {@link #getDelayNs()} as it is in a typical baseline. */
-  double getBaselineDelayNs() {
-    return baselineDelayNs;
-  }
-
   /** Returns how much the firms' half round trips disagree, which is high under congestion. */
   double getScatterNs() {
     return scatterNs;
   }
 
+  /** Returns the median magnitude of the firms' shifts. Most clocks are steady, so it is noise. */
+  double getTypicalShiftNs() {
+    return typicalShiftNs;
+  }
+
   /** Returns the error bound of the worker's market time. */
   long getMarketBoundNs() {
     return marketBoundNs;
-  }
-
-  /** Returns the value between the two middle votes that is nearest to {@code tieValue}. */
-  private double findMedian(double[] votes, double tieValue) {
-    if (voteCount < 2) {
-      return tieValue;
-    }
-    Arrays.sort(votes, 0, voteCount);
-    return Numbers.clamp(tieValue, votes[(voteCount - 1) / 2], votes[voteCount / 2]);
   }
 }

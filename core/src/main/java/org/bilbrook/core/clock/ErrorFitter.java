@@ -27,13 +27,15 @@ final class ErrorFitter {
    *
    * @param pathRisk the probability that a group's paths are more uneven than presumed
    * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
+   * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
+   *     even if the clock has no weight in it
    */
-  private record Presumption(List<Double> classShares, double pathRisk, double sampleDeviationNs) {}
+  private record Presumption(List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
 
   private static final Presumption GOOD_CLOCKS =
-      new Presumption(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000);
+      new Presumption(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000, 0);
   private static final Presumption TYPICAL_CLOCKS =
-      new Presumption(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000);
+      new Presumption(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000, 50_000);
 
   /** The weight of the presumed shares, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -265,9 +267,14 @@ final class ErrorFitter {
       valueSum += weight * getValue.applyAsDouble(gateway);
     }
     // A few clocks look accurate merely because the mean was fitted to them.
-    return new Mean(
-        valueSum / weightSum,
-        1 / weightSum + Numbers.square(presumption.sampleDeviationNs / voteSum));
+    double meanNs = valueSum / weightSum;
+    double squareSum = 0;
+    for (Gateway gateway : members) {
+      double distanceNs = getValue.applyAsDouble(gateway) - meanNs;
+      squareSum += gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, presumption.maxScatterNs));
+    }
+    double sampleVariance = Math.max(1 / weightSum, squareSum / Numbers.square(voteSum));
+    return new Mean(meanNs, sampleVariance + Numbers.square(presumption.sampleDeviationNs / voteSum));
   }
 
   /** Gateways on even paths count most. */

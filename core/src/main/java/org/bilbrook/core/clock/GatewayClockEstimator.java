@@ -87,8 +87,7 @@ public final class GatewayClockEstimator {
     degradation.restoreState(summary.underlyingStatus());
     backdating.restoreState(summary.backdatingExcessNs());
     double previousErrorNs = summary.path().errorNs();
-    if (Math.abs(previousErrorNs) > (double) settings.maxClockDeviationNs()
-        && Math.abs(previousErrorNs) < (double) settings.maxWindowNs()) {
+    if (Math.abs(previousErrorNs) < (double) settings.maxWindowNs()) {
       estimator.inheritError(previousErrorNs);
     }
     decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_TIME_CONSTANT_NS / 1e9;

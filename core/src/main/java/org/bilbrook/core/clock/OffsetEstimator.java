@@ -56,9 +56,13 @@ final class OffsetEstimator {
     this.worker = worker;
   }
 
-  /** Starts from an earlier session's error, so that reconnecting does not make it asymmetry. */
+  /**
+   * Corrects for an earlier session's error until the first fit. A large one also enters the fit,
+   * so that reconnecting does not make it asymmetry.
+   */
   void inheritError(double errorNs) {
-    inheritedErrorNs = errorNs;
+    boolean isLarge = Math.abs(errorNs) > (double) worker.settings.maxClockDeviationNs();
+    inheritedErrorNs = isLarge ? errorNs : 0;
     baselineErrorNs = errorNs;
   }
 
@@ -175,11 +179,11 @@ final class OffsetEstimator {
         getMinOffsetNs(),
         getMaxOffsetNs(),
         boundNs,
-        isSettled ? shift.baseline.getOffsetNs() : 0,
+        isSettled ? shift.envelope.baseline.getOffsetNs() : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? shift.baseline.getDelayNs() + worker.commonDelayNs : 0,
+        isSettled ? shift.envelope.baseline.getDelayNs() + worker.commonDelayNs : 0,
         limitNs,
-        worker.common.getSteadyOffsetNs(),
+        worker.commonEnvelope.getOffsetNs(),
         marketBoundNs,
         shift.isShifted() ? shift.getClockShiftNs() : 0,
         inheritedErrorNs,

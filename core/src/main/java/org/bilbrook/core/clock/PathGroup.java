@@ -16,7 +16,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
   private static final Comparator<ClockSummary> BY_DELAY =
       Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs());
   private static final double DISTANCE_VARIANCE_RATIO = 1.5;
-  private static final double MIN_VARIANCE = Numbers.square(300);
+  private static final double MIN_VARIANCE = Numbers.square(1_000);
 
   /** The probability that evenly spread round trips yield a group by chance. */
   private static final double CHANCE_PROBABILITY = 0.003;

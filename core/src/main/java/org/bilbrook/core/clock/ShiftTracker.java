@@ -5,7 +5,7 @@ package org.bilbrook.core.clock;
  *
  * <p>The half round trip, here the <i>delay</i>, has the same path noise as the offset and nothing
  * of the clock. It passes through the same filter, and its movement says how much of the offset's
- * is noise. See journal/offset-estimation.md.
+ * is noise. The filter detects a shift, and the {@link Envelope} refines that of a steady clock. See journal/offset-estimation.md.
  */
 final class ShiftTracker {
   /** Movement of a healthy clock around its baseline, at twice the typical deviation. */
@@ -19,7 +19,7 @@ final class ShiftTracker {
   /** Small shifts are the commonest false ones and the least harmful, so they need this score. */
   private static final double STRICT_SCORE = 6;
 
-  private static final double MAX_STRICT_SHIFT_NS = 190_000;
+  private static final double MAX_STRICT_SHIFT_NS = 170_000;
 
   /** The share of a block's nominal variance that its offset really has. */
   private static final double NOISE_SHARE = 0.15;
@@ -27,11 +27,15 @@ final class ShiftTracker {
   /** Blocks in which the peers disagree are the noisiest, whatever their own delay. */
   private static final double PEER_SCATTER_WEIGHT = 3;
 
-  private static final double MIN_NOISE_GAIN = 1.0 / 400;
+  /** A moving clock can stop or turn, and the filter needs about this long to follow. */
+  private static final double RATE_HORIZON_NS = 300e6;
+
+  private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
 
   final ProbeBlock block = new ProbeBlock();
   final Baseline baseline = new Baseline();
+  final Envelope envelope = new Envelope();
 
   private final RouteTracker routes = new RouteTracker();
   private final TrendFilter offsetFilter = new TrendFilter();
@@ -47,11 +51,17 @@ final class ShiftTracker {
   private double pathShiftNs;
 
   private double delayChangeNs;
-  private double delayVariance;
+  private double meanDelayChangeNs;
   private double noiseNs;
   private double thresholdNs;
+
+  // The envelope's weight against the filter's, and the error variance of their weighted mean.
+  private double envelopeWeight;
+  private double shiftVariance;
+
   private double previousOffsetNs;
   private boolean isSignificant;
+  private boolean wasBlockAccepted;
 
   /** Whether the shift was seen on the gateway's host alone, as a step is. */
   private boolean isLocalShift;
@@ -63,6 +73,7 @@ final class ShiftTracker {
     isSignificant = false;
     block.clear();
     baseline.reset();
+    envelope.reset();
     routes.reset();
     offsetFilter.reset();
     delayFilter.reset();
@@ -87,6 +98,7 @@ final class ShiftTracker {
   /** Keeps the shift when transits are measured from a new origin, at a local offset of 0. */
   void moveOrigin() {
     offsetFilter.moveValue(localOffsetNs);
+    envelope.moveOffset(localOffsetNs);
     localOffsetNs = 0;
     block.clear();
   }
@@ -106,8 +118,39 @@ final class ShiftTracker {
     return block.getHalfRoundTripNs() - getRecentDelayNs();
   }
 
-  /** Takes in the complete block, whose middle is at {@code timeNs}. */
+  /** Ends the block whose middle is at {@code timeNs}. */
   void closeBlock(long timeNs, CommonShift common) {
+    wasBlockAccepted = false;
+    if (block.isComplete()) {
+      addBlock(timeNs, common);
+    }
+    block.clear();
+  }
+
+  /** Returns whether the last block was complete and took a known route. */
+  boolean wasBlockAccepted() {
+    return wasBlockAccepted;
+  }
+
+  void addEnvelopeVote(Envelope.Common common) {
+    common.addVote(envelope, localOffsetNs);
+  }
+
+  /** Completes {@link #closeBlock} after the worker's envelopes have voted. */
+  void updateEnvelope(Envelope.Common common) {
+    if (!wasBlockAccepted) {
+      return;
+    }
+    envelope.subtractCommon(common);
+    if (isSignificant) {
+      envelope.baseline.discardRecentBlocks();
+    } else {
+      envelope.addToBaseline(localOffsetNs, routes, common);
+    }
+    updateEnvelopeWeight();
+  }
+
+  private void addBlock(long timeNs, CommonShift common) {
     recentDelaysNs.addValue(block.getHalfRoundTripNs());
     if (canRestart() && (common.wereBaselinesCongested() || wasBaselineCongested())) {
       reset(nowNs);
@@ -134,6 +177,8 @@ final class ShiftTracker {
       delayNs -= routes.getExtraDelayNs();
       offsetFilter.addMeasurement(timeNs, offsetNs, variance);
       delayFilter.addMeasurement(timeNs, delayNs, variance);
+      wasBlockAccepted = true;
+      envelope.addBlock(offsetNs + common.getOffsetNs(), delayNs + common.getDelayNs());
       double share = 0;
       if (isSignificant) {
         baseline.discardRecentBlocks();
@@ -160,6 +205,7 @@ final class ShiftTracker {
         && Math.abs(shiftNs) > 3 * SIGNIFICANT_SCORE * noiseNs) {
       pathShiftNs += shiftNs;
       offsetFilter.moveValue(-shiftNs);
+      envelope.moveOffset(-shiftNs);
     }
   }
 
@@ -188,12 +234,17 @@ final class ShiftTracker {
 
   /** Returns the part of the shift that is the clock's. */
   double getClockShiftNs() {
-    return isSettled() ? getClockShare() * getShiftNs() : 0;
+    if (!isSettled()) {
+      return 0;
+    }
+    double shiftNs = getShiftNs();
+    return getClockShare()
+        * (shiftNs + envelopeWeight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
   }
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
   double getClockShiftVariance() {
-    return isShifted() ? noiseNs * noiseNs : (1 - getClockShare()) * WANDER_VARIANCE / 4;
+    return isShifted() ? shiftVariance + Numbers.square(offsetFilter.getRate() * RATE_HORIZON_NS) : (1 - getClockShare()) * WANDER_VARIANCE / 4;
   }
 
   /** Returns the standard deviation of the baseline offset's error. */
@@ -220,10 +271,20 @@ final class ShiftTracker {
     if (isSignificant) {
       return isShifted() ? 1 : 0;
     }
-    return WANDER_VARIANCE / (WANDER_VARIANCE + Numbers.square(Math.max(noiseNs, delayChangeNs)));
+    return WANDER_VARIANCE / (WANDER_VARIANCE + shiftVariance);
   }
 
-  private double getShiftNs() {
+  /** Nearly all the weight goes to the more precise of the filter and the envelope. */
+  private void updateEnvelopeWeight() {
+    double filterVariance = Numbers.square(Math.max(noiseNs, delayChangeNs));
+    double envelopeVariance = envelope.getShiftVariance() + Numbers.square(noiseNs / 4);
+    envelopeWeight = 1 / (1 + Numbers.square(envelopeVariance / filterVariance));
+    shiftVariance =
+        Numbers.square(envelopeWeight) * envelopeVariance
+            + Numbers.square(1 - envelopeWeight) * filterVariance;
+  }
+
+  double getShiftNs() {
     return localOffsetNs + offsetFilter.getValueNs(nowNs) - baseline.getOffsetNs();
   }
 
@@ -233,10 +294,12 @@ final class ShiftTracker {
 
   private void updateNoise(double gain, CommonShift common) {
     delayChangeNs = Math.abs(delayFilter.getValueNs(nowNs) - baseline.getDelayNs());
-    delayVariance += gain * (delayChangeNs * delayChangeNs - delayVariance);
+    meanDelayChangeNs += gain * (delayChangeNs - meanDelayChangeNs);
     double filterVariance =
         NOISE_SHARE * (offsetFilter.getVariance() + baseline.getOffsetVariance());
-    noiseNs = Math.sqrt(Math.max(delayVariance, filterVariance)) + routes.getAsymmetryDeviationNs();
+    // The factors convert a mean and a median magnitude to a normal deviation.
+    double measuredNs = Math.max(1.25 * meanDelayChangeNs, 1.5 * common.getTypicalShiftNs());
+    noiseNs = Math.max(measuredNs, Math.sqrt(filterVariance)) + routes.getAsymmetryDeviationNs();
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
     // A young baseline can understate its noise.

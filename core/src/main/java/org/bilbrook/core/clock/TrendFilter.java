@@ -8,8 +8,8 @@ final class TrendFilter {
   /** In ns² per ns: 2 µs of wander in a second. */
   private static final double VALUE_DIFFUSION = 4e-3;
 
-  /** Per ns: 24 ppm in a second. */
-  private static final double RATE_DIFFUSION = 6e-19;
+  /** Per ns: 32 ppm in a second. */
+  private static final double RATE_DIFFUSION = 1e-18;
 
   private static final double INITIAL_RATE_VARIANCE = Numbers.square(20e-6);
   private static final double OUTLIER_SCORE = 2.2;
@@ -70,6 +70,11 @@ final class TrendFilter {
 
   double getValueNs(long nowNs) {
     return valueNs + rate * Numbers.clamp((double) (nowNs - timeNs), 0, MAX_EXTRAPOLATION_NS);
+  }
+
+  /** Returns how fast the value grows, in nanoseconds per nanosecond. */
+  double getRate() {
+    return rate;
   }
 
   double getVariance() {

@@ -18,6 +18,7 @@ public final class WorkerClocks {
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
+  final Envelope.Common commonEnvelope = new Envelope.Common();
 
   /** Added to every half round trip. It changes only with a fit, so the next one sees one value. */
   double commonDelayNs;
@@ -55,7 +56,7 @@ public final class WorkerClocks {
       firstFitEndNs = marketTimeNs + FIRST_FIT_TRANSITION_NS;
     }
     fit = newFit;
-    commonDelayNs = common.getBaselineDelayNs();
+    commonDelayNs = commonEnvelope.getBaselineDelayNs();
   }
 
   /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
@@ -96,26 +97,38 @@ public final class WorkerClocks {
     return blockStartNs - offsetChangeTimeNs > OFFSET_TRANSITION_NS ? 0 : offsetChangeNs;
   }
 
+  /** Uses the one vote of the estimator's firm, if the estimator can vote. */
+  private boolean tryVote(GatewayClockEstimator estimator, Baseline baseline) {
+    if (estimator.getStatus().isBeyondWindow()
+        || baseline.getBlockCount() == 0
+        || votedFirmIds.get(estimator.firmId)) {
+      return false;
+    }
+    votedFirmIds.set(estimator.firmId);
+    return true;
+  }
+
   private void closeBlock(long marketBoundNs) {
     for (int index = 0; index < activeEstimators.size(); index++) {
       GatewayClockEstimator estimator = activeEstimators.get(index);
       ShiftTracker shift = estimator.getShiftTracker();
-      boolean canVote =
-          !estimator.getStatus().isBeyondWindow()
-              && shift.block.isComplete()
-              && shift.baseline.getBlockCount() > 0;
-      if (canVote && !votedFirmIds.get(estimator.firmId)) {
-        votedFirmIds.set(estimator.firmId);
+      if (shift.block.isComplete() && tryVote(estimator, shift.baseline)) {
         common.addVote(shift);
       }
     }
     common.countVotes(marketBoundNs);
+    votedFirmIds.clear();
     for (int index = 0; index < activeEstimators.size(); index++) {
-      ShiftTracker shift = activeEstimators.get(index).getShiftTracker();
-      if (shift.block.isComplete()) {
-        shift.closeBlock(blockStartNs + ProbeBlock.DURATION_NS / 2, common);
+      GatewayClockEstimator estimator = activeEstimators.get(index);
+      ShiftTracker shift = estimator.getShiftTracker();
+      shift.closeBlock(blockStartNs + ProbeBlock.DURATION_NS / 2, common);
+      if (shift.wasBlockAccepted() && tryVote(estimator, shift.envelope.baseline)) {
+        shift.addEnvelopeVote(commonEnvelope);
       }
-      shift.block.clear();
+    }
+    commonEnvelope.countVotes();
+    for (int index = 0; index < activeEstimators.size(); index++) {
+      activeEstimators.get(index).getShiftTracker().updateEnvelope(commonEnvelope);
     }
     activeEstimators.clear();
     votedFirmIds.clear();

@@ -61,9 +61,14 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
         0, racePenalty.computePenaltyNs(shiftKnots(jitterNs, -shapeOffsetNs)) - WAIVED_PENALTY_NS);
   }
 
+  /**
+   * Returns the penalty of a degraded gateway. The error of its correction recurs in every race, so
+   * half of that deviation is added.
+   */
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
     long penaltyNs =
         (long) racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
+            + Math.max(0, summary.offsetDeviationNs()) / 2
             + Math.max(0, summary.backdatingExcessNs());
     return (int) Math.min(BoundLimits.MAX_PENALTY_NS, penaltyNs);
   }

@@ -32,7 +32,7 @@ final class ResidualQuantiles {
    * #MAX_RESOLVED_DEVIATION_NS}. An unresolved offset recurs in every race, where a large gap
    * between two times is more likely that offset than a real gap. See journal/path-asymmetry.md.
    */
-  private static final double[] TAIL_EXTENSIONS = {7, 6, 5, 3.5};
+  private static final double[] TAIL_EXTENSIONS = {8, 7, 6, 5};
 
   private static final int MAX_RESOLVED_DEVIATION_NS = 3_000;
 

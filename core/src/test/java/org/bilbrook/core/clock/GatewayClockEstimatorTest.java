@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Estimation and declared bounds for clocks that report truthfully. */
 class GatewayClockEstimatorTest {
   @ParameterizedTest
-  @CsvSource({"false, 1000, 1.0", "true, 1000, 1.0", "false, 20000, 2.5", "true, 20000, 2.5"})
+  @CsvSource({"false, 1000, 1.0", "true, 1000, 1.0", "false, 20000, 2.0", "true, 20000, 2.5"})
   void tracksWanderingOffset(
       boolean isMonotonicDisciplined, double frameIntervalUs, double maxErrorUs) {
     SimulatedGateway gateway = createGateway(1);

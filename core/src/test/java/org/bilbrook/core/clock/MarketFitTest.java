@@ -106,13 +106,18 @@ class MarketFitTest {
       gateway.downlinkUs =
           timeS -> 300 + (900 + 400 * Math.cos(timeS)) * Math.cbrt(random.nextExponential());
       gateway.nodeBoundNs = 900_000;
+      gateway.standbyQueueingUs = 2_000;
       gateway.frameIntervalUs = 4_000;
     }
     gateways.get(0).offsetUs = createRamp(0, -500, 10, 8);
     runWarmUp();
+    runUntil(16);
+    double flagTimeS = gateways.get(0).firstFlagTimeS;
+    gateways.get(0).clearStatistics();
     runUntil(30);
 
-    double flagTimeS = gateways.get(0).firstFlagTimeS;
+    assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateways.get(0).statuses);
+    assertEquals(0, gateways.get(0).getCorrectionErrorUs(), 60);
     assertTrue(flagTimeS > 10 && flagTimeS < 12.4 + 3, "flagged at " + flagTimeS);
     assertEquals(-500_000, (double) gateways.get(0).estimator.getErrorNs(), 80_000);
     assertHealthy(gateways.subList(1, 40), 30);
@@ -284,6 +289,21 @@ class MarketFitTest {
     runUntil(9);
 
     assertHealthy(gateways, 5);
+  }
+
+  /** A few probes in each block, of which the uplink's queue more, and more at some gateways. */
+  @Test
+  void unequalQueueingOfSparseProbesDoesNotBiasCorrections() {
+    addGateways(66, -1);
+    for (SimulatedGateway gateway : gateways) {
+      double queueingUs = 40 + 20 * (gateway.gatewayId % 5);
+      gateway.uplinkQueueingUs = timeS -> queueingUs;
+      gateway.frameIntervalUs = 8_000;
+    }
+    runWarmUp();
+    runUntil(10);
+
+    assertHealthy(gateways, 3);
   }
 
   @Test

@@ -15,7 +15,7 @@ class ResidualQuantilesTest {
     var random = new SplittableRandom(seed);
     int[] jitterKnotsNs = TestClocks.drawKnots(random, random.nextDouble(5_000, 125_000));
     double ordersPerSecond = Math.pow(10, random.nextDouble(2, 6));
-    int offsetDeviationNs = random.nextInt(300, 3_000);
+    int offsetDeviationNs = random.nextInt(300, 5_000);
     double[] trueTimesNs = new double[ORDER_COUNT];
     double[] residualsNs = new double[ORDER_COUNT];
     for (int i = 1; i < ORDER_COUNT; i++) {

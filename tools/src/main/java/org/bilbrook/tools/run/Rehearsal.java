@@ -42,6 +42,18 @@ final class Rehearsal {
     return result;
   }
 
+  /** Otherwise the first event deoptimizes the load threads, which may never catch up again. */
+  private static Scenario.ClockEvent reduceClockEvent(Scenario.ClockEvent event) {
+    return new Scenario.ClockEvent(
+        event.kind(),
+        0,
+        Math.min(event.rampNs(), SECOND_NS),
+        event.targetNs(),
+        event.declared(),
+        event.gatewayRanks().stream().map(rank -> rank % CLIENT_COUNT).distinct().toList(),
+        Math.min(event.gatewayCount(), 1));
+  }
+
   /** The faults make the compiled code include reconnection and replay. */
   private static Scenario reduceScenario(Scenario scenario) {
     Load load = scenario.load();
@@ -60,7 +72,7 @@ final class Rehearsal {
             List.of(),
             new Scenario.Races(1_000, 4, load.races().spreadNs(), CLIENT_COUNT)),
         scenario.clockGroups(),
-        List.of(),
+        scenario.clockEvents().stream().map(Rehearsal::reduceClockEvent).toList(),
         new Scenario.Participants(CLIENT_COUNT, scenario.participants().useClockGroups()),
         List.of(
             new Fault(Fault.Kind.DISCONNECT, Fault.Target.GATEWAY, 0, SECOND_NS / 10, 2),
