@@ -52,7 +52,13 @@ final class ShiftTracker {
 
   private double delayChangeNs;
   private double meanDelayChangeNs;
+
+  /** The filter's noise, by this gateway's delay. */
+  private double ownNoiseNs;
+
+  /** The noise against which a shift is judged, which also covers that of the peers. */
   private double noiseNs;
+
   private double thresholdNs;
 
   // The envelope's weight against the filter's, and the error variance of their weighted mean.
@@ -276,8 +282,8 @@ final class ShiftTracker {
 
   /** Nearly all the weight goes to the more precise of the filter and the envelope. */
   private void updateEnvelopeWeight() {
-    double filterVariance = Numbers.square(Math.max(noiseNs, delayChangeNs));
-    double envelopeVariance = envelope.getShiftVariance() + Numbers.square(noiseNs / 4);
+    double filterVariance = Numbers.square(Math.max(ownNoiseNs, delayChangeNs));
+    double envelopeVariance = envelope.getShiftVariance() + Numbers.square(ownNoiseNs / 4);
     envelopeWeight = 1 / (1 + Numbers.square(envelopeVariance / filterVariance));
     shiftVariance =
         Numbers.square(envelopeWeight) * envelopeVariance
@@ -298,8 +304,8 @@ final class ShiftTracker {
     double filterVariance =
         NOISE_SHARE * (offsetFilter.getVariance() + baseline.getOffsetVariance());
     // The factors convert a mean and a median magnitude to a normal deviation.
-    double measuredNs = Math.max(1.25 * meanDelayChangeNs, 1.5 * common.getTypicalShiftNs());
-    noiseNs = Math.max(measuredNs, Math.sqrt(filterVariance)) + routes.getAsymmetryDeviationNs();
+    ownNoiseNs = Math.max(1.25 * meanDelayChangeNs, Math.sqrt(filterVariance)) + routes.getAsymmetryDeviationNs();
+    noiseNs = Math.max(ownNoiseNs, 1.5 * common.getTypicalShiftNs());
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
     // A young baseline can understate its noise.

@@ -18,10 +18,10 @@ public final class BoundLimits {
   /** The leader refuses a run with a time that is further below its horizon. */
   public static final int MAX_LATENESS_NS = 840_000_000;
 
-  static final int MAX_PENALTY_NS = 100_000_000;
+  public static final int MAX_PENALTY_NS = 100_000_000;
 
   /** Limits the magnitude of a shape offset plus the neighbour pass's movement bound. */
-  static final int MAX_SHAPE_MOVEMENT_NS = 100_000_000;
+  public static final int MAX_SHAPE_MOVEMENT_NS = 100_000_000;
 
   private BoundLimits() {}
 

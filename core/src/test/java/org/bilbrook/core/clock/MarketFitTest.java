@@ -306,6 +306,21 @@ class MarketFitTest {
     assertHealthy(gateways, 3);
   }
 
+  /** Each gateway's wait depends on its phase in the worker's cycle, and that phase drifts. */
+  @Test
+  void overloadedWorkerFlagsNobody() {
+    addGateways(120, 45);
+    for (SimulatedGateway gateway : gateways) {
+      double phase = gateway.gatewayId * 2.4;
+      gateway.uplinkQueueingUs = timeS -> timeS < 7 ? 100 : 3_100 + 3_000 * Math.sin(timeS + phase);
+      gateway.frameIntervalUs = 6_000;
+    }
+    runWarmUp();
+    runUntil(16);
+
+    assertHealthy(gateways, 30);
+  }
+
   @Test
   void reportsCountWhileUncertainMarketTimeIsAheadOfUtc() {
     addGateways(12, 45);
