@@ -21,6 +21,7 @@ final class Envelope {
   private double offsetNs;
   private double delayNs;
   private double scatterNs;
+  private double downlinkBias;
 
   /** The medians over the envelopes of one worker's firms. */
   static final class Common {
@@ -28,10 +29,15 @@ final class Envelope {
     private final FirmVotes delayVotes = new FirmVotes();
     private final FirmVotes deviationVotes = new FirmVotes();
     private final FirmVotes baselineDelayVotes = new FirmVotes();
+    private final FirmVotes uplinkVarianceVotes = new FirmVotes();
+    private final FirmVotes downlinkVarianceVotes = new FirmVotes();
     private double offsetNs;
     private double delayNs;
     private double scatterNs;
     private double baselineDelayNs;
+
+    /** The downlink's weight minus the uplink's. Load usually moves one direction's floor more. */
+    private double downlinkBias;
 
     /** Adds the vote of an envelope that has a baseline. */
     void addVote(Envelope voter, double localOffsetNs) {
@@ -39,6 +45,9 @@ final class Envelope {
       delayVotes.addVote(voter.measureDelayNs() - voter.baseline.getDelayNs());
       deviationVotes.addVote(voter.delayNs - voter.recentDelaysNs.getMedian());
       baselineDelayVotes.addVote(voter.baseline.getCommonDelayNs());
+      double offsetChangeNs = voter.getOffsetChangeNs(localOffsetNs);
+      uplinkVarianceVotes.addVote(Numbers.square(voter.getDelayChangeNs() - offsetChangeNs));
+      downlinkVarianceVotes.addVote(Numbers.square(voter.getDelayChangeNs() + offsetChangeNs));
     }
 
     void countVotes() {
@@ -46,6 +55,10 @@ final class Envelope {
       delayNs = delayVotes.takeMedian(delayNs);
       scatterNs = deviationVotes.takeScatter();
       baselineDelayNs = baselineDelayVotes.takeMedian(baselineDelayNs);
+      double uplinkVariance = uplinkVarianceVotes.takeMedian(0);
+      double downlinkVariance = downlinkVarianceVotes.takeMedian(0);
+      double bias = (uplinkVariance - downlinkVariance) / (uplinkVariance + downlinkVariance + 1);
+      downlinkBias += (bias - downlinkBias) / BLOCK_COUNT;
     }
 
     double getOffsetNs() {
@@ -82,6 +95,7 @@ final class Envelope {
     offsetNs = measureOffsetNs() - common.offsetNs;
     delayNs = measureDelayNs() - common.delayNs;
     scatterNs = common.scatterNs;
+    downlinkBias = common.downlinkBias;
     recentDelaysNs.addValue(delayNs);
   }
 
@@ -96,12 +110,20 @@ final class Envelope {
   }
 
   double getShiftNs(double localOffsetNs) {
+    return getOffsetChangeNs(localOffsetNs) + downlinkBias * getDelayChangeNs();
+  }
+
+  /** Both queueing and lag change the delay by about the error that they cause. */
+  double getShiftVariance() {
+    return (1 - downlinkBias * downlinkBias) * Numbers.square(getDelayChangeNs()) + Numbers.square(LAG_DEVIATION_NS);
+  }
+
+  private double getOffsetChangeNs(double localOffsetNs) {
     return offsetNs + localOffsetNs - baseline.getOffsetNs();
   }
 
-  /** Both queueing and lag change the delay by at least the error that they cause. */
-  double getShiftVariance() {
-    return Numbers.square(delayNs - baseline.getDelayNs()) + Numbers.square(LAG_DEVIATION_NS);
+  private double getDelayChangeNs() {
+    return delayNs - baseline.getDelayNs();
   }
 
   private double measureOffsetNs() {

@@ -28,7 +28,7 @@ final class ShiftTracker {
   private static final double PEER_SCATTER_WEIGHT = 3;
 
   /** A moving clock can stop or turn, and the filter needs about this long to follow. */
-  private static final double RATE_HORIZON_NS = 300e6;
+  private static final double RATE_HORIZON_NS = 150e6;
 
   private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
@@ -285,9 +285,8 @@ final class ShiftTracker {
     double filterVariance = Numbers.square(Math.max(ownNoiseNs, delayChangeNs));
     double envelopeVariance = envelope.getShiftVariance() + Numbers.square(ownNoiseNs / 4);
     envelopeWeight = 1 / (1 + Numbers.square(envelopeVariance / filterVariance));
-    shiftVariance =
-        Numbers.square(envelopeWeight) * envelopeVariance
-            + Numbers.square(1 - envelopeWeight) * filterVariance;
+    // Both come from the same probes, so their errors do not cancel.
+    shiftVariance = envelopeWeight * envelopeVariance + (1 - envelopeWeight) * filterVariance;
   }
 
   double getShiftNs() {

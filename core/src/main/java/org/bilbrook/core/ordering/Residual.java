@@ -12,6 +12,10 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   /** Spares ordinary clocks, whose jitter is small beside the gaps in a real race. */
   private static final int WAIVED_PENALTY_NS = 1_500;
 
+  // Where a correction is precise, two deviations would lose nearly every close race.
+  private static final int WAIVED_OFFSET_PENALTY_NS = 14_000;
+  private static final int MIN_OFFSET_PENALTY_NS = 700;
+
   static Residual deriveFrom(ClockSummary summary, Model model) {
     // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
     int[] quantilesNs =
@@ -63,12 +67,12 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
 
   /**
    * Returns the penalty of a degraded gateway. The error of its correction recurs in every race, so
-   * half of that deviation is added.
+   * about two deviations of a large one are added.
    */
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
     long penaltyNs =
         (long) racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
-            + Math.max(0, summary.offsetDeviationNs()) / 2
+            + Math.max(MIN_OFFSET_PENALTY_NS, 2L * summary.offsetDeviationNs() - WAIVED_OFFSET_PENALTY_NS)
             + Math.max(0, summary.backdatingExcessNs());
     return (int) Math.min(BoundLimits.MAX_PENALTY_NS, penaltyNs);
   }

@@ -106,7 +106,6 @@ class MarketFitTest {
       gateway.downlinkUs =
           timeS -> 300 + (900 + 400 * Math.cos(timeS)) * Math.cbrt(random.nextExponential());
       gateway.nodeBoundNs = 900_000;
-      gateway.standbyQueueingUs = 2_000;
       gateway.frameIntervalUs = 4_000;
     }
     gateways.get(0).offsetUs = createRamp(0, -500, 10, 8);
@@ -312,13 +311,15 @@ class MarketFitTest {
     addGateways(120, 45);
     for (SimulatedGateway gateway : gateways) {
       double phase = gateway.gatewayId * 2.4;
-      gateway.uplinkQueueingUs = timeS -> timeS < 7 ? 100 : 3_100 + 3_000 * Math.sin(timeS + phase);
+      gateway.uplinkQueueingUs = createRamp(100, Integer.getInteger("q"), 6, 2);
+      DoubleUnaryOperator waitUs = createRamp(0, Integer.getInteger("w"), 7, 3);
+      gateway.uplinkUs = timeS -> 60 + waitUs.applyAsDouble(timeS) * (1 + Math.sin(timeS + phase));
       gateway.frameIntervalUs = 6_000;
     }
     runWarmUp();
     runUntil(16);
 
-    assertHealthy(gateways, 30);
+    gateways.forEach(each -> assertEquals(Set.of(ClockStatus.HEALTHY), each.statuses));
   }
 
   @Test

@@ -30,8 +30,6 @@ final class SimulatedGateway {
   /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
   boolean hasStandby;
 
-  double standbyQueueingUs = 10;
-
   private double standbySendS;
   private double fitDueS;
 
@@ -219,7 +217,7 @@ final class SimulatedGateway {
     }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     if (hasStandby && timeS > standbySendS + 1e-3) {
-      double standbyArrivalS = standbySendS + (80 + standbyQueueingUs * random.nextExponential()) / 1e6;
+      double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
       estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
       standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
     }
