@@ -72,7 +72,7 @@ public record ClockSummary(
     output.put(VERSION).put((byte) status.getCode()).put((byte) underlyingStatus.getCode());
     output.putInt(gatewayId);
     output.putInt(offsetDeviationNs).putInt(outlierDeviationNs);
- output.putDouble(ordersPerSecond).putInt(backdatingExcessNs);
+    output.putDouble(ordersPerSecond).putInt(backdatingExcessNs);
     for (int knotNs : jitterKnotsNs) {
       output.putInt(knotNs);
     }

@@ -57,8 +57,7 @@ final class CommonShift {
       tieDelayNs = recentDelaysNs.getMedian();
     }
     wereBaselinesCongested =
-        voteCount >= MIN_VOTE_COUNT
-            && baselineDelayNs - tieDelayNs > recentDelayNs;
+        voteCount >= MIN_VOTE_COUNT && baselineDelayNs - tieDelayNs > recentDelayNs;
     marketBoundNs = newMarketBoundNs;
   }
 

@@ -115,7 +115,8 @@ final class Envelope {
 
   /** Both queueing and lag change the delay by about the error that they cause. */
   double getShiftVariance() {
-    return (1 - downlinkBias * downlinkBias) * Numbers.square(getDelayChangeNs()) + Numbers.square(LAG_DEVIATION_NS);
+    return (1 - downlinkBias * downlinkBias) * Numbers.square(getDelayChangeNs())
+        + Numbers.square(LAG_DEVIATION_NS);
   }
 
   private double getOffsetChangeNs(double localOffsetNs) {

@@ -30,7 +30,8 @@ final class ErrorFitter {
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
    *     even if the clock has no weight in it
    */
-  private record Presumption(List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
+  private record Presumption(
+      List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
 
   private static final Presumption GOOD_CLOCKS =
       new Presumption(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000, 0);
@@ -142,7 +143,11 @@ final class ErrorFitter {
       long baselineId = gateway.summary.path().baselineId();
       estimates.put(
           gateway.summary.gatewayId(),
-          new MarketFit.Estimate(baselineId, Math.round(errorNs), deviationNs, (int) gateway.model.computeOutlierDeviationNs(errorNs)));
+          new MarketFit.Estimate(
+              baselineId,
+              Math.round(errorNs),
+              deviationNs,
+              (int) gateway.model.computeOutlierDeviationNs(errorNs)));
     }
     return estimates;
   }
@@ -271,10 +276,13 @@ final class ErrorFitter {
     double squareSum = 0;
     for (Gateway gateway : members) {
       double distanceNs = getValue.applyAsDouble(gateway) - meanNs;
-      squareSum += gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, presumption.maxScatterNs));
+      squareSum +=
+          gateway.vote
+              * Numbers.square(Numbers.clampMagnitude(distanceNs, presumption.maxScatterNs));
     }
     double sampleVariance = Math.max(1 / weightSum, squareSum / Numbers.square(voteSum));
-    return new Mean(meanNs, sampleVariance + Numbers.square(presumption.sampleDeviationNs / voteSum));
+    return new Mean(
+        meanNs, sampleVariance + Numbers.square(presumption.sampleDeviationNs / voteSum));
   }
 
   /** Gateways on even paths count most. */

@@ -18,7 +18,9 @@ final class FirmVotes {
     return count;
   }
 
-  /** Removes the votes, and returns the value between the middle two nearest to {@code tieValue}. */
+  /**
+   * Removes the votes, and returns the value between the middle two nearest to {@code tieValue}.
+   */
   double takeMedian(double tieValue) {
     double median = findMedian(tieValue);
     count = 0;

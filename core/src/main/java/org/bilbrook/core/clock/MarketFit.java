@@ -58,7 +58,8 @@ public final class MarketFit {
                 .putChar((char) gatewayId)
                 .putLong(estimate.baselineId())
                 .putLong(estimate.errorNs())
-                .putInt(estimate.deviationNs()).putInt(estimate.outlierDeviationNs()));
+                .putInt(estimate.deviationNs())
+                .putInt(estimate.outlierDeviationNs()));
     return output.array();
   }
 
@@ -72,7 +73,8 @@ public final class MarketFit {
     for (int index = 0; index < count; index++) {
       int gatewayId = input.getChar();
       fit.estimatesByGateway.put(
-          gatewayId, new Estimate(input.getLong(), input.getLong(), input.getInt(), input.getInt()));
+          gatewayId,
+          new Estimate(input.getLong(), input.getLong(), input.getInt(), input.getInt()));
     }
     return fit;
   }

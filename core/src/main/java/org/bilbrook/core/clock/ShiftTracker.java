@@ -5,7 +5,8 @@ package org.bilbrook.core.clock;
  *
  * <p>The half round trip, here the <i>delay</i>, has the same path noise as the offset and nothing
  * of the clock. It passes through the same filter, and its movement says how much of the offset's
- * is noise. The filter detects a shift, and the {@link Envelope} refines that of a steady clock. See journal/offset-estimation.md.
+ * is noise. The filter detects a shift, and the {@link Envelope} refines that of a steady clock.
+ * See journal/offset-estimation.md.
  */
 final class ShiftTracker {
   /** Movement of a healthy clock around its baseline, at twice the typical deviation. */
@@ -250,7 +251,9 @@ final class ShiftTracker {
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
   double getClockShiftVariance() {
-    return isShifted() ? shiftVariance + Numbers.square(offsetFilter.getRate() * RATE_HORIZON_NS) : (1 - getClockShare()) * WANDER_VARIANCE / 4;
+    return isShifted()
+        ? shiftVariance + Numbers.square(offsetFilter.getRate() * RATE_HORIZON_NS)
+        : (1 - getClockShare()) * WANDER_VARIANCE / 4;
   }
 
   /** Returns the standard deviation of the baseline offset's error. */
@@ -303,7 +306,9 @@ final class ShiftTracker {
     double filterVariance =
         NOISE_SHARE * (offsetFilter.getVariance() + baseline.getOffsetVariance());
     // The factors convert a mean and a median magnitude to a normal deviation.
-    ownNoiseNs = Math.max(1.25 * meanDelayChangeNs, Math.sqrt(filterVariance)) + routes.getAsymmetryDeviationNs();
+    ownNoiseNs =
+        Math.max(1.25 * meanDelayChangeNs, Math.sqrt(filterVariance))
+            + routes.getAsymmetryDeviationNs();
     noiseNs = Math.max(ownNoiseNs, 1.5 * common.getTypicalShiftNs());
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;

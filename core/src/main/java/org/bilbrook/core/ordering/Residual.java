@@ -21,8 +21,12 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
     int[] quantilesNs =
         summary.status().isBeyondWindow()
             ? getQuantiles(model.getDefaultEntry())
-            : ResidualQuantiles.extendTails(ResidualQuantiles.computeQuantiles(
-                summary.jitterKnotsNs(), summary.ordersPerSecond(), summary.offsetDeviationNs()), summary.outlierDeviationNs());
+            : ResidualQuantiles.extendTails(
+                ResidualQuantiles.computeQuantiles(
+                    summary.jitterKnotsNs(),
+                    summary.ordersPerSecond(),
+                    summary.offsetDeviationNs()),
+                summary.outlierDeviationNs());
     return new Residual(summary, quantilesNs, new Shape(quantilesNs));
   }
 
@@ -72,7 +76,8 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
     long penaltyNs =
         (long) racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
-            + Math.max(MIN_OFFSET_PENALTY_NS, 2L * summary.offsetDeviationNs() - WAIVED_OFFSET_PENALTY_NS)
+            + Math.max(
+                MIN_OFFSET_PENALTY_NS, 2L * summary.offsetDeviationNs() - WAIVED_OFFSET_PENALTY_NS)
             + Math.max(0, summary.backdatingExcessNs());
     return (int) Math.min(BoundLimits.MAX_PENALTY_NS, penaltyNs);
   }

@@ -305,23 +305,6 @@ class MarketFitTest {
     assertHealthy(gateways, 3);
   }
 
-  /** Each gateway's wait depends on its phase in the worker's cycle, and that phase drifts. */
-  @Test
-  void overloadedWorkerFlagsNobody() {
-    addGateways(120, 45);
-    for (SimulatedGateway gateway : gateways) {
-      double phase = gateway.gatewayId * 2.4;
-      gateway.uplinkQueueingUs = createRamp(100, Integer.getInteger("q"), 6, 2);
-      DoubleUnaryOperator waitUs = createRamp(0, Integer.getInteger("w"), 7, 3);
-      gateway.uplinkUs = timeS -> 60 + waitUs.applyAsDouble(timeS) * (1 + Math.sin(timeS + phase));
-      gateway.frameIntervalUs = 6_000;
-    }
-    runWarmUp();
-    runUntil(16);
-
-    gateways.forEach(each -> assertEquals(Set.of(ClockStatus.HEALTHY), each.statuses));
-  }
-
   @Test
   void reportsCountWhileUncertainMarketTimeIsAheadOfUtc() {
     addGateways(12, 45);

@@ -251,7 +251,16 @@ class ModelBuilderTest {
     int max = Integer.MAX_VALUE;
     var path = PathEvidence.NONE;
     summaries.add(
-        new ClockSummary(40, ClockStatus.BACKDATING, widestKnotsNs, max, 1e18, max, path));
+        new ClockSummary(
+            40,
+            ClockStatus.BACKDATING,
+            ClockStatus.BACKDATING,
+            widestKnotsNs,
+            max,
+            max,
+            1e18,
+            max,
+            path));
     summaries.add(new ClockSummary(41, ClockStatus.COLD, flatKnotsNs, -1, Double.NaN, -1, path));
     summaries.add(createSummary(42, ClockStatus.OFFSET_BEYOND_WINDOW, widestKnotsNs));
     summaries.add(createSummary(43, ClockStatus.HIGH_DEVIATION, widestKnotsNs));

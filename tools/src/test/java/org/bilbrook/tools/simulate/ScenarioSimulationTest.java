@@ -147,6 +147,7 @@ class ScenarioSimulationTest {
     "30, ACCURATE, TIGHT, 40, 0, 100",
     "10, MIXED, NONE, 1000, 0, 1500",
     "30, MIXED, NONE, 10, 200, 1500",
+    "10, OUTLIERS, NONE, 1000, 0, 100",
     "4, ACCURATE, NONE, 200, -60, 0"
   })
   void serviceIsAsAccurateAsRawStampsAndNotOverconfident(
