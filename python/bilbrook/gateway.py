@@ -76,7 +76,7 @@ class Gateway:
 
     @property
     def clock_status(self) -> int:
-        """The service's latest verdict on this clock, as numbered in the gateway protocol."""
+        """The service's latest status of this clock, as numbered in the gateway protocol."""
         return self._link.clock_status if self._link else 0
 
     @property

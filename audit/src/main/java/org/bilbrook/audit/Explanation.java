@@ -39,7 +39,7 @@ public record Explanation(
       int declaredBoundNs,
       GatewayModel entry) {
     /** Returns the time by which the order was sorted. */
-    public long getKeyNs() {
+    public long getSortKeyNs() {
       return correctedTimeNs + entry.getPenaltyNs();
     }
   }

@@ -97,13 +97,15 @@ public final class OrderExplainer {
     if (probability < 0.5 - EVEN_TOLERANCE) {
       return first.batchNumber() == second.batchNumber() ? Rule.CYCLE : Rule.BOUNDARY;
     }
-    if (first.getKeyNs() == second.getKeyNs() && probability <= 0.5 + EVEN_TOLERANCE) {
+    if (first.getSortKeyNs() == second.getSortKeyNs() && probability <= 0.5 + EVEN_TOLERANCE) {
       return Rule.TIE_HASH;
     }
     if (gapNs < 0 && second.entry().getPenaltyNs() > first.entry().getPenaltyNs()) {
       return Rule.PENALTY;
     }
-    return first.getKeyNs() >= second.getKeyNs() ? Rule.NEIGHBOUR_PASS : Rule.LIKELIER_ORDER;
+    return first.getSortKeyNs() >= second.getSortKeyNs()
+        ? Rule.NEIGHBOUR_PASS
+        : Rule.LIKELIER_ORDER;
   }
 
   /**
@@ -128,6 +130,6 @@ public final class OrderExplainer {
 
   private static double computeProbabilityFirst(SequencedRecord a, SequencedRecord b) {
     return PairProbability.computeProbabilityFirst(
-        a.entry(), a.getKeyNs(), b.entry(), b.getKeyNs());
+        a.entry(), a.getSortKeyNs(), b.entry(), b.getSortKeyNs());
   }
 }

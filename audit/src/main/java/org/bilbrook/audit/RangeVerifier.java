@@ -133,16 +133,16 @@ final class RangeVerifier {
       if (gatewayId >= Limits.MAX_GATEWAY_COUNT) {
         return createDifference(batch, i, "gateway " + gatewayId + " is out of range");
       }
-      long keyNs = batch.getCorrectedTimeNs(i) + prepared.getPenaltyNs(gatewayId);
-      if (keyNs < minKeyNs) {
+      long sortKeyNs = batch.getCorrectedTimeNs(i) + prepared.getPenaltyNs(gatewayId);
+      if (sortKeyNs < minKeyNs) {
         return createDifference(
             batch,
             i,
             "key %d ns belongs in an earlier batch; this one starts at %d ns"
-                .formatted(keyNs, minKeyNs));
+                .formatted(sortKeyNs, minKeyNs));
       }
-      maxKeyNs = Math.max(maxKeyNs, keyNs);
-      entries[i] = BatchOrderer.packEntry(keyNs - baseTimeNs, gatewayId);
+      maxKeyNs = Math.max(maxKeyNs, sortKeyNs);
+      entries[i] = BatchOrderer.packEntry(sortKeyNs - baseTimeNs, gatewayId);
     }
     orderer.orderKeys(entries, count, prepared, baseTimeNs, batch.getTieSeed());
     for (int i = 0; i < count; i++) {

@@ -79,12 +79,12 @@ final class ExplainCommand implements Callable<Integer> {
     printRow(explanation, "corrected time", order -> formatTime(order.correctedTimeNs()));
     printRow(explanation, "declared bound", order -> formatDuration(order.declaredBoundNs()));
     printRow(explanation, "race penalty", order -> formatDuration(order.entry().getPenaltyNs()));
-    printRow(explanation, "sort key", order -> formatTime(order.getKeyNs()));
+    printRow(explanation, "sort key", order -> formatTime(order.getSortKeyNs()));
     System.out.printf(
         ROW_FORMAT,
         "sort key gap",
         "",
-        formatDuration(explanation.second().getKeyNs() - explanation.first().getKeyNs()));
+        formatDuration(explanation.second().getSortKeyNs() - explanation.first().getSortKeyNs()));
   }
 
   private static void printRow(

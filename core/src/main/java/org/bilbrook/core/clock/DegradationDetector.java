@@ -83,7 +83,7 @@ final class DegradationDetector {
   }
 
   /** Returns whether declared bounds must hold even if the reported bound is false. */
-  boolean isReportInDoubt() {
+  boolean isReportUntrusted() {
     return hasRecentRefutation || isNoisy;
   }
 

@@ -30,13 +30,13 @@ final class ErrorFitter {
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
    *     even if the clock has no weight in it
    */
-  private record Presumption(
+  private record Prior(
       List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
 
-  private static final Presumption GOOD_CLOCKS =
-      new Presumption(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000, 0);
-  private static final Presumption TYPICAL_CLOCKS =
-      new Presumption(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000, 50_000);
+  private static final Prior GOOD_CLOCKS =
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000, 0);
+  private static final Prior TYPICAL_CLOCKS =
+      new Prior(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000, 50_000);
 
   /** The weight of the presumed shares, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -89,11 +89,11 @@ final class ErrorFitter {
 
   private final List<List<Gateway>> workers;
 
-  private final Presumption presumption;
+  private final Prior prior;
   private final double referenceDelayNs;
 
-  private ErrorFitter(List<PathGroup> pathGroups, Presumption presumption) {
-    this.presumption = presumption;
+  private ErrorFitter(List<PathGroup> pathGroups, Prior prior) {
+    this.prior = prior;
     Map<Integer, Long> gatewayCounts =
         pathGroups.stream()
             .flatMap(group -> group.members().stream())
@@ -102,7 +102,7 @@ final class ErrorFitter {
     double minDelayNs = PathGroup.findMinDelayNs(pathGroups);
     for (int groupIndex = 0; groupIndex < pathGroups.size(); groupIndex++) {
       PathGroup group = pathGroups.get(groupIndex);
-      double groupVariance = group.computeVarianceLimit(presumption.pathRisk);
+      double groupVariance = group.computeVarianceLimit(prior.pathRisk);
       int firstIndex = gateways.size();
       for (ClockSummary summary : group.members()) {
         double delayNs = summary.path().halfRoundTripNs();
@@ -130,11 +130,11 @@ final class ErrorFitter {
             summaries.stream()
                 .filter(summary -> summary.path().baselineId() != PathEvidence.NO_BASELINE)
                 .toList());
-    List<Gateway> cautious = new ErrorFitter(groups, GOOD_CLOCKS).fitGateways();
+    List<Gateway> conservativeFits = new ErrorFitter(groups, GOOD_CLOCKS).fitGateways();
     List<Gateway> typical = new ErrorFitter(groups, TYPICAL_CLOCKS).fitGateways();
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
-    for (int index = 0; index < cautious.size(); index++) {
-      double errorNs = cautious.get(index).model.findQuantileNs(0.5);
+    for (int index = 0; index < conservativeFits.size(); index++) {
+      double errorNs = conservativeFits.get(index).model.findQuantileNs(0.5);
       Gateway gateway = typical.get(index);
       // One standard deviation on each side of a normal distribution's median.
       double lowNs = gateway.model.findQuantileNs(0.16) - errorNs;
@@ -153,7 +153,7 @@ final class ErrorFitter {
   }
 
   private List<Gateway> fitGateways() {
-    double[] priorShares = presumption.classShares.stream().mapToDouble(share -> share).toArray();
+    double[] priorShares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     double[] shares = priorShares;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
@@ -214,10 +214,13 @@ final class ErrorFitter {
       for (int otherIndex = 0; otherIndex < workers.size(); otherIndex++) {
         if (otherIndex != index) {
           List<Gateway> other = workers.get(otherIndex);
-          Mean theirs = ownCentres.get(otherIndex);
+          Mean otherCentre = ownCentres.get(otherIndex);
           double distanceNs =
-              theirs.valueNs + getCommonShiftNs(other) - own.valueNs - getCommonShiftNs(worker);
-          double variance = theirs.variance + getTimeVariance(worker) + getTimeVariance(other);
+              otherCentre.valueNs
+                  + getCommonShiftNs(other)
+                  - own.valueNs
+                  - getCommonShiftNs(worker);
+          double variance = otherCentre.variance + getTimeVariance(worker) + getTimeVariance(other);
           variance += Math.max(0, distanceNs * distanceNs - 9 * (own.variance + variance));
           precisionSum += 1 / variance;
           distanceSum += distanceNs / variance;
@@ -277,12 +280,10 @@ final class ErrorFitter {
     for (Gateway gateway : members) {
       double distanceNs = getValue.applyAsDouble(gateway) - meanNs;
       squareSum +=
-          gateway.vote
-              * Numbers.square(Numbers.clampMagnitude(distanceNs, presumption.maxScatterNs));
+          gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, prior.maxScatterNs));
     }
     double sampleVariance = Math.max(1 / weightSum, squareSum / Numbers.square(voteSum));
-    return new Mean(
-        meanNs, sampleVariance + Numbers.square(presumption.sampleDeviationNs / voteSum));
+    return new Mean(meanNs, sampleVariance + Numbers.square(prior.sampleDeviationNs / voteSum));
   }
 
   /** Gateways on even paths count most. */

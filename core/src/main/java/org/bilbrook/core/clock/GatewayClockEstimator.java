@@ -7,7 +7,8 @@ package org.bilbrook.core.clock;
  *
  * <p>The bound is at least the reported bound plus the size of the correction. With a true report
  * it therefore holds whatever the network does and whatever was learned. Without a report, or with
- * one in doubt, it also covers the causal bracket and the jitter. See journal/declared-bounds.md.
+ * an untrusted one, it also covers the causal bracket and the jitter. See
+ * journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
   /** How often an ingress sends a timestamp on a standby connection. */
@@ -203,7 +204,7 @@ public final class GatewayClockEstimator {
    */
   public long getResendToleranceNs() {
     double toleranceNs = 2 * getExtentNs() + estimator.getReportedBoundNs();
-    return degradation.isReportInDoubt() || status.isFlagged()
+    return degradation.isReportUntrusted() || status.isFlagged()
         ? settings.maxWindowNs()
         : (long) Math.min(toleranceNs, (double) settings.maxWindowNs());
   }
@@ -385,7 +386,7 @@ public final class GatewayClockEstimator {
             ? Math.max(reportedNs + Math.abs(errorNs), 3 * estimator.jitter.getDeviationNs())
             : 0;
     // One reading does not refute a report, but it may follow a step. The orders before the step
-    // can be handed the times of those after it, so their bound must not wait for the flag.
+    // can be assigned the times of those after it, so their bound must not wait for the flag.
     double predictionErrorNs = Math.abs(estimator.getReadingJitterNs()) + errorChangeNs;
     if (predictionErrorNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
       radiusNs += predictionErrorNs + getExtentNs();
@@ -398,7 +399,7 @@ public final class GatewayClockEstimator {
     isMarketOffsetConfirmed |=
         worker.getFit().isFitted() && bracketNs <= (double) settings.getMaxBracketNs();
     boolean isReportComparable = hasReport && isMarketOffsetConfirmed;
-    if (!isReportComparable || degradation.isReportInDoubt() || status.isFlagged()) {
+    if (!isReportComparable || degradation.isReportUntrusted() || status.isFlagged()) {
       double jitterNs =
           1.5 * getExtentNs()
               + 3 * Math.min(estimator.readings.getOutlierNs(), (double) settings.maxWindowNs())

@@ -57,7 +57,7 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
         Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
     // While most proposers support both offsets, only a large move is worth its wider bounds.
     boolean isMoveNeeded =
-        2 * countVotes(dropSupporters(proposers, offsetNs), candidateNs)
+        2 * countVotes(removeAgreeingPaths(proposers, offsetNs), candidateNs)
                 > countVotes(proposers, candidateNs)
             || Math.abs(consensusNs - offsetNs) > maxWindowNs / 8;
     return isMoveNeeded && countVotes(paths, candidateNs) + hostVote > countVotes(paths, offsetNs)
@@ -114,7 +114,7 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
         .count();
   }
 
-  private static List<PathEvidence> dropSupporters(List<PathEvidence> paths, long offsetNs) {
+  private static List<PathEvidence> removeAgreeingPaths(List<PathEvidence> paths, long offsetNs) {
     return paths.stream().filter(path -> !supportsOffset(path, offsetNs)).toList();
   }
 
@@ -122,14 +122,14 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
    * Each right clock confines the consensus to its interval, and a true report does for certain.
    */
   private static long computeUncertaintyNs(List<PathEvidence> paths, long offsetNs) {
-    List<PathEvidence> supporters =
+    List<PathEvidence> agreeingPaths =
         paths.stream().filter(path -> supportsOffset(path, offsetNs)).toList();
-    if (supporters.isEmpty()) {
+    if (agreeingPaths.isEmpty()) {
       return INITIAL.uncertaintyNs;
     }
     List<PathEvidence> reporters =
-        supporters.stream().filter(path -> Double.isFinite(path.reportedBoundNs())).toList();
-    List<PathEvidence> voters = reporters.isEmpty() ? supporters : reporters;
+        agreeingPaths.stream().filter(path -> Double.isFinite(path.reportedBoundNs())).toList();
+    List<PathEvidence> voters = reporters.isEmpty() ? agreeingPaths : reporters;
     return Math.round(
         Math.max(
             offsetNs - computePercentile(voters, MarketOffset::getLowEndNs, 75),

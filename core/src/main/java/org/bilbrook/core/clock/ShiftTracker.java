@@ -313,12 +313,12 @@ final class ShiftTracker {
     // Without peers, nothing shows a movement of the worker's market time or of its queues.
     noiseNs += common.hasPeers() ? 0 : common.getMarketBoundNs() / 2.0 / SIGNIFICANT_SCORE;
     // A young baseline can understate its noise.
-    double youthFactor =
+    double startupFactor =
         1 + Numbers.square(1.5 * SETTLING_BLOCK_COUNT / Math.max(1, baseline.getBlockCount()));
     double strictNs = Math.min(STRICT_SCORE * noiseNs, MAX_STRICT_SHIFT_NS);
     thresholdNs =
         MIN_SHIFT_NS
-            + youthFactor * Math.max(strictNs, SIGNIFICANT_SCORE * noiseNs)
+            + startupFactor * Math.max(strictNs, SIGNIFICANT_SCORE * noiseNs)
             + (common.hasPeers() ? 0 : 2 * routes.getScatterNs());
   }
 }

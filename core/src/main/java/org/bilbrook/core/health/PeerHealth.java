@@ -21,7 +21,7 @@ public final class PeerHealth {
 
   private static final int MAX_HOLD_DOWN_FACTOR = 32;
 
-  /** The measurements of one node, and the verdict on it. */
+  /** The measurements of one node, and its exclusion state. */
   public static final class Node {
     private boolean hasDelay;
     private long delayNs;
@@ -57,7 +57,7 @@ public final class PeerHealth {
     }
 
     /** Forgets the node's lag and ends its exclusion, as after its restart. */
-    public void clearVerdict() {
+    public void clearExclusion() {
       lagNs = 0;
       isExcluded = false;
     }

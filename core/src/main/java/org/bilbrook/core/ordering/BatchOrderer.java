@@ -13,7 +13,7 @@ import org.bilbrook.protocol.Limits;
  * participant can recompute it. Allocates nothing after construction. Not thread-safe.
  */
 public final class BatchOrderer {
-  /** An entry is {@code (keyNs - baseTimeNs) << GATEWAY_BITS | gatewayId}. */
+  /** An entry is {@code (sortKeyNs - baseTimeNs) << GATEWAY_BITS | gatewayId}. */
   public static final int GATEWAY_BITS = 16;
 
   private static final long GATEWAY_MASK = (1L << GATEWAY_BITS) - 1;
@@ -27,7 +27,8 @@ public final class BatchOrderer {
   }
 
   /**
-   * Packs an entry from {@code keyOffsetNs = keyNs - baseTimeNs}, which is in {@code [0, 2^31)}.
+   * Packs an entry from {@code keyOffsetNs = sortKeyNs - baseTimeNs}, which is in {@code [0,
+   * 2^31)}.
    */
   public static long packEntry(long keyOffsetNs, int gatewayId) {
     return keyOffsetNs << GATEWAY_BITS | gatewayId;
@@ -42,11 +43,11 @@ public final class BatchOrderer {
   }
 
   /**
-   * Returns the 47-bit hash by which orders with the same {@code keyNs} are sorted, lowest first.
-   * The key is absolute, so the result does not depend on the choice of a base time.
+   * Returns the 47-bit hash by which orders with the same {@code sortKeyNs} are sorted, lowest
+   * first. The key is absolute, so the result does not depend on the choice of a base time.
    */
-  public static long computeTieHash(long seed, long keyNs, int gatewayId) {
-    return mixBits(mixBits(seed + keyNs) + gatewayId) >>> (GATEWAY_BITS + 1);
+  public static long computeTieHash(long seed, long sortKeyNs, int gatewayId) {
+    return mixBits(mixBits(seed + sortKeyNs) + gatewayId) >>> (GATEWAY_BITS + 1);
   }
 
   /**

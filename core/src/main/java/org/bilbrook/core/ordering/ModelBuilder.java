@@ -119,7 +119,7 @@ public final class ModelBuilder {
   /**
    * Returns a summary from which an ingress resumes the flag that {@code model} has for a gateway,
    * or empty if the gateway is not degraded. A model does not say why a clock is degraded, so the
-   * status is the one that also keeps the reported bound in doubt.
+   * status is the one that also keeps the reported bound untrusted.
    */
   public static Optional<ClockSummary> recoverSummary(Model model, int gatewayId) {
     GatewayModel entry = model.getEntry(gatewayId);

@@ -6,7 +6,7 @@ import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
 
-/** The distribution of a gateway's handed time minus true time, before any shape offset. */
+/** The distribution of a gateway's reassigned time minus true time, before any shape offset. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   /** Spares ordinary clocks, whose jitter is small beside the gaps in a real race. */

@@ -10,10 +10,11 @@ import org.apache.commons.math3.distribution.NormalDistribution;
  * Derives the distribution of a gateway's published time minus true time.
  *
  * <p>The service hands a gateway's sorted times to its orders in sequence, which narrows the jitter
- * of a busy gateway. An order's handed time is at most {@code r} after its true time when at least
- * as many stamps as its own rank are that early. For Poisson arrivals, the number of later orders
- * stamped before that instant and the number of earlier orders stamped after it are independent
- * Poisson variables, so the distribution has a closed form. See journal/handed-times.md.
+ * of a busy gateway. An order's reassigned time is at most {@code r} after its true time when at
+ * least as many stamps as its own rank are that early. For Poisson arrivals, the number of later
+ * orders stamped before that instant and the number of earlier orders stamped after it are
+ * independent Poisson variables, so the distribution has a closed form. See
+ * journal/handed-times.md.
  */
 final class ResidualQuantiles {
   /** Outer knots at this tail probability give a normal distribution's outer bins their mean. */
@@ -63,7 +64,7 @@ final class ResidualQuantiles {
   }
 
   /**
-   * Returns the knots of the handed jitter plus a normal error of the learned offset.
+   * Returns the knots of the reassigned jitter plus a normal error of the learned offset.
    *
    * @param arrivalsPerSecond rate of distinct clock readings; a basket of orders counts once
    */
@@ -71,16 +72,16 @@ final class ResidualQuantiles {
       int[] jitterKnotsNs, double arrivalsPerSecond, int offsetDeviationNs) {
     int[] jitterNs =
         roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
-    int[] handedNs = computeHandedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
-    Shape handed = new Shape(handedNs);
+    int[] reassignedNs = computeReassignedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
+    Shape reassigned = new Shape(reassignedNs);
     int deviationNs =
         Math.max(MIN_OFFSET_DEVIATION_NS, Math.min(MAX_OFFSET_DEVIATION_NS, offsetDeviationNs));
     Shape offsetError = new Shape(computeNormalQuantiles(deviationNs));
     int[] knotsNs =
         roundKnots(
             i ->
-                handedNs[Shape.MEDIAN_INDEX]
-                    + handed.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
+                reassignedNs[Shape.MEDIAN_INDEX]
+                    + reassigned.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
     // Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that.
     return isSymmetric(jitterNs)
         ? roundKnots(i -> Math.rint((knotsNs[i] - knotsNs[Shape.BIN_COUNT - i]) / 2.0))
@@ -114,13 +115,13 @@ final class ResidualQuantiles {
     return knotsNs;
   }
 
-  private static int[] computeHandedQuantiles(int[] jitterNs, double arrivalsPerNs) {
+  private static int[] computeReassignedQuantiles(int[] jitterNs, double arrivalsPerNs) {
     Shape jitter = new Shape(jitterNs);
     if (!Double.isFinite(arrivalsPerNs)
         || arrivalsPerNs * jitter.getDeviationNs() < MIN_ARRIVAL_DENSITY) {
       return jitterNs;
     }
-    DoubleUnaryOperator distribution = r -> computeHandedProbability(jitter, arrivalsPerNs, r);
+    DoubleUnaryOperator distribution = r -> computeReassignedProbability(jitter, arrivalsPerNs, r);
     double lowNs = findQuantileByBisection(distribution, jitter, TAIL_PROBABILITY);
     double highNs = findQuantileByBisection(distribution, jitter, 1 - TAIL_PROBABILITY);
     double stepNs = (highNs - lowNs) / GRID_SIZE;
@@ -164,7 +165,7 @@ final class ResidualQuantiles {
    * Returns {@code P(A - B >= 1) + F(r) P(A = B)}, where A counts the later orders stamped before
    * {@code r}, B the earlier orders stamped after it, and F is the jitter's distribution function.
    */
-  private static double computeHandedProbability(
+  private static double computeReassignedProbability(
       Shape jitter, double arrivalsPerNs, double residualNs) {
     double shortfallNs = jitter.getExpectedShortfallNs(residualNs);
     double meanA = arrivalsPerNs * shortfallNs;

@@ -130,7 +130,7 @@ class ClockDegradationTest {
   }
 
   @Test
-  void movementOfUncertainMarketTimeIsNotBlamedOnGateway() {
+  void movementOfUncertainMarketTimeIsNotAttributedToGateway() {
     SimulatedGateway gateway = createGateway(1);
     gateway.nodeBoundNs = 700_000;
     runWarmUp(gateway);
@@ -146,7 +146,7 @@ class ClockDegradationTest {
     assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
   }
 
-  /** The orders just before a step can be handed the times of those just after it. */
+  /** The orders just before a step can be assigned the times of those just after it. */
   @Test
   void boundCoversAnUndeclaredStepFromItsFirstFrame() {
     for (int stepUs : new int[] {-2_000, -500, -120, -70, 70, 120, 500}) {

@@ -82,7 +82,7 @@ class BatchOrdererTest {
     assertTrue(overriddenCount > 100, "the model must have cycles: " + overriddenCount);
   }
 
-  /** Errors are exactly plus or minus the ingress's bound, and times are handed in sequence. */
+  /** Errors are exactly plus or minus the ingress's bound, and times are reassigned in sequence. */
   @Property(tries = 300, seed = "6")
   void ordersBeyondTheirDeclaredBoundsFollowTrueTime(@ForAll long seed) {
     var random = new SplittableRandom(seed);
@@ -184,7 +184,7 @@ class BatchOrdererTest {
       long[] input =
           random
               .longs(Limits.MAX_BATCH_RECORD_COUNT, 0, spanNs)
-              .map(keyNs -> packEntry(keyNs, random.nextInt(Limits.MAX_GATEWAY_COUNT)))
+              .map(sortKeyNs -> packEntry(sortKeyNs, random.nextInt(Limits.MAX_GATEWAY_COUNT)))
               .toArray();
 
       long[] output = orderEntries(input, model, 4);

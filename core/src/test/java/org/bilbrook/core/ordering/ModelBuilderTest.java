@@ -171,9 +171,9 @@ class ModelBuilderTest {
   void newBuilderKeepsTheEntriesOfGatewaysWithoutASummary() {
     summaries.set(0, createSummary(0, ClockStatus.HIGH_DEVIATION, computeNormalQuantiles(90_000)));
     PreparedModel logged = PreparedModel.prepareModel(buildNext(first).getModel());
-    var newcomer = createSummary(900, ClockStatus.HEALTHY, computeNormalQuantiles(3_000));
+    var newGateway = createSummary(900, ClockStatus.HEALTHY, computeNormalQuantiles(3_000));
 
-    PreparedModel next = new ModelBuilder().buildModel(logged, List.of(newcomer)).orElseThrow();
+    PreparedModel next = new ModelBuilder().buildModel(logged, List.of(newGateway)).orElseThrow();
 
     assertEquals(GATEWAY_COUNT + 1, next.getModel().getEntries().size());
     assertEquals(logged.getPenaltyNs(0), next.getPenaltyNs(0));

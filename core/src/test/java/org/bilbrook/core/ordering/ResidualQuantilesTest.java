@@ -11,7 +11,7 @@ class ResidualQuantilesTest {
   private static final int ORDER_COUNT = 400_000;
 
   @Property(tries = 16, seed = "10")
-  void quantilesMatchASimulationOfHandedTimes(@ForAll long seed) {
+  void quantilesMatchASimulationOfReassignedTimes(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     int[] jitterKnotsNs = TestClocks.drawKnots(random, random.nextDouble(5_000, 125_000));
     double ordersPerSecond = Math.pow(10, random.nextDouble(2, 6));

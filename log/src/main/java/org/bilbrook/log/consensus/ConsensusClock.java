@@ -7,9 +7,9 @@ import org.agrona.concurrent.NanoClock;
  * The time and the timeouts by which a replica suspects others.
  *
  * <p>The time advances by at most one heartbeat interval per duty cycle, so a replica that was
- * itself paused or descheduled does not blame its peers for the silence. The election timeout grows
- * after the leader's messages or its own duty cycles have been late, so an overloaded host causes
- * no series of elections.
+ * itself paused or descheduled does not count that as its peers' silence. The election timeout
+ * grows after the leader's messages or its own duty cycles have been late, so an overloaded host
+ * causes no series of elections.
  */
 final class ConsensusClock {
   private static final int HEARTBEATS_PER_TIMEOUT = 10;

@@ -87,7 +87,7 @@ final class SlotCloser {
    *
    * @param deadlineNs lateness is judged at this time, or at an earlier call's if that is later.
    *     Every frame that arrived before it must have been processed, so that a stall of this thread
-   *     is not blamed on a gateway
+   *     is not charged to a gateway
    */
   boolean closeSlots(long deadlineNs, long nowNs) {
     long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);

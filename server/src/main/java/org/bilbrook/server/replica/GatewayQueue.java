@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * order. That keeps the gateway's sequence without making it late.
  *
  * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
- * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a handed time
- * is therefore the largest bound among the runs that still have an order or a time pending.
+ * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a reassigned
+ * time is therefore the largest bound among the runs that still have an order or a time pending.
  */
 final class GatewayQueue {
   private final int gatewayId;

@@ -69,7 +69,7 @@ final class IngressHealth {
     }
     ingress.sources.remove(source);
     ingress.sources.add(source);
-    ingress.node.clearVerdict();
+    ingress.node.clearExclusion();
   }
 
   /**
@@ -101,7 +101,7 @@ final class IngressHealth {
     usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs + elapsedNs);
     health.updateNodes(wasLeaderIdle ? elapsedNs : 0);
     for (int index = 0; index < ingresses.size(); index++) {
-      applyVerdict(ingresses.get(index));
+      applyExclusion(ingresses.get(index));
     }
   }
 
@@ -153,7 +153,7 @@ final class IngressHealth {
     return delayNs;
   }
 
-  private static void applyVerdict(Ingress ingress) {
+  private static void applyExclusion(Ingress ingress) {
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
       if (source.isExcluded != ingress.node.isExcluded()) {

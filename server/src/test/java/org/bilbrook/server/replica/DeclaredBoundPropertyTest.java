@@ -90,7 +90,7 @@ class DeclaredBoundPropertyTest {
       long timeNs = fixture.getTimeNs() - drawAroundLimit(random, BoundLimits.MAX_LATENESS_NS);
       trueTimesNs.put(source.addOrders(0, timeNs, boundNs, 1, 8), timeNs - boundNs);
       source.closeThrough(fixture.getTimeNs());
-      // Times are handed out in sequence, which these true times do not follow.
+      // Times are reassigned in sequence, which these true times do not follow.
       while (source.outcomes.size() <= step) {
         fixture.closeAllSlots();
       }

@@ -193,7 +193,7 @@ final class FeedChecker {
     return marketTimeNs;
   }
 
-  /** Market time can step or stand still, so a past release time uses the offset of that moment. */
+  /** Market time can step or pause, so a past release time uses the offset of that moment. */
   private long convertToEpochTimeNs(long releaseTimeNs, long marketTimeNs) {
     Map.Entry<Long, Long> sample =
         epochTimesByMarketTimeNs.ceilingEntry(Math.min(releaseTimeNs, marketTimeNs));

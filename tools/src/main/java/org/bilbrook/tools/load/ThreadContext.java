@@ -96,7 +96,7 @@ final class ThreadContext {
     return measurementStartNs;
   }
 
-  /** Scenario time stands still at the start of warm-up while the clients log on. */
+  /** Scenario time is paused at the start of warm-up while the clients log on. */
   long toScenarioTimeNs(long trueTimeNs) {
     return Math.max(trueTimeNs - measurementStartNs, -warmupNs);
   }

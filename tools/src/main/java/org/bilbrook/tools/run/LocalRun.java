@@ -67,11 +67,11 @@ public final class LocalRun {
       for (LocalNode node : cluster.getNodes()) {
         SimulatedHost.writeFile(workload, cluster.getConfig(), node.getName());
       }
-      if (Rehearsal.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
+      if (LoadWarmUp.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
         printLine("Warming up the load generator on a separate cluster");
-        RunResult rehearsal = Rehearsal.runRehearsal(scenario);
-        if (rehearsal.report().hasViolation()) {
-          return rehearsal;
+        RunResult warmUpResult = LoadWarmUp.runWarmUp(scenario);
+        if (warmUpResult.report().hasViolation()) {
+          return warmUpResult;
         }
       }
       List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(workload));

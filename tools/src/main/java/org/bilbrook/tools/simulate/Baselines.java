@@ -10,7 +10,7 @@ import org.bilbrook.protocol.Model;
 
 /**
  * The ordering rules with which the service is compared. Those that need probabilities get the
- * service's own handed times and model, so that the comparison is between rules alone.
+ * service's own reassigned times and model, so that the comparison is between rules alone.
  */
 final class Baselines {
   private static final double CUT_PROBABILITY = 0.75;
@@ -18,7 +18,7 @@ final class Baselines {
   /** The sort key of a window's order. */
   @FunctionalInterface
   interface KeyFunction {
-    long getKeyNs(OrderWindow window, int index);
+    long getSortKeyNs(OrderWindow window, int index);
   }
 
   private Baselines() {}
@@ -27,7 +27,7 @@ final class Baselines {
   static OrderingRule createKeyRule(KeyFunction key) {
     KeySorter sorter = new KeySorter();
     return (window, ranks) -> {
-      sorter.sortIndices(window.getCount(), index -> key.getKeyNs(window, index));
+      sorter.sortIndices(window.getCount(), index -> key.getSortKeyNs(window, index));
       for (int rank = 0; rank < window.getCount(); rank++) {
         ranks[sorter.getIndex(rank)] = rank;
       }
@@ -65,9 +65,9 @@ final class Baselines {
         double probability =
             PairProbability.computeProbabilityFirst(
                 model.getEntry(window.gatewayIds.getInt(previous)),
-                service.getKeyNs(rank - 1),
+                service.getSortKeyNs(rank - 1),
                 model.getEntry(window.gatewayIds.getInt(index)),
-                service.getKeyNs(rank));
+                service.getSortKeyNs(rank));
         if (probability <= CUT_PROBABILITY) {
           ranks[index] = ranks[previous];
         }
@@ -97,7 +97,7 @@ final class Baselines {
         ranks[service.getIndex(rank)] = groupRank;
         int gatewayId = window.gatewayIds.getInt(service.getIndex(rank));
         for (int later = Math.max(rank, groupEnd) + 1; later < window.getCount(); later++) {
-          long gapNs = service.getKeyNs(later) - service.getKeyNs(rank);
+          long gapNs = service.getSortKeyNs(later) - service.getSortKeyNs(rank);
           if (gapNs > scanLimitNs) {
             break;
           }
@@ -121,7 +121,7 @@ final class Baselines {
           index -> {
             GatewayModel entry = model.getEntry(window.gatewayIds.getInt(index));
             int bin = random.nextInt(GatewayModel.KNOT_COUNT - 1);
-            return service.getKeyNs(ranks[index])
+            return service.getSortKeyNs(ranks[index])
                 - random.nextInt(entry.getKnotNs(bin), entry.getKnotNs(bin + 1));
           });
       for (int rank = 0; rank < window.getCount(); rank++) {

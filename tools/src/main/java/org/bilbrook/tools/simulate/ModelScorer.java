@@ -64,7 +64,7 @@ final class ModelScorer {
       // Log-uniform, because only close pairs fill the middle bins.
       int laterRank = rank + (int) Math.pow(maxRankGap, random.nextDouble());
       if (laterRank < count
-          && service.getKeyNs(laterRank) - service.getKeyNs(rank) < MAX_PAIR_GAP_NS) {
+          && service.getSortKeyNs(laterRank) - service.getSortKeyNs(rank) < MAX_PAIR_GAP_NS) {
         scorePair(window, model, rank, laterRank);
       }
     }
@@ -180,9 +180,9 @@ final class ModelScorer {
   private double computeProbabilityFirst(OrderWindow window, Model model, int rankA, int rankB) {
     return PairProbability.computeProbabilityFirst(
         model.getEntry(window.gatewayIds.getInt(service.getIndex(rankA))),
-        service.getKeyNs(rankA),
+        service.getSortKeyNs(rankA),
         model.getEntry(window.gatewayIds.getInt(service.getIndex(rankB))),
-        service.getKeyNs(rankB));
+        service.getSortKeyNs(rankB));
   }
 
   private void addOutcome(double probability, int outcome) {

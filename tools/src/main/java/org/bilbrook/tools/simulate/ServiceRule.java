@@ -6,7 +6,7 @@ import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.Limits;
 
-/** The service's rule: keys cut into batches, {@link BatchOrderer}, and handed times. */
+/** The service's rule: keys cut into batches, {@link BatchOrderer}, and reassigned times. */
 final class ServiceRule implements OrderingRule {
   /** Batches span about a millisecond. */
   private static final int SLOT_BITS = 20;
@@ -16,7 +16,7 @@ final class ServiceRule implements OrderingRule {
   private final BatchOrderer orderer = new BatchOrderer();
   private final long[] batch = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final int[] nextIndexByGateway = new int[Limits.MAX_GATEWAY_COUNT];
-  private long[] keysNs = new long[0];
+  private long[] sortKeysNs = new long[0];
   private long[] entriesBySlot = new long[0];
   private int[] indices = new int[0];
 
@@ -29,7 +29,7 @@ final class ServiceRule implements OrderingRule {
   public void rankOrders(OrderWindow window, int[] ranks) {
     int count = window.getCount();
     if (indices.length < count) {
-      keysNs = new long[2 * count];
+      sortKeysNs = new long[2 * count];
       entriesBySlot = new long[2 * count];
       indices = new int[2 * count];
     }
@@ -39,12 +39,12 @@ final class ServiceRule implements OrderingRule {
     for (int index = count - 1; index >= 0; index--) {
       int gatewayId = window.gatewayIds.getInt(index);
       nextIndexByGateway[gatewayId] = index;
-      keysNs[index] =
+      sortKeysNs[index] =
           learner.getTimeNs(index)
               - model.getShapeOffsetNs(gatewayId)
               + model.getPenaltyNs(gatewayId);
-      minKeyNs = Math.min(minKeyNs, keysNs[index]);
-      maxKeyNs = Math.max(maxKeyNs, keysNs[index]);
+      minKeyNs = Math.min(minKeyNs, sortKeysNs[index]);
+      maxKeyNs = Math.max(maxKeyNs, sortKeysNs[index]);
     }
     int[] slotEnds = distributeBySlot(window, minKeyNs, maxKeyNs);
     int from = 0;
@@ -69,22 +69,22 @@ final class ServiceRule implements OrderingRule {
     return indices[rank];
   }
 
-  /** Returns the handed key at {@code rank} of the last window. */
-  long getKeyNs(int rank) {
-    return keysNs[rank];
+  /** Returns the reassigned key at {@code rank} of the last window. */
+  long getSortKeyNs(int rank) {
+    return sortKeysNs[rank];
   }
 
   /** Fills {@link #entriesBySlot} and returns the end of each slot in it. */
   private int[] distributeBySlot(OrderWindow window, long minKeyNs, long maxKeyNs) {
     int[] positions = new int[Math.toIntExact(((maxKeyNs - minKeyNs) >> SLOT_BITS) + 2)];
     for (int index = 0; index < window.getCount(); index++) {
-      positions[(int) ((keysNs[index] - minKeyNs) >> SLOT_BITS) + 1]++;
+      positions[(int) ((sortKeysNs[index] - minKeyNs) >> SLOT_BITS) + 1]++;
     }
     for (int slot = 1; slot < positions.length; slot++) {
       positions[slot] += positions[slot - 1];
     }
     for (int index = 0; index < window.getCount(); index++) {
-      long offsetNs = keysNs[index] - minKeyNs;
+      long offsetNs = sortKeysNs[index] - minKeyNs;
       entriesBySlot[positions[(int) (offsetNs >> SLOT_BITS)]++] =
           BatchOrderer.packEntry(
               offsetNs & ((1 << SLOT_BITS) - 1), window.gatewayIds.getInt(index));
@@ -99,7 +99,7 @@ final class ServiceRule implements OrderingRule {
       int index = nextIndexByGateway[BatchOrderer.getGatewayId(batch[i])]++;
       ranks[index] = firstRank + i;
       indices[firstRank + i] = index;
-      keysNs[firstRank + i] = baseTimeNs + BatchOrderer.getKeyOffsetNs(batch[i]);
+      sortKeysNs[firstRank + i] = baseTimeNs + BatchOrderer.getKeyOffsetNs(batch[i]);
     }
   }
 }

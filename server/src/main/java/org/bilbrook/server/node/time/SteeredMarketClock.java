@@ -6,7 +6,7 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * The market clock that a {@link TimeSynchronizer} steers. Until its first synchronization it shows
- * the host's time. Afterwards, a mapping that lies behind makes it stand still instead of decrease.
+ * the host's time. Afterwards, a mapping that lies behind makes it pause instead of decrease.
  */
 final class SteeredMarketClock implements MarketClock {
   private static final long UNSYNCHRONIZED_BOUND_NS = 1_000_000_000;
@@ -71,7 +71,7 @@ final class SteeredMarketClock implements MarketClock {
     return mapping.toMarketTimeNs(monotonicNs);
   }
 
-  /** Stands still at {@code newFloorNs} until the synchronizer's next cycle steps the mapping. */
+  /** Pauses at {@code newFloorNs} until the synchronizer's next cycle steps the mapping. */
   @Override
   public void advanceTo(long newFloorNs) {
     requestedFloorNs.accumulateAndGet(newFloorNs, Math::max);

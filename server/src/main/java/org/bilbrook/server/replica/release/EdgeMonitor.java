@@ -82,7 +82,7 @@ final class EdgeMonitor {
     edge.health.setLoad(report.participantCount(), report.participantCapacity());
   }
 
-  /** Updates the verdicts. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
+  /** Updates the exclusions. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
   void updateHealth(long nowNs) {
     for (Edge edge : edgesByName.values()) {
       if (edge.isReporting && nowNs - edge.receiveTimeNs > REPORT_TIMEOUT_NS) {

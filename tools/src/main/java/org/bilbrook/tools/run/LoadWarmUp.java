@@ -15,7 +15,7 @@ import org.bilbrook.tools.scenario.Scenario.Load;
  * small version of its scenario against a separate, temporary cluster. The measured cluster stays
  * cold and sees no order outside the scenario. See journal/load-threads.md.
  */
-final class Rehearsal {
+final class LoadWarmUp {
   /** With fewer cores, compiling a second cluster takes longer than the whole run. */
   private static final int MIN_CORE_COUNT = 16;
 
@@ -24,7 +24,7 @@ final class Rehearsal {
   private static final double FEED_BYTES_PER_SECOND = 4e6;
   private static final ThreadLayout LAYOUT = new ThreadLayout(1, 2, 2, 1);
 
-  private Rehearsal() {}
+  private LoadWarmUp() {}
 
   /** Returns whether a run with {@code layout} is heavy enough to fall behind while it is cold. */
   static boolean isNeeded(ThreadLayout layout, int coreCount) {
@@ -32,12 +32,12 @@ final class Rehearsal {
         && layout.gatewayThreadCount() + layout.participantThreadCount() > 6;
   }
 
-  /** Runs the rehearsal for {@code scenario}; its result counts if it shows a broken promise. */
-  static RunResult runRehearsal(Scenario scenario) throws IOException, InterruptedException {
+  /** Runs the warm-up for {@code scenario}; its result counts if it shows a broken promise. */
+  static RunResult runWarmUp(Scenario scenario) throws IOException, InterruptedException {
     var options = new RunOptions(null, null, _ -> LAYOUT, Map.of());
     RunResult result =
         new LocalRun(reduceScenario(scenario), options, new PrintWriter(Writer.nullWriter())).run();
-    // Otherwise the first collection of the run would have the rehearsal's garbage to free.
+    // Otherwise the first collection of the run would have the warm-up's garbage to free.
     System.gc();
     return result;
   }
@@ -59,7 +59,7 @@ final class Rehearsal {
     Load load = scenario.load();
     double recordLength = load.payloadBytes().getMean() + BatchView.RECORD_LENGTH;
     return new Scenario(
-        "rehearsal",
+        "load-warm-up",
         scenario.seed(),
         SECOND_NS,
         2 * SECOND_NS,
@@ -72,7 +72,7 @@ final class Rehearsal {
             List.of(),
             new Scenario.Races(1_000, 4, load.races().spreadNs(), CLIENT_COUNT)),
         scenario.clockGroups(),
-        scenario.clockEvents().stream().map(Rehearsal::reduceClockEvent).toList(),
+        scenario.clockEvents().stream().map(LoadWarmUp::reduceClockEvent).toList(),
         new Scenario.Participants(CLIENT_COUNT, scenario.participants().useClockGroups()),
         List.of(
             new Fault(Fault.Kind.DISCONNECT, Fault.Target.GATEWAY, 0, SECOND_NS / 10, 2),
