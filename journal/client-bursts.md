@@ -66,3 +66,31 @@ was only part of it. Three alternating rounds of seven orders, at about 2% steal
 `local` now writes 25 ms. A slot still closes as soon as the watermarks have passed it, so a larger slack delays
 nothing while frames are on time. The default is unchanged, because it is time for which one firm can hold up a
 real market without charge.
+
+## A burst of 100,000 orders into a new JVM
+
+`GatewayClientBenchmark` against a default cluster on the same 32 vCPUs, with the JVM's default options. A plain burst drops the
+orders that get `BACKPRESSURE`. A retried burst follows it and repeats them. The rows are from different machines.
+
+| Client | Refused of the accepted, in the first plain burst | Refused in the first retried burst |
+|---|---|---|
+| Only the send limit | 76, 59, 83% | 2.0, 5.5, 4.4% |
+| A warm-up of buffers and AES-GCM, and a fair lock | 27, 36, 39% | 3.9, 7.0, 3.3% |
+| No lock for a frame, and long records in the warm-up | 23, 14, 17% | 5.0, 3.4, 6.9% |
+| Waiting callers poll | 0, 0, 5% | 3.9, 2.6, 4.3% |
+| And 0.4 s after the logon | 10, 4, 13% | 2.4, 0.4, 2.6% |
+| 2 s | 5, 9% | 0, 0.9% |
+| **3 s** | 0, 0, 0, 0% | 0, 0, 0, 3.3, 0, 0% |
+
+Stack samples first showed interpreted AES, and the client's thread waiting for the caller's lock. Removing both was enough on one
+machine and not on the others. There the thread waited 20 to 78 ms for a CPU although half of them were idle. The likely cause is that
+Linux starts a woken thread, such as a compiler's, on the waker's CPU. Not yielding in the idle loop did not help. The first `connect`
+therefore waits until most compilation is over and the firm's credit has recovered.
+
+One stall of over 6 ms still refuses one full frame, which is the 3.3%. Its cause was not recorded; G1 paused for 10 to 13 ms in other runs.
+
+## One order on busy CPUs
+
+`submit` does not wait for those 3 s, and 2 to 6 of 8 single orders were refused on an idle machine. No warm-up prevents a process from
+being descheduled. The command now repeats its latest order, which cannot reorder anything. On two CPUs with four busy loops, 8 of 8
+were acknowledged, six of them at the second attempt.
