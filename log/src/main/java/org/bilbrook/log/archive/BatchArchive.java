@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds committed batches in the log by batch number or sequence number. Committed is not yet
- * released: a caller that serves firms must apply the released watermark.
+ * released: a caller that serves firms must apply the release position.
  *
  * <p>An instance belongs to one thread, and its calls may block on disk I/O. A returned view always
  * has a batch and is valid until the next call.

@@ -10,7 +10,7 @@ import org.bilbrook.protocol.Limits;
 
 /**
  * A flyweight over the records in one buffer. A record has the same bytes at the same position on
- * every replica, in memory, on the wire and on disk; docs/replication.md gives the layout. An
+ * every replica, in memory, on the wire and on disk; docs/reference/formats.md gives the layout. An
  * instance belongs to one thread.
  */
 public final class RecordView {

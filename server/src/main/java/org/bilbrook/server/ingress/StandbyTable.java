@@ -20,7 +20,7 @@ import org.bilbrook.transport.Connection;
 final class StandbyTable {
   private static final long HEARTBEAT_INTERVAL_NS = GatewayClockEstimator.STANDBY_INTERVAL_NS;
 
-  /** Each handover stalls the market, so all workers invite at multiples of this market time. */
+  /** Each handover stalls the market, so all workers send Move at multiples of this market time. */
   private static final long ROUND_NS = MILLISECONDS.toNanos(500);
 
   /** Doubles in each round, so that a restarted process compiles its code under a light load. */

@@ -112,7 +112,7 @@ class FramePacerTest {
   }
 
   @Test
-  void limitsReplyRateOfCrowdedWorker() {
+  void limitsReplyRateOfLoadedWorker() {
     pacer.setIntervalNs(PERIOD_NS);
     pacer.setFrameRate(400 * 1e9 / PERIOD_NS);
 
