@@ -119,7 +119,8 @@ final class Envelope {
         + Numbers.square(LAG_DEVIATION_NS);
   }
 
-  private double getOffsetChangeNs(double localOffsetNs) {
+  /** Returns the shift with equal weights for the two directions. */
+  double getOffsetChangeNs(double localOffsetNs) {
     return offsetNs + localOffsetNs - baseline.getOffsetNs();
   }
 

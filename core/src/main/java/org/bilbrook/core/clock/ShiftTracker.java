@@ -98,6 +98,7 @@ final class ShiftTracker {
               > (isSignificant
                   ? thresholdNs / 2
                   : Math.max(thresholdNs, MIN_SHIFT_NS + 2 * (noiseNs + delayChangeNs)));
+      isSignificant &= !isContradictedByEnvelope();
       isLocalShift = isSignificant && (isLocalShift || isStep);
     }
   }
@@ -245,8 +246,9 @@ final class ShiftTracker {
       return 0;
     }
     double shiftNs = getShiftNs();
+    double weight = isContradictedByEnvelope() ? 1 : envelopeWeight;
     return getClockShare()
-        * (shiftNs + envelopeWeight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
+        * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
   }
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
@@ -274,6 +276,13 @@ final class ShiftTracker {
   /** A new baseline would hide a shift, but one from a young baseline means little. */
   private boolean canRestart() {
     return !isSignificant || baseline.getBlockCount() < 5 * SETTLING_BLOCK_COUNT;
+  }
+
+  /** A clock's shift shortens one direction, so the envelope shows at least half of it at once. */
+  private boolean isContradictedByEnvelope() {
+    double shiftNs = getShiftNs();
+    return Math.abs(shiftNs) > MIN_SHIFT_NS
+        && envelope.getOffsetChangeNs(localOffsetNs) / shiftNs < 0.25;
   }
 
   private double getClockShare() {

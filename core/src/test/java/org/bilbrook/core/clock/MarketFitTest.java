@@ -305,6 +305,21 @@ class MarketFitTest {
     assertHealthy(gateways, 3);
   }
 
+  /** The peers' queue moves from the uplink to the downlink, and no round trip or floor changes. */
+  @Test
+  void queueingOfPeersDoesNotMoveGatewayWithoutQueue() {
+    addGateways(22, 45);
+    gateways.get(0).hasStandby = false;
+    for (SimulatedGateway gateway : gateways.subList(1, 22)) {
+      gateway.uplinkUs = timeS -> timeS < 7 && timeS % 0.4 > 0.05 ? 340 : 60;
+      gateway.downlinkUs = timeS -> timeS > 7 && timeS % 0.4 > 0.05 ? 340 : 60;
+    }
+    runWarmUp();
+    runUntil(14);
+
+    assertHealthy(gateways.subList(0, 1), 10);
+  }
+
   @Test
   void reportsCountWhileUncertainMarketTimeIsAheadOfUtc() {
     addGateways(12, 45);
