@@ -114,4 +114,7 @@ clocks; before, clocks that were 8 h ahead stepped it for good.
 On a busy host, one of two starts left market time 1.4 to 3.7 ms ahead of the wall clocks, probably
 because the median came from cold probes. We tried starting from the first replica's own clock whenever
 the probes allow it. With 6 ms of one-way delay on that replica, the majority then ended 3 ms out, so it
-was not kept. Such an offset is logged, refuses nothing, and takes about ten minutes to close.
+was not kept. Such an offset is logged, refuses nothing, and took about ten minutes to close.
+
+The rate is now 20 ppm, which closes 2 ms in two minutes. `marketTimeThatApproachesUtcFlagsNobody` shows that this ramp
+flags nobody where a worker has two firms. A worker's only firm is flagged once the ramp has covered 90 µs; that is not fixed.

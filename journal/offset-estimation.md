@@ -59,7 +59,46 @@ service was overloaded, with a median latency of 1 s and gateways moving between
 | **No regression** | **0.83** | **0.53** |
 | No regression, and a baseline that favours the fastest blocks more | 0.85 | 0.51 |
 
-The lower envelope of each direction, which the earlier estimator used, is the option to try next for the baseline.
+## The envelope
+
+We recorded every probe of five runs on one machine and ten of `drift.toml` on nine hosts. A replay of the first five
+multi-host runs gave their detection times to 0.03 s and their win ratios to 0.12.
+
+On one machine, a block has two to seven probes, and half of the uplinks wait for milliseconds. The two directions' floors
+agree to about 1 µs, but their lower quartiles differ by up to 15 µs, and by different amounts for each gateway. So the
+baseline now comes from each direction's minimum over 16 blocks. The filter remains for detection, since a minimum lags a ramp.
+
+| Replayed gain among the 20 busiest gateways | `degrade.toml` | 1.2M/s, frames every 8 ms | `peak.toml` | `degrade.toml`, 4.7 ms |
+|---|---|---|---|---|
+| Before | 0.79 | 0.59 | | |
+| Envelope of 20 blocks | 0.90 | 0.80 | | |
+| 32 blocks | 0.92 | 0.80 | 0.91 | |
+| 16 blocks | 0.91 | | 0.91 | 0.86 |
+| Only the less noisy half of the firms votes (dropped) | | | 0.90 | 0.87 |
+| **Each direction weighted by its stability among the peers** | 0.91 | | 0.90 | 0.89 |
+
+32 blocks flagged 3 of 100 simulated clocks with 40 µs of jitter; 16 flagged none. The last row exists because load raised
+the uplink's floor by up to 20 µs while the downlink's stayed within 2 µs. What remains is wander within the envelope's
+0.8 s (1.4 µs) and a bias of 1 µs. e8c3041's 1.0 is measured with a free-running monotonic clock, which removes the wander.
+
+| False flags and missed drifts | Cause | Change | Result |
+|---|---|---|---|
+| Between hosts, win ratios of 3.6, 0.4, 4.3, 1.2 and 4.5 | The standby flow, with 600 µs of noise, contradicted true shifts by chance | It judges only shifts above three times its queueing | 0.4 to 1.6 in replay |
+| Detection after 4.5 s | One early outlier stayed in the mean square for 20 s | Mean magnitude over 7.5 s | 2.6 s |
+| 10 false flags after an ingress kill at 2M/s; 6 in replay | Overload moved the peers' median | The noise is at least 1.5 times the peers' median shift | 0 in replay. No simulation reproduced these, so this has no test |
+| 4 false flags in `degrade.toml`; one gateway in replay | A baseline of 16 congested blocks froze | A shift must show in the envelope | 0 in replay |
+
+Five later live runs between hosts flagged the drift after 0.6, 1.5, 2.5, 1.1 and 2.1 s, with win ratios of 0.27 to 1.47 and no
+false flag. They lacked the direction weights, the last row and the final penalty; their replay with those has the same times,
+and ratios of 0.14 to 0.73. **Of 200 drifts injected into the ten recordings, 16 took over 3 s** (at most 4.6 s). The one that we
+traced coincided with 2 s of queues of milliseconds. A ten times larger rate diffusion changed nothing, and 3.5 deviations for 4
+saved one in a hundred. The mean of a block's fastest quarter has 15% less noise than its minimum, and was not built.
+
+The gain between hosts is -0.02 to 0. Each gateway's offset has a lasting bias of 15 to 23 µs, mostly on the
+downlink, against clock errors of 18 µs. Learning that direction at the leader, as the workers do for shifts, is untried.
+
+One `degrade.toml` run refused 24%, because a load thread fell behind at the first clock event and never caught up. A profile of
+another run showed 35 deoptimizations there. The load generator's warm-up now has clock events, and later runs kept up.
 
 ## The standby flow
 

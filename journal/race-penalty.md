@@ -32,3 +32,15 @@ win ratios of 1.03 to 1.08. A penalty in proportion to its error would have shut
 A gateway that added 50 µs of jitter won twice its share without a flag. Every healthy gateway now gets the penalty at
 which its jitter wins 30% of four-way ties, less 1.5 µs. With 10, 25 and 50 µs of jitter, `ScenarioSimulationTest` has no
 win ratio above 1.3. The degraded rule was not reused, because it would make honest noisy clocks lose most pairs.
+
+## An uncertain correction
+
+Between hosts, a followed drift keeps an error of 30 µs for seconds. It is the same in every race, so a fair share on average
+is still several shares in one run of five. Replays of recorded probes:
+
+| Added to a degraded gateway's penalty | Injected drifts above 1.6 shares, between hosts | Lowest ratio in `degrade.toml` on one machine |
+|---|---|---|
+| Nothing | 23 of 100 | |
+| Half of the correction's deviation, which included the peers' noise | 1 of 100 | 0.08 (0.13 live) |
+| The same, with the gateway's own noise | 19 of 100 | 0.37 |
+| **Twice that deviation less 14 µs, and at least 0.7 µs** | 0 of 200 | 0.59 |

@@ -247,8 +247,7 @@ final class ShiftTracker {
     }
     double shiftNs = getShiftNs();
     double weight = isContradictedByEnvelope() ? 1 : envelopeWeight;
-    return getClockShare()
-        * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
+    return getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
   }
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
