@@ -1,6 +1,7 @@
 """The clients stop when the service's history does not continue their own."""
 
 import asyncio
+from dataclasses import replace
 from unittest import mock
 
 import pytest
@@ -15,19 +16,23 @@ from bilbrook import (
     participant,
     read_feed,
 )
-from bilbrook.relay_session import BeyondEndError
+from bilbrook.relay_session import BeyondEndError, Key
 
 POSITION = FeedPosition(next_batch_number=5, next_sequence=100, epoch=6, hash=11)
 
 
 def read_delivery(
-    from_sequence: int | None, position: FeedPosition | None, error: Exception | None = None
+    from_sequence: int | None,
+    position: FeedPosition | None,
+    error: Exception | None = None,
+    key: Key | None = None,
+    epoch: int = 6,
 ) -> Delivery:
-    session = mock.Mock(epoch=6, endpoints=[], is_results_only=False, connect=mock.AsyncMock())
+    session = mock.Mock(epoch=epoch, endpoints=[], is_results_only=False, connect=mock.AsyncMock())
     session.should_move.return_value = False
     session.locate_sequence = mock.AsyncMock(return_value=5)
     session.receive_batch = mock.AsyncMock(
-        side_effect=[error or (read_key_vector(), read_vector("feed", "Batch"))]
+        side_effect=[error or (key or read_key_vector(), read_vector("feed", "Batch"))]
     )
 
     async def read_first() -> Delivery:
@@ -49,6 +54,16 @@ def test_feed_resumes_without_duplicates() -> None:
 def test_feed_rejects_batch_of_another_history(change: dict[str, int]) -> None:
     with pytest.raises(HistoryChangedError, match="batch 5"):
         read_delivery(None, POSITION._replace(**change))
+
+
+def test_feed_rejects_batch_whose_hash_differs_from_its_key() -> None:
+    with pytest.raises(HistoryChangedError, match="running hash in its key"):
+        read_delivery(None, POSITION, key=replace(read_key_vector(), hash=1))
+
+
+def test_feed_rejects_live_batch_of_another_epoch() -> None:
+    with pytest.raises(HistoryChangedError, match="has epoch 6, expected 7"):
+        read_delivery(None, POSITION, key=replace(read_key_vector(), flags=0), epoch=7)
 
 
 def test_feed_rejects_position_ahead_of_restored_log() -> None:
