@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.protocol.BatchView;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds orders and refusals in a log, a backup or an export by UTC time and firm. */
 public final class HistorySearch implements AutoCloseable {
-  /** The largest penalty plus the largest shape movement that {@code BoundLimits} allows. */
-  private static final long TIME_MARGIN_NS = 200_000_000;
+  /** A corrected time lies at most this far outside the horizons of its batch. */
+  private static final long TIME_MARGIN_NS =
+      (long) BoundLimits.MAX_PENALTY_NS + BoundLimits.MAX_SHAPE_MOVEMENT_NS;
 
   /**
    * Selects the outcomes in {@code [fromUtcNs, toUtcNs)}.

@@ -4,7 +4,7 @@ import java.time.Instant;
 
 /**
  * Formats UTC times with nine decimals. It formats the date once for each second, because that
- * would otherwise be most of the cost of an export.
+ * would otherwise be a fifth of the cost of an export.
  */
 final class TimeFormatter {
   private static final int SECOND_NS = 1_000_000_000;
