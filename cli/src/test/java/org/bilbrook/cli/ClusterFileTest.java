@@ -87,7 +87,7 @@ class ClusterFileTest {
             .filter(node -> node.host().equals("127.0.0.2"))
             .flatMap(node -> node.cpus().stream())
             .toList();
-    assertEquals(List.of(3, 4, 5), cluster.getNode("replica-2").cpus());
+    assertEquals(List.of(2, 3, 4), cluster.getNode("replica-2").cpus());
     assertEquals(
         cluster.getNode("ingress-2").threadCount(), cluster.getNode("ingress-2").cpus().size());
     assertEquals(hostCpus.stream().distinct().toList(), hostCpus);

@@ -194,7 +194,8 @@ final class Leadership {
     if (nowNs - lastTickNs < TICK_INTERVAL_NS) {
       return;
     }
-    lastTickNs = nowNs;
+    sources.postponeEvictions(nowNs - lastTickNs - MAX_TICK_DURATION_NS);
+lastTickNs = nowNs;
     // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
     isMergeDue = true;
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);

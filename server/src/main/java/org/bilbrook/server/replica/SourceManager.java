@@ -56,6 +56,7 @@ final class SourceManager {
   private boolean isAnySourceSuspected;
   private boolean hasNewFragment;
   private boolean wasIdle;
+ private long evictionDelayNs;
 
   /**
    * Creates a manager.
@@ -328,7 +329,12 @@ final class SourceManager {
     }
   }
 
-  /**
+  /** Gives the sources time to reconnect after a stall of the leader, which closes their links. */
+  void postponeEvictions(long stallNs) {
+    evictionDelayNs = Math.clamp(stallNs, evictionDelayNs, 4 * evictionTimeoutNs);
+  }
+
+/**
    * Evicts the sources that have closed no slot for too long, ends overdue handovers, and retries
    * the deferred logons.
    *
@@ -355,8 +361,8 @@ final class SourceManager {
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
       processLogon(deferredLogonsByGateway.pollFirstEntry().getValue());
     }
-    for (Source source : sessions.getSources()) {
-      if (source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
+    evictionDelayNs = Math.max(0, evictionDelayNs - waitedNs);
+for (Source source : sessions.getSources()) { if (evictionDelayNs == 0 && source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
         LOG.warn(
             "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,

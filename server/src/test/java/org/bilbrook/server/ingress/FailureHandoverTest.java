@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import java.util.Arrays;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.HandoverSupport.assertNoRefusal;
 import static org.bilbrook.server.ingress.HandoverSupport.startTrading;
@@ -134,6 +135,20 @@ class FailureHandoverTest {
   }
 
   @Test
+  void evictsNoIngressThatReconnectsAfterStallOfLeader() {
+    startTrading(fixture, 4);
+    fixture.leader.pause();
+    fixture.runMilliseconds(600);
+    // The ingresses' handshakes take 100 ms.
+    Arrays.stream(fixture.workerNetworks).forEach(network -> network.setPaused(true));
+    fixture.leader.resume();
+    fixture.runMilliseconds(100);
+    Arrays.stream(fixture.workerNetworks).forEach(network -> network.setPaused(false));
+
+    assertNoRefusal(fixture, 900, "ingress0", "ingress1", "ingress0", "ingress1");
+  }
+
+@Test
   void keepsGatewaysAfterStallOfWholeHost() {
     startTrading(fixture, 4);
     fixture.simulation.partitionHosts("ingress0", "replica0");

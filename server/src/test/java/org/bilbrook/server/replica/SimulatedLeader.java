@@ -76,7 +76,9 @@ public final class SimulatedLeader {
     network.setPaused(true);
   }
 
-  public void setCommitting(boolean isCommitting) {
+  public void resume() { network.setPaused(false); }
+
+public void setCommitting(boolean isCommitting) {
     log.isCommitting = isCommitting;
   }
 
