@@ -61,6 +61,16 @@ class ReconnectingLinkTest {
   }
 
   @Test
+  void connectsWhenHandshakesTakeLongerThanConnectTimeout() {
+    simulation.setDelay(200 * MS, 0);
+    startServer();
+    link.setConnectTimeoutNs(150 * MS);
+
+    simulation.runFor(2000 * MS);
+    assertTrue(link.isConnected());
+  }
+
+@Test
   void reconnectsAfterServerRestart() {
     SimulatedNetwork first = startServer();
     simulation.runFor(200 * MS);

@@ -159,7 +159,26 @@ class SlowIngressTest {
     assertEquals(PREFERRED_NAMES, getIngressNames());
   }
 
-  private void setLargeOrderRate(int ordersPerSecond) {
+  @Test
+  void shedsBacklogOfFullRestart() {
+    fixture.simulation.setDelay("ingress0", "replica1", 20 * MILLISECOND_NS, 0);
+    fixture.simulation.setDelay("ingress1", "replica1", 20 * MILLISECOND_NS, 0);
+    setLargeOrderRate(5000);
+    fixture.runMilliseconds(1000);
+    fixture.leader.crash();
+    fixture.runMilliseconds(4000);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(5000);
+    fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
+    fixture.drainAndVerify();
+
+    for (SimulatedGateway gateway : fixture.gateways) {
+      assertTrue(gateway.maxLatencyNs < 500 * MILLISECOND_NS, "latency " + gateway.maxLatencyNs);
+      assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+    }
+  }
+
+private void setLargeOrderRate(int ordersPerSecond) {
     for (SimulatedGateway gateway : fixture.gateways) {
       gateway.payloadLength = 1000;
       gateway.setOrderRate(ordersPerSecond);
