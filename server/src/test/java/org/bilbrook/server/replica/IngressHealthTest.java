@@ -1,0 +1,77 @@
+package org.bilbrook.server.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
+import org.bilbrook.transport.Connection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Five ingresses with two workers each. The first one's link to the leader is too slow. */
+class IngressHealthTest {
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final int SOURCE_COUNT = 10;
+  private static final List<Integer> SLOW_SOURCE_IDS = List.of(0, 1);
+
+  private final IngressHealth health = new IngressHealth(250 * MILLISECOND_NS);
+  private final List<Source> sources = new ArrayList<>();
+
+  @BeforeEach
+  void addSources() {
+    for (int sourceId = 0; sourceId < SOURCE_COUNT; sourceId++) {
+      var source = new Source(sourceId);
+      source.link = new SourceLink(new DiscardingConnection());
+      sources.add(source);
+      health.addSource(source, "ingress-" + sourceId / 2);
+    }
+  }
+
+  @Test
+  void excludesIngressWhoseWorkersHoldTheHorizonInTurn() {
+    for (int tick = 0; tick < 500; tick++) {
+      for (Source source : sources) {
+        source.setPaused(source.sourceId != tick / 5 % 2);
+      }
+      runTick(_ -> false);
+    }
+
+    assertEquals(SLOW_SOURCE_IDS, getExcludedSourceIds());
+  }
+
+  @Test
+  void excludesSlowIngressWhileMostClocksAreDoubtful() {
+    for (int tick = 0; tick < 500; tick++) {
+      runTick(sourceId -> sourceId >= 4);
+    }
+
+    assertEquals(SLOW_SOURCE_IDS, getExcludedSourceIds());
+  }
+
+  private void runTick(IntPredicate isClockDoubtful) {
+    var buffer = new ExpandableArrayBuffer();
+    for (Source source : sources) {
+      new SourceReportEncoder()
+          .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
+          .echoNs(0)
+          .isClockDoubtful(isClockDoubtful.test(source.sourceId) ? Flag.YES : Flag.NO);
+      source.link.onReport(
+          new SourceReportDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()),
+          (SLOW_SOURCE_IDS.contains(source.sourceId) ? 400 : 3) * MILLISECOND_NS);
+      source.recordWait(2 * MILLISECOND_NS, 250 * MILLISECOND_NS, true);
+    }
+    health.updateSources(2 * MILLISECOND_NS, 5 * MILLISECOND_NS, true);
+  }
+
+  private List<Integer> getExcludedSourceIds() {
+    return sources.stream().filter(it -> it.isExcluded).map(it -> it.sourceId).toList();
+  }
+}
