@@ -70,7 +70,7 @@ class ReconnectingLinkTest {
     assertTrue(link.isConnected());
   }
 
-@Test
+  @Test
   void reconnectsAfterServerRestart() {
     SimulatedNetwork first = startServer();
     simulation.runFor(200 * MS);

@@ -346,8 +346,11 @@ final class SessionTable {
 
   /** A gateway that left a failed or stopping worker has more to resend than a returning one. */
   private void startHandover(GatewaySession session, long nowNs) {
+    IngressSettings settings = config.settings();
     long timeoutNs =
-        Math.max(config.settings().maxSharedStallNs(), 2 * config.clockSettings().maxWindowNs());
+        Math.max(
+            Math.min(settings.maxSharedStallNs(), settings.silenceTimeoutNs() / 3),
+            2 * config.clockSettings().maxWindowNs());
     if (session.handover.getState() != Handover.State.RETURNING) {
       long backlogNs = config.marketClock().toMarketTimeNs(nowNs) - session.closedThroughNs;
       timeoutNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);

@@ -38,10 +38,10 @@ final class IngressHealth {
     final List<Source> sources = new ArrayList<>();
     double bytesPerNs;
     long peakDelayNs;
-long delayNs;
+    long delayNs;
 
-/** For how long the leader has been reading from at least one worker. */
-long unpausedNs;
+    /** For how long the leader has been reading from at least one worker. */
+    long unpausedNs;
 
     boolean isConnected;
 
@@ -50,20 +50,23 @@ long unpausedNs;
       this.node = node;
     }
 
-boolean isClockDoubtful() {
- for (int index = 0; index < sources.size(); index++) {
-  SourceLink link = sources.get(index).getOpenLink();
-  if (link != null && link.isClockDoubtful()) { return true; }
- }
- return false;
-}
+    boolean isClockDoubtful() {
+      for (int index = 0; index < sources.size(); index++) {
+        SourceLink link = sources.get(index).getOpenLink();
+        if (link != null && link.isClockDoubtful()) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private final PeerHealth health;
   private final List<Ingress> ingresses = new ArrayList<>();
   private final long windowNs;
   private double usualBytesPerNs;
-  private boolean isAnyExcluded; private int doubtfulClockCount;
+  private boolean isAnyExcluded;
+  private int doubtfulClockCount;
 
   IngressHealth(long evictionTimeoutNs) {
     windowNs = evictionTimeoutNs;
@@ -93,9 +96,11 @@ boolean isClockDoubtful() {
    */
   void updateSources(long elapsedNs, long usualCommitNs, boolean wasLeaderIdle) {
 
-    isAnyExcluded = false; doubtfulClockCount = 0;
+    isAnyExcluded = false;
+    doubtfulClockCount = 0;
     for (int index = 0; index < ingresses.size(); index++) {
-      isAnyExcluded |= ingresses.get(index).isConnected && ingresses.get(index).node.isExcluded(); doubtfulClockCount += ingresses.get(index).isClockDoubtful() ? 1 : 0;
+      isAnyExcluded |= ingresses.get(index).isConnected && ingresses.get(index).node.isExcluded();
+      doubtfulClockCount += ingresses.get(index).isClockDoubtful() ? 1 : 0;
     }
     // The delays of taking over an ingress's gateways must not readmit it.
     health.setToleranceNs(
@@ -135,26 +140,32 @@ boolean isClockDoubtful() {
   /** Returns the ingress's delay, or -1 if it is not connected. */
   private long measureIngress(Ingress ingress, long elapsedNs) {
     long delayNs = -1;
-    long receivedLength = 0; boolean isPaused = true;
+    long receivedLength = 0;
+    boolean isPaused = true;
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
       SourceLink link = source.getOpenLink();
       if (link != null) {
         // The leader's flow control explains the rest of a round trip.
-delayNs = Math.max(delayNs, source.isPaused ? 0 : Math.min(ingress.unpausedNs, link.getRoundTripNs()));
-isPaused &= source.isPaused;
+        delayNs =
+            Math.max(
+                delayNs, source.isPaused ? 0 : Math.min(ingress.unpausedNs, link.getRoundTripNs()));
+        isPaused &= source.isPaused;
       }
       receivedLength += source.receivedLength;
-      source.receivedLength = 0; 
+      source.receivedLength = 0;
     }
-    ingress.isConnected = delayNs >= 0; ingress.delayNs = delayNs; ingress.unpausedNs = isPaused ? 0 : ingress.unpausedNs + elapsedNs;
+    ingress.isConnected = delayNs >= 0;
+    ingress.delayNs = delayNs;
+    ingress.unpausedNs = isPaused ? 0 : ingress.unpausedNs + elapsedNs;
     ingress.peakDelayNs =
         Math.max(
             delayNs, ingress.peakDelayNs - ingress.peakDelayNs * elapsedNs / PEAK_TIME_CONSTANT_NS);
     if (!ingress.isConnected) {
       ingress.node.clearDelay();
-    } else if (ingress.isClockDoubtful() && 2 * doubtfulClockCount <= ingresses.size()) { ingress.node.setDelayNs(DOUBTFUL_CLOCK_DELAY_NS);
-} else if (isAnyExcluded && !ingress.node.isExcluded() && delayNs < 2 * windowNs) {
+    } else if (ingress.isClockDoubtful() && 2 * doubtfulClockCount <= ingresses.size()) {
+      ingress.node.setDelayNs(DOUBTFUL_CLOCK_DELAY_NS);
+    } else if (isAnyExcluded && !ingress.node.isExcluded() && delayNs < 2 * windowNs) {
       // The lag that taking over gateways causes must not move them again.
       ingress.node.setDelayNs(0);
     } else {

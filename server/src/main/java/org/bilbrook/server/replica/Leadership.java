@@ -195,7 +195,7 @@ final class Leadership {
       return;
     }
     sources.postponeEvictions(nowNs - lastTickNs - MAX_TICK_DURATION_NS);
-lastTickNs = nowNs;
+    lastTickNs = nowNs;
     // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
     isMergeDue = true;
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);

@@ -26,16 +26,14 @@ final class Source {
   /** Whether the leader has stopped reading, to bound its backlog. */
   boolean isPaused;
 
-  
-
-/** Whether {@link IngressHealth} has found the source's ingress to be slow. */
+  /** Whether {@link IngressHealth} has found the source's ingress to be slow. */
   boolean isExcluded;
 
   /** The length of the fragments since {@link IngressHealth} last reset it. */
   long receivedLength;
 
   private long sinceProgressNs = Long.MAX_VALUE / 2;
-  
+
   private long excludedNs;
 
   /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
@@ -72,8 +70,6 @@ final class Source {
     return isSuspected;
   }
 
-  
-
   /** Returns whether the source is failing, slow or stopping, so that its gateways must move. */
   boolean isLeaving() {
     return isSuspected || isLinkClosed() || mustEvacuate();
@@ -105,7 +101,7 @@ final class Source {
    */
   void recordWait(long waitedNs, long timeoutNs, boolean isAnyProgressing) {
     sinceProgressNs += waitedNs;
-    
+
     excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
     stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
     stalledNs = isAnyProgressing ? stalledNs : Math.min(stalledNs, timeoutNs / 2 + 1);
@@ -132,8 +128,7 @@ final class Source {
   void setPaused(boolean shouldPause) {
     if (isPaused != shouldPause && link != null) {
       link.getConnection().setReadEnabled(!shouldPause);
-      isPaused = shouldPause; 
-      
+      isPaused = shouldPause;
     }
   }
 

@@ -56,7 +56,7 @@ final class SourceManager {
   private boolean isAnySourceSuspected;
   private boolean hasNewFragment;
   private boolean wasIdle;
- private long evictionDelayNs;
+  private long evictionDelayNs;
 
   /**
    * Creates a manager.
@@ -334,7 +334,7 @@ final class SourceManager {
     evictionDelayNs = Math.clamp(stallNs, evictionDelayNs, 4 * evictionTimeoutNs);
   }
 
-/**
+  /**
    * Evicts the sources that have closed no slot for too long, ends overdue handovers, and retries
    * the deferred logons.
    *
@@ -362,7 +362,9 @@ final class SourceManager {
       processLogon(deferredLogonsByGateway.pollFirstEntry().getValue());
     }
     evictionDelayNs = Math.max(0, evictionDelayNs - waitedNs);
-for (Source source : sessions.getSources()) { if (evictionDelayNs == 0 && source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
+    for (Source source : sessions.getSources()) {
+      if (evictionDelayNs == 0
+          && source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
         LOG.warn(
             "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,

@@ -1,12 +1,12 @@
 package org.bilbrook.server.ingress;
 
-import java.util.Arrays;
 import static java.util.Collections.nCopies;
 import static org.bilbrook.server.ingress.HandoverSupport.assertNoRefusal;
 import static org.bilbrook.server.ingress.HandoverSupport.startTrading;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Arrays;
 import org.bilbrook.server.replica.SequencerSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,7 +148,7 @@ class FailureHandoverTest {
     assertNoRefusal(fixture, 900, "ingress0", "ingress1", "ingress0", "ingress1");
   }
 
-@Test
+  @Test
   void keepsGatewaysAfterStallOfWholeHost() {
     startTrading(fixture, 4);
     fixture.simulation.partitionHosts("ingress0", "replica0");

@@ -178,7 +178,7 @@ class SlowIngressTest {
     }
   }
 
-private void setLargeOrderRate(int ordersPerSecond) {
+  private void setLargeOrderRate(int ordersPerSecond) {
     for (SimulatedGateway gateway : fixture.gateways) {
       gateway.payloadLength = 1000;
       gateway.setOrderRate(ordersPerSecond);

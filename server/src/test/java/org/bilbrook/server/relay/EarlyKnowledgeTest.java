@@ -61,8 +61,9 @@ class EarlyKnowledgeTest {
 
   @Test
   void dataConnectionRevealsNoPlaintext() {
-    // The batch number is public, so it must differ from the model version.
+    // The batch number is public, so the batch that gives the model its version must be released.
     tree.runBatches(1);
+    tree.simulation.runFor(5 * MILLISECOND_NS);
     Link data = raw.openFeed(relayPorts.getFirmPort(0)).getLast();
 
     data.bytes.reset();

@@ -2,7 +2,6 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -12,7 +11,6 @@ import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
-import org.bilbrook.transport.Connection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

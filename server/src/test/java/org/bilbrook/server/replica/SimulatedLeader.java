@@ -76,9 +76,11 @@ public final class SimulatedLeader {
     network.setPaused(true);
   }
 
-  public void resume() { network.setPaused(false); }
+  public void resume() {
+    network.setPaused(false);
+  }
 
-public void setCommitting(boolean isCommitting) {
+  public void setCommitting(boolean isCommitting) {
     log.isCommitting = isCommitting;
   }
 
