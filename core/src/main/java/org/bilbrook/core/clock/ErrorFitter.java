@@ -204,7 +204,7 @@ final class ErrorFitter {
   private void updateCentres() {
     List<Mean> ownCentres =
         workers.stream()
-            .map(worker -> computeMean(worker, each -> each.getBaselineNs() - each.skew.valueNs))
+            .map(worker -> computeMean(worker, each -> each.getBaselineNs() - each.skew.valueNs, prior.maxScatterNs))
             .toList();
     for (int index = 0; index < workers.size(); index++) {
       List<Gateway> worker = workers.get(index);
@@ -240,10 +240,11 @@ final class ErrorFitter {
   }
 
   private void updateSkew(List<Gateway> group) {
-    Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs);
+    // In both fits, a few clocks with equal errors must not pass for accurate ones behind a skew.
+    Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs, TYPICAL_CLOCKS.maxScatterNs);
     // A skew is at most about the difference from the reference group's half round trip.
     double skewVariance =
-        Numbers.square(computeMean(group, Gateway::getDelayNs).valueNs - referenceDelayNs);
+        Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
     double oddsAgainst =
@@ -259,7 +260,7 @@ final class ErrorFitter {
     group.forEach(each -> each.skew = skew);
   }
 
-  private Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue) {
+  private Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue, double maxScatterNs) {
     // Understating a bound must buy no influence.
     double[] precisions =
         members.stream().mapToDouble(each -> each.model.getPrecision()).sorted().toArray();
@@ -280,7 +281,7 @@ final class ErrorFitter {
     for (Gateway gateway : members) {
       double distanceNs = getValue.applyAsDouble(gateway) - meanNs;
       squareSum +=
-          gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, prior.maxScatterNs));
+          gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, maxScatterNs));
     }
     double sampleVariance = Math.max(1 / weightSum, squareSum / Numbers.square(voteSum));
     return new Mean(meanNs, sampleVariance + Numbers.square(prior.sampleDeviationNs / voteSum));
