@@ -47,6 +47,9 @@ That last miss was a group of about seven clocks whose skew was 40 µs wrong, so
 therefore holds because almost no race pair is published above 0.9. The calibration target cannot hold with it: an eighth of the
 mass lies in each far tail.
 
+That kind still had 16% wrong. A skew's error now includes its clocks' scatter in both fits, which costs that kind one point
+of accuracy. Seeds 2, 3 and 4 then had no miss in 180 kinds; 3 and 4 were not tuned on.
+
 ## Failures
 
 - A significance test for a group's skew missed small groups, and lost 6.5 points in a market of ten. The skew now has

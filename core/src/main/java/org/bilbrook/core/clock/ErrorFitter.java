@@ -204,7 +204,12 @@ final class ErrorFitter {
   private void updateCentres() {
     List<Mean> ownCentres =
         workers.stream()
-            .map(worker -> computeMean(worker, each -> each.getBaselineNs() - each.skew.valueNs, prior.maxScatterNs))
+            .map(
+                worker ->
+                    computeMean(
+                        worker,
+                        each -> each.getBaselineNs() - each.skew.valueNs,
+                        prior.maxScatterNs))
             .toList();
     for (int index = 0; index < workers.size(); index++) {
       List<Gateway> worker = workers.get(index);
@@ -241,7 +246,9 @@ final class ErrorFitter {
 
   private void updateSkew(List<Gateway> group) {
     // In both fits, a few clocks with equal errors must not pass for accurate ones behind a skew.
-    Mean mean = computeMean(group, each -> each.getBaselineNs() - each.centre.valueNs, TYPICAL_CLOCKS.maxScatterNs);
+    Mean mean =
+        computeMean(
+            group, each -> each.getBaselineNs() - each.centre.valueNs, TYPICAL_CLOCKS.maxScatterNs);
     // A skew is at most about the difference from the reference group's half round trip.
     double skewVariance =
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
@@ -260,7 +267,8 @@ final class ErrorFitter {
     group.forEach(each -> each.skew = skew);
   }
 
-  private Mean computeMean(List<Gateway> members, ToDoubleFunction<Gateway> getValue, double maxScatterNs) {
+  private Mean computeMean(
+      List<Gateway> members, ToDoubleFunction<Gateway> getValue, double maxScatterNs) {
     // Understating a bound must buy no influence.
     double[] precisions =
         members.stream().mapToDouble(each -> each.model.getPrecision()).sorted().toArray();
@@ -280,8 +288,7 @@ final class ErrorFitter {
     double squareSum = 0;
     for (Gateway gateway : members) {
       double distanceNs = getValue.applyAsDouble(gateway) - meanNs;
-      squareSum +=
-          gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, maxScatterNs));
+      squareSum += gateway.vote * Numbers.square(Numbers.clampMagnitude(distanceNs, maxScatterNs));
     }
     double sampleVariance = Math.max(1 / weightSum, squareSum / Numbers.square(voteSum));
     return new Mean(meanNs, sampleVariance + Numbers.square(prior.sampleDeviationNs / voteSum));
