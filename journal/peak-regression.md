@@ -1,7 +1,7 @@
 # The peak rate on one machine regressed
 
-**Problem, still open.** Delivery, the estimator, the frame controller, ingress health, CPU assignment and the harness were
-rewritten together, and each was tested at low rates or in virtual time. Together they do not hold `peak.toml`.
+**Problem.** Delivery, the estimator, the frame controller, ingress health, CPU assignment and the harness were
+rewritten together, and each was tested at low rates or in virtual time. Together they did not hold `peak.toml`.
 
 Runs of 13 s on 32 vCPUs. "Wait" is the time that the vCPUs waited for their host, in seconds.
 
@@ -25,7 +25,7 @@ that was also building were useless, because pinned threads shared their CPUs wi
 **What was seen.**
 
 - With a large spool the participants' lag grew steadily. The likely cause is that it touched 88 MB of new memory a second,
-  which is slow on these machines. It now grows beyond 256 MiB only for a reader that is behind or has left.
+  which is slow on these machines. It was changed to grow beyond 256 MiB only for a reader that is behind or has left.
 - The frame interval stayed at 8 ms in every run, the floor of the controller's rate. Lateness now stretches it to at most four
   times `frame_interval`.
 - A cold cluster acknowledges about half of the load for several seconds, and its compilers wait for the five or six shared CPUs.
@@ -36,5 +36,53 @@ and never left the backlog for long. One run on a fourth, otherwise idle machine
 there, so the gateways moved for another reason. Without pinning it was worse (15%, 8.2 s). That run had no allocation stall,
 but one process collected 200 times.
 
-Next: alternate them with `039b1d6`; stop moving gateways during a common backlog; check whether
-the warm-ups still compile the order path.
+## The causes
+
+Each thread's running and waiting time, and a profile of every process, found several causes that reinforced each other. Rows are
+single runs of 13 s on the development machine, and each includes those above it, so no gain is isolated. `e8c3041` had 5.8 / 18.7 ms there.
+
+| Change | Latency p50 / p99, ms | Refused in warm-up | Frame interval, ms |
+|---|---|---|---|
+| None | 95 / 1,260 | 2.2 million | 8.1 |
+| Replies stay rare at a long interval; threaded clients confined by hand | 9.5 / 132 | 436,000 | 2.4 |
+| No suspension of pinning for starved threads | 64% refused | 8.0 million | 8.4 |
+| A node is ready, and confined, only after its warm-up | 1,650 / 2,710 | 925,000 | 2.4 |
+| Less inlining; gateway clients sleep instead of spinning before a frame | 12.8 / 45 | 428,000 | 3.4 |
+| Cached digests in the harness; a utilization target of 80% | 8.6 / 53, and a collapse in the next run | 4,135 | 2.0 |
+| No uncommon traps; idle pollers yield | 6.8 / 24 | 150 | 2.0 |
+
+- **A positive feedback.** Replies were spaced by the present frame rate. At 8 ms every outcome was sent at once, which took 44% of
+  a worker, and that utilization kept the interval at 8 ms.
+- **The warm-ups had not ended** when the load began, because a node was confined to five shared CPUs from its start.
+- **Real load invalidates the warm-up's code.** C2 then needed 31 to 37 s of CPU with less inlining, and 23 s without uncommon traps. In
+  the collapse, the ingresses stalled after their first lost connections, and gateways timed out. Handshakes then queued for longer than the
+  connect timeout of 1 s, so almost none completed. That timeout now doubles. [An earlier entry](recovery-load.md) rejected the trap limits for
+  slowing the merge by a quarter; that is 40 µs. The load generator does without them, because its checker was a third slower.
+- **Yielding** was rejected in [transport.md](transport.md) as a way to detect a shared core. It is now used only to let another thread of the
+  same CPU run. A host's tree threads therefore share one CPU, the threaded clients another, and the log's writer that of consensus.
+- **The threaded clients' process collected continuously,** because its recorders held 384 MB of a 448 MB heap.
+- **Participants that had fallen apart each computed SHA-256,** so eight on one thread could not even follow the feed.
+- **The disk's interrupts arrive on the last CPU,** which had a participant thread. It now stays shared.
+
+**Wrong guesses.** Idle priority for the checker and the compilers changed nothing when it was switched every 2 s within a run.
+Two relay workers instead of four held the live feed, but could not catch up. Huge pages took 12 µs for each 4 KiB when first
+touched, against 2 to 3. Builds at idle priority still ruined pinned runs, of `e8c3041` too, because Linux schedules sessions as groups.
+
+## The spool's memory
+
+| Rule | Result |
+|---|---|
+| Grow for a minute after any reader left or lagged | The harness's probe leaves all the time, so it always grew |
+| Grow from the position of each firm | When all 32 participants returned after 10 s, 16 needed a batch just before the oldest. They read old history at 15 MB/s each, and never reached the spool |
+| Always grow; the tree thread allocates if no chunk is ready | With growth on a new virtual machine, latency p50 was 0.4 to 3.0 s in five of five runs |
+| **Always grow, on a thread of its own; the tree thread reuses the oldest chunk instead of waiting** | 16 ms in two of two runs on such a machine, with frames over TLS |
+
+When all 32 catch up together, the harness's four participant threads are the limit, at about 800 MB/s each: a third is the socket
+read, and a fifth the decryption. The lag fell by 0.13 s a second.
+
+## A full restart at the peak rate
+
+The replicas elect a leader 2.2 to 3.5 s after their start, and the cold leader then sequences about 2.2 million orders a second, so
+the backlog of 4 s did not shrink. It is now shed. With only nine CPUs for the three starting replicas, the leader stalled, and 20
+million orders were refused; the launcher now lends them the CPUs that are idle in an outage. A leader that paused for 0.6 s evicted every
+ingress before its handshake ended, which refused 3.3 million orders. Evictions now wait for as long as the leader's own stall.
