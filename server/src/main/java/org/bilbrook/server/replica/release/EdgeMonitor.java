@@ -24,7 +24,7 @@ final class EdgeMonitor {
   private static final long MIN_LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A wide spread target means noisy hosts, on which a short lag costs less than a move. */
-  private static final int LAG_WINDOW_PER_SPREAD_TARGET = 250;
+  private static final int LAG_WINDOW_PER_SPREAD_TARGET = 115;
 
   private static final long HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(10);
 
