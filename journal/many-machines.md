@@ -138,3 +138,17 @@ machine. A move is free there, and here it costs more than the lag that it avoid
 **Not done.** The leader sends 3.25 copies of the feed, which half of these hosts cannot. A host sent 113 to 836 MB/s,
 with a median of 340, and that changed within minutes. Letting the followers emit the stripes would lower the need to
 about 210 MB/s.
+
+## With datagram frames by default
+
+The same two loads, for 20 s each. [The performance page](../docs/reference/performance.md#between-machines) has the runs with the
+present defaults.
+
+| Load | Change | Result |
+|---|---|---|
+| 2 million | `max_shared_stall` of 50 ms | 99.59% acknowledged; latency 352 / 728 ms |
+| 2 million | The same over TLS alone | 99.91%; 361 / 1,493 ms |
+| 2 million | **`max_shared_stall` of 120 ms** | 99.97, 100 and 76.1%. The third run shed a backlog of 3.6 s in the window stage, with up to 27% steal time; it was not profiled |
+| 500,000, with slow nodes | | A throttled ingress was never excluded, and 923,000 orders were refused as `OVERLOADED`. `IngressHealthTest` now has the case |
+| The same | That fix | 99.991%. The slow relay's participants moved only after 6 s |
+| 200,000 to 150 | The window for excluding an edge is 115 spread targets instead of 250 | They moved after about 3.3 s. The runs with 1,000 participants were not repeated with it, so needless moves there are not ruled out |

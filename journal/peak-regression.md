@@ -86,3 +86,9 @@ The replicas elect a leader 2.2 to 3.5 s after their start, and the cold leader 
 the backlog of 4 s did not shrink. It is now shed. With only nine CPUs for the three starting replicas, the leader stalled, and 20
 million orders were refused; the launcher now lends them the CPUs that are idle in an outage. A leader that paused for 0.6 s evicted every
 ingress before its handshake ended, which refused 3.3 million orders. Evictions now wait for as long as the leader's own stall.
+
+## The layout of the benchmark's threads
+
+Six gateway threads and four relay workers gave 10.1 / 263 ms on a noisy host. Seven and three gave 75 / 1,800 ms, so the first stays.
+Alternating with `e8c3041` on a quiet host, commit `7e6a1d6` had the same median latency, 8.0 against 8.1 ms, and twice the p99, 36
+against 17 ms.
