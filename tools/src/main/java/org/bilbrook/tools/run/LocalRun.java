@@ -73,6 +73,9 @@ public final class LocalRun {
         if (warmUpResult.report().hasViolation()) {
           return warmUpResult;
         }
+        for (String failure : warmUpResult.report().failures()) {
+          printLine("Failure in the warm-up: " + failure);
+        }
       }
       List<Credentials> credentials = cluster.addFirms(ScenarioFirms.createSpecs(workload));
       try (var misbehavingClients =
