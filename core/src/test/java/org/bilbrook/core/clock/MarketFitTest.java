@@ -290,6 +290,25 @@ class MarketFitTest {
     assertHealthy(gateways, 5);
   }
 
+  /** A quiet gateway has fewer probes in a block, so its fastest one has queued for longer. */
+  @Test
+  void uplinkQueueingDoesNotBiasQuietGateways() {
+    addGateways(44, 45);
+    for (SimulatedGateway gateway : gateways) {
+      gateway.uplinkQueueingUs = timeS -> 250;
+      gateway.frameIntervalUs = gateway.gatewayId < 22 ? 2_000 : 10_000;
+    }
+    runWarmUp();
+    runUntil(12);
+
+    double meanErrorUs =
+        gateways.stream()
+            .mapToDouble(SimulatedGateway::getCorrectionErrorUs)
+            .average()
+            .orElseThrow();
+    assertTrue(meanErrorUs < 3, "mean error " + meanErrorUs);
+  }
+
   /** A few probes in each block, of which the uplink's queue more, and more at some gateways. */
   @Test
   void unequalQueueingOfSparseProbesDoesNotBiasCorrections() {
