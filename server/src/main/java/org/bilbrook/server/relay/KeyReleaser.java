@@ -7,9 +7,8 @@ import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each key to a worker's live participants at its release time, and advances the released
- * release position. A batch that is already late for everyone is skipped here, and goes out as
- * backlog.
+ * Sends each key to a worker's live participants at its release time, and advances the release
+ * position. A batch that is already late for everyone is skipped here, and goes out as backlog.
  */
 final class KeyReleaser {
   /** The thread polls instead of sleeping when a key is due within this time. */

@@ -156,7 +156,6 @@ public final class RelayWorker implements Agent {
   }
 
   private void removeSession(ParticipantSession session, String reason) {
-
     sessions.remove(session);
     context.lostParticipantCount.incrementAndGet();
     lastLoss = session.getFirm().name() + ": " + reason;

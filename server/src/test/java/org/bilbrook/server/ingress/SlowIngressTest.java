@@ -145,13 +145,7 @@ class SlowIngressTest {
   /** Each ingress's path carries 13 MB/s, so the backlog takes about 4 s to drain. */
   @Test
   void shedsNothingWhileLongBacklogDrains() {
-    fixture.simulation.setDelay("ingress0", "replica1", 20 * MILLISECOND_NS, 0);
-    fixture.simulation.setDelay("ingress1", "replica1", 20 * MILLISECOND_NS, 0);
-    setLargeOrderRate(4000);
-    fixture.runMilliseconds(1000);
-    fixture.leader.crash();
-    fixture.runMilliseconds(2500);
-    fixture.startNextLeader();
+    createBacklog(4000, 2500);
     fixture.runMilliseconds(4000);
     fixture.drainAndVerify();
 
@@ -161,13 +155,7 @@ class SlowIngressTest {
 
   @Test
   void shedsBacklogOfFullRestart() {
-    fixture.simulation.setDelay("ingress0", "replica1", 20 * MILLISECOND_NS, 0);
-    fixture.simulation.setDelay("ingress1", "replica1", 20 * MILLISECOND_NS, 0);
-    setLargeOrderRate(5000);
-    fixture.runMilliseconds(1000);
-    fixture.leader.crash();
-    fixture.runMilliseconds(4000);
-    fixture.startNextLeader();
+    createBacklog(5000, 4000);
     fixture.runMilliseconds(5000);
     fixture.gateways.forEach(gateway -> gateway.maxLatencyNs = 0);
     fixture.drainAndVerify();
@@ -199,5 +187,15 @@ class SlowIngressTest {
 
   private List<String> getIngressNames() {
     return fixture.gateways.stream().map(gateway -> gateway.client.getIngressName()).toList();
+  }
+
+  private void createBacklog(int orderRate, int outageMs) {
+    fixture.simulation.setDelay("ingress0", "replica1", 20 * MILLISECOND_NS, 0);
+    fixture.simulation.setDelay("ingress1", "replica1", 20 * MILLISECOND_NS, 0);
+    setLargeOrderRate(orderRate);
+    fixture.runMilliseconds(1000);
+    fixture.leader.crash();
+    fixture.runMilliseconds(outageMs);
+    fixture.startNextLeader();
   }
 }

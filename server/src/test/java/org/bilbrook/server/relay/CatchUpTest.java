@@ -37,10 +37,7 @@ class CatchUpTest {
   void fillsGapFromSiblingWhileNoLogHasIt() throws IOException {
     startTree("16MiB");
     tree.logCopies.forEach(copy -> copy.maxIndex = 10);
-    tree.simulation.partitionHosts("replica-1", "relay-1");
-    tree.runBatches(300);
-    tree.simulation.resetConnections("replica-1", "relay-1");
-    tree.simulation.healPartitions();
+    createGapAtFirstRelay();
 
     tree.runBatches(100);
 
@@ -51,10 +48,7 @@ class CatchUpTest {
   @Test
   void fetchesGapOnceForAllReadersAndNotFromTheLeader() throws IOException {
     startTree("16MiB");
-    tree.simulation.partitionHosts("replica-1", "relay-1");
-    tree.runBatches(300);
-    tree.simulation.resetConnections("replica-1", "relay-1");
-    tree.simulation.healPartitions();
+    createGapAtFirstRelay();
     tree.runBatches(100);
 
     tree.assertPromisesHold();
@@ -167,5 +161,12 @@ class CatchUpTest {
 
   private int countLogReads() {
     return tree.logCopies.stream().mapToInt(copy -> copy.readCount).sum();
+  }
+
+  private void createGapAtFirstRelay() {
+    tree.simulation.partitionHosts("replica-1", "relay-1");
+    tree.runBatches(300);
+    tree.simulation.resetConnections("replica-1", "relay-1");
+    tree.simulation.healPartitions();
   }
 }
