@@ -107,6 +107,18 @@ final class OscillatorTracker {
     return filter.getRate();
   }
 
+  /**
+   * Returns the largest error of {@link #getRate}. The filter assumes independent noise, but the
+   * asymmetry of a cold process's probes can change steadily across the whole round trip.
+   */
+  double getRateBound() {
+    return getFilterRateBound() + 2.0 * getBoundNs() / (double) (blockStartNs - localOriginNs);
+  }
+
+  private double getFilterRateBound() {
+    return MAX_UNTRACKED_RATE + 3 * filter.getRateDeviation();
+  }
+
   private void closeBlock(long nowNs) {
     double elapsedNs = (double) (nowNs - blockStartNs);
     double halfRoundTripNs = Math.max(0, outboundNs + inboundNs) / 2;
@@ -131,7 +143,7 @@ final class OscillatorTracker {
     offsetNs = Math.clamp(predictedNs, symmetricNs - excessNs, symmetricNs + excessNs);
     driftBoundNs =
         Math.min(
-            driftBoundNs + (MAX_UNTRACKED_RATE + 3 * filter.getRateDeviation()) * elapsedNs,
+            driftBoundNs + getFilterRateBound() * elapsedNs,
             excessNs + Math.abs(offsetNs - symmetricNs));
     isSettled |=
         blockCount

@@ -87,14 +87,20 @@ final class PeerLink implements ConnectionHandler {
       return null;
     }
     if (isKernelShared) {
-      return new PeerView(peerIndex, peerTime, nowNs, 0, 0, true);
+      return new PeerView(peerIndex, peerTime, nowNs, 0, 0, 0, true);
     }
     if (!tracker.isSettled()) {
       return null;
     }
     long remoteTimeNs = tracker.toRemoteTimeNs(nowNs);
     return new PeerView(
-        peerIndex, peerTime, remoteTimeNs, tracker.getRate(), tracker.getBoundNs(), false);
+        peerIndex,
+        peerTime,
+        remoteTimeNs,
+        tracker.getRate(),
+        tracker.getRateBound(),
+        tracker.getBoundNs(),
+        false);
   }
 
   /** Returns whether the peer has recently reported that it has market time. */

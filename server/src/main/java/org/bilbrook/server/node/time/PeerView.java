@@ -6,11 +6,18 @@ package org.bilbrook.server.node.time;
  * @param index the peer's index among all nodes, of which the replicas come first
  * @param monotonicNs the peer's monotonic time
  * @param rate its rate against this node's monotonic clock, minus 1
+ * @param rateBound the largest error of {@code rate}
  * @param boundNs the largest error of {@code monotonicNs}
  * @param isKernelShared whether both nodes read the same monotonic clock
  */
 record PeerView(
-    int index, NodeTime time, long monotonicNs, double rate, long boundNs, boolean isKernelShared) {
+    int index,
+    NodeTime time,
+    long monotonicNs,
+    double rate,
+    double rateBound,
+    long boundNs,
+    boolean isKernelShared) {
   long getMarketTimeNs() {
     return time.mapping().toMarketTimeNs(monotonicNs);
   }

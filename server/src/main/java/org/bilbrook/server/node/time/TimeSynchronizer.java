@@ -120,6 +120,10 @@ public final class TimeSynchronizer implements ScheduledAgent {
     if (clock.isInitialized() && floorNs > clock.toMarketTimeNs(nowNs) + AGREEMENT_NS) {
       stepFloorNs = floorNs;
       clock.setMapping(new TimeMapping(nowNs, floorNs, clock.getMapping().slew()));
+      if (ownIndex < replicaCount) {
+        // Only a synchronized replica is a candidate. Otherwise it would follow the others back.
+        clock.setQuality(true, false, 0);
+      }
     }
     if (nowNs - updateTimeNs >= UPDATE_INTERVAL_NS || stepFloorNs != ownTime.stepFloorNs()) {
       updateClock(nowNs, nowNs - updateTimeNs);
@@ -153,7 +157,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private void updateClock(long nowNs, long elapsedNs) {
     List<PeerView> peers = mesh.createViews(nowNs);
-    var ownView = new PeerView(ownIndex, createOwnTime(nowNs), nowNs, 0, 0, true);
+    var ownView = new PeerView(ownIndex, createOwnTime(nowNs), nowNs, 0, 0, 0, true);
     List<PeerView> replicas =
         Stream.concat(peers.stream(), Stream.of(ownView))
             .filter(it -> it.index() < replicaCount)
@@ -162,6 +166,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     List<PeerView> candidates = listCandidates(replicas);
     PeerView reference = selectReference(candidates, clock.toMarketTimeNs(nowNs));
     peerCount = peers.size();
+    boolean wasReference = referenceIndex == ownIndex;
     referenceIndex = reference == null ? -1 : reference.index();
     directEstimate = null;
     if (mesh.countClockJumps() > peers.size()) {
@@ -175,6 +180,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
           true,
           clock.getBoundNs() + (long) (elapsedNs * HOLDOVER_DRIFT));
     } else if (reference.index() == ownIndex) {
+      if (!wasReference) {
+        wallClocks.startSteering(clock.getMapping().slew(), nowNs);
+      }
       clock.setMapping(wallClocks.steerMapping(clock.getMapping(), replicas, nowNs, elapsedNs));
       clock.setQuality(true, checkLinkBounds(peers), 0);
       directEstimate = new ReferenceEstimate(0, clock.getMapping().slew(), 0);
@@ -241,14 +249,14 @@ public final class TimeSynchronizer implements ScheduledAgent {
             .toList();
     if (!survivors.isEmpty()) {
       PeerView median = survivors.get(survivors.size() / 2);
-      startMarketTime(median.getMarketTimeNs(), nowNs);
+      startMarketTime(median.getMarketTimeNs(), replicas, nowNs);
     } else if (!mesh.hasSynchronizedPeer(nowNs)) {
       long minTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).min().orElseThrow();
       long maxTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).max().orElseThrow();
       long timeNs = wallClocks.clampToMedianNs(minTimeNs, replicas);
       long spreadNs = wallClocks.clampToMedianNs(maxTimeNs, replicas) - timeNs;
       if (spreadNs <= MAX_BOOTSTRAP_SPREAD_NS) {
-        startMarketTime(timeNs, nowNs);
+        startMarketTime(timeNs, replicas, nowNs);
       } else if (!hasReportedSpread) {
         hasReportedSpread = true;
         LOG.warn(
@@ -260,8 +268,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
     }
   }
 
-  private void startMarketTime(long timeNs, long nowNs) {
-    clock.setMapping(new TimeMapping(nowNs, timeNs, wallClocks.measureHostSlew(nowNs)));
+  private void startMarketTime(long timeNs, List<PeerView> replicas, long nowNs) {
+    clock.setMapping(new TimeMapping(nowNs, timeNs, wallClocks.clampToMedianSlew(0, replicas)));
     clock.setQuality(true, false, 0);
   }
 

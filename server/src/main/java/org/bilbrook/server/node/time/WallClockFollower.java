@@ -29,6 +29,8 @@ final class WallClockFollower {
   private long sampleOffsetNs;
   private int sampleCount;
   private double hostSlew;
+  private double medianSlew;
+  private long steeringStartNs;
 
   WallClockFollower(HostClock host, int replicaCount) {
     this.host = host;
@@ -59,6 +61,28 @@ final class WallClockFollower {
     return timeNs + Math.round(RobustStatistics.clampToMedian(0, offsetsNs, replicaCount));
   }
 
+  /**
+   * Returns the value nearest to {@code slew} that the median of the hosts' rates can have. This
+   * host's rate is measured without a network, so it is the median if a majority agrees with it.
+   */
+  double clampToMedianSlew(double slew, List<PeerView> replicas) {
+    long agreeingCount =
+        replicas.stream()
+            .filter(it -> Math.abs(it.getHostSlew() - hostSlew) <= it.rateBound())
+            .count();
+    if (replicas.size() == replicaCount && agreeingCount > replicaCount / 2) {
+      return hostSlew;
+    }
+    double[] slews = replicas.stream().mapToDouble(PeerView::getHostSlew).toArray();
+    return RobustStatistics.clampToMedian(slew, slews, replicaCount);
+  }
+
+  /** Records that this node has become the reference while its mapping has {@code slew}. */
+  void startSteering(double slew, long nowNs) {
+    medianSlew = slew;
+    steeringStartNs = nowNs;
+  }
+
   /** Returns the reference's {@code mapping} with its slew adjusted after {@code elapsedNs}. */
   TimeMapping steerMapping(
       TimeMapping mapping, List<PeerView> replicas, long nowNs, long elapsedNs) {
@@ -68,11 +92,15 @@ final class WallClockFollower {
     long timeNs = mapping.toMarketTimeNs(nowNs);
     double errorNs = (double) (clampToMedianNs(timeNs, replicas) - timeNs);
     errorNs -= Math.clamp(errorNs, -DEADBAND_NS, DEADBAND_NS);
-    double[] slews = replicas.stream().mapToDouble(PeerView::getHostSlew).toArray();
+    medianSlew = clampToMedianSlew(medianSlew, replicas);
     double targetSlew =
-        RobustStatistics.clampToMedian(hostSlew, slews, replicaCount)
+        medianSlew
             + Math.clamp(
                 errorNs / APPROACH_TIME_CONSTANT_NS, -MAX_APPROACH_RATE, MAX_APPROACH_RATE);
+    // Limiting the change would preserve a follower's approach rate, or an early estimate's error.
+    if (nowNs - steeringStartNs < AVERAGED_SAMPLE_COUNT * SAMPLE_INTERVAL_NS) {
+      return mapping.withSlew(nowNs, targetSlew);
+    }
     double maxChange = MAX_SLEW_CHANGE * elapsedNs;
     return mapping.withSlew(
         nowNs, Math.clamp(targetSlew, mapping.slew() - maxChange, mapping.slew() + maxChange));

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -42,6 +43,7 @@ class TimeSynchronizerTest {
     long originNs;
     double rateError;
     long hostErrorNs;
+    double hostRateError;
     long kernelId;
     long previousTimeNs;
     SimulatedNetwork network;
@@ -58,15 +60,18 @@ class TimeSynchronizerTest {
       NanoClock monotonicClock =
           () -> originNs + simulation.getTimeNs() + (long) (simulation.getTimeNs() * rateError);
       network = simulation.createNetwork("node" + index, "node" + index, monotonicClock);
-      HostClock host =
-          new HostClock(
-              monotonicClock, () -> EPOCH_NS + simulation.getTimeNs() + hostErrorNs, kernelId);
+      HostClock host = new HostClock(monotonicClock, this::getHostTimeNs, kernelId);
       var mesh = new TimeMesh(network, host, new PeerTable(), MEMBERS, REPLICA_COUNT, index);
       var synchronizer = new TimeSynchronizer(host, mesh);
       network.listen(MEMBERS.get(index).address(), Security.PLAIN, mesh::acceptPeer);
       network.addAgent(synchronizer);
       clock = synchronizer.getClock();
       previousTimeNs = Long.MIN_VALUE;
+    }
+
+    long getHostTimeNs() {
+      long timeNs = simulation.getTimeNs();
+      return EPOCH_NS + timeNs + hostErrorNs + (long) (timeNs * hostRateError);
     }
 
     boolean isSynchronized() {
@@ -265,13 +270,73 @@ class TimeSynchronizerTest {
         3.0 * SECOND_NS, (double) (nodes.get(3).clock.getTimeNs() - floorNs), MILLISECOND_NS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void allNodesFollowLoggedTimeOfLeaderElectedBeforeMarketTime(int index, boolean isKernelShared) {
+    if (isKernelShared) {
+      shareKernel();
+    }
+    nodes.forEach(Node::start);
+    long floorNs = EPOCH_NS + 3600 * SECOND_NS;
+    nodes.get(index).clock.advanceTo(floorNs);
+    simulation.runFor(4 * SECOND_NS);
+
+    assertAllAgree(100_000);
+    nodes.forEach(node -> assertTrue(node.clock.getTimeNs() > floorNs, "node " + node.index));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "0, true"})
+  void startsAtMedianRateWhileOneHostSlews(int index, boolean isKernelShared) {
+    if (isKernelShared) {
+      shareKernel();
+    }
+    nodes.get(index).hostErrorNs = -100 * MILLISECOND_NS;
+    nodes.get(index).hostRateError = 400e-6;
+    startNodes();
+
+    assertRateWithinLimit(5);
+  }
+
+  @Test
+  void ignoresSlewingHostOfReferenceWhileAnotherReplicaIsDown() {
+    startNodes();
+    nodes.get(2).network.close();
+    simulation.runFor(SECOND_NS);
+    nodes.get(0).hostRateError = 400e-6;
+
+    assertRateWithinLimit(30);
+  }
+
+  @Test
+  void keepsRateWhenReferenceRestartsWithUnevenFirstProbes() {
+    simulation.setDelay(100_000, 20_000);
+    startNodes();
+    nodes.get(0).network.close();
+    nodes.get(0).start();
+    // A cold process receives late at first, which resembles a difference of oscillator rates.
+    for (long inboundUs = 60; inboundUs >= 0; inboundUs -= 10) {
+      delayLinks(0, 0, inboundUs, 0);
+      simulation.runFor(100 * MILLISECOND_NS);
+    }
+    simulation.runFor(3 * SECOND_NS);
+
+    assertRateWithinLimit(5);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-market-time-starts-off.md")
+  void startsAtHostMedianBehindOneWayDelay() {
+    simulation.setDelay("node0", "node1", 3 * MILLISECOND_NS, 20_000);
+    simulation.setDelay("node0", "node2", 3 * MILLISECOND_NS, 20_000);
+    startNodes();
+
+    assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
+  }
+
   @Test
   void nodesOnOneKernelAgreeExactlyAcrossFailure() {
-    for (Node node : nodes) {
-      node.originNs = 0;
-      node.rateError = 0;
-      node.kernelId = 9;
-    }
+    shareKernel();
     startNodes();
     assertAllAgree(0);
     nodes.get(0).network.close();
@@ -316,6 +381,24 @@ class TimeSynchronizerTest {
 
     assertAllAgree(50_000);
     assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
+  }
+
+  private void shareKernel() {
+    for (Node node : nodes) {
+      node.originNs = 0;
+      node.rateError = 0;
+      node.kernelId = 9;
+    }
+  }
+
+  /** Checks that market time is within 20 ppm of true time in each of the next seconds. */
+  private void assertRateWithinLimit(int secondCount) {
+    Node node = nodes.get(3);
+    for (int second = 0; second < secondCount; second++) {
+      long errorNs = node.getErrorNs();
+      simulation.runFor(SECOND_NS);
+      assertEquals(0, (double) (node.getErrorNs() - errorNs), 20_000, "second " + second);
+    }
   }
 
   private void delayLinks(int index, long outboundUs, long inboundUs, long outboundJitterUs) {
