@@ -60,6 +60,11 @@ final class DataSender {
           ? sendToNextOfRound(roundCiphertext)
           : 0;
     }
+    return sendBacklogWithin(waitNs);
+  }
+
+  /** Gives one backlog a turn if it ends within {@code waitNs}, and returns the work count. */
+  int sendBacklogWithin(long waitNs) {
     return waitNs > 2 * capacity.getWriteCostNs(FeedStream.TURN_LENGTH) ? sendBacklog() : 0;
   }
 

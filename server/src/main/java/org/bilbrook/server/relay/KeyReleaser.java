@@ -106,7 +106,10 @@ final class KeyReleaser {
     while (plan.hasNext()) {
       long waitNs = windowStartNs + plan.getNextOffsetNs() - nowNs;
       if (waitNs > 0 && !isImmediate) {
-        return (plan.hasStarted() ? 0 : data.sendNext(nextBatchNumber, waitNs))
+        // Plans leave no gap if the path compensation exceeds the batch interval.
+        return (plan.hasStarted()
+                ? data.sendBacklogWithin(waitNs)
+                : data.sendNext(nextBatchNumber, waitNs))
             + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (!plan.hasStarted()) {

@@ -32,7 +32,7 @@ final class StripeAssembler {
   private final StripeLayout layout;
   private final MarketClock marketClock;
   private final Receiver receiver;
-  private final TreeMap<Long, Assembly> assembliesById = new TreeMap<>();
+  private final TreeMap<Long, Assembly> assembliesById = new TreeMap<>(StripeAssembler::compareIds);
   private final ArrayDeque<Assembly> spares = new ArrayDeque<>();
   private long pendingBytes;
   private long lastCompletedId;
@@ -47,7 +47,7 @@ final class StripeAssembler {
   void addStripe(StripeDecoder stripe, int bodyOffset, int bodyLength) {
     checkStripe(stripe, bodyLength);
     long id = stripe.ciphertextId();
-    if (id <= lastCompletedId) {
+    if (isObsolete(id)) {
       return;
     }
     int dataStripeCount = layout.getDataStripeCount();
@@ -74,13 +74,22 @@ final class StripeAssembler {
   }
 
   void discardStripes() {
-    lastCompletedId = Long.MAX_VALUE;
-    removeObsoleteAssemblies();
+    assembliesById.clear();
+    pendingBytes = 0;
     acceptAnyIdentifier();
   }
 
   void acceptAnyIdentifier() {
     lastCompletedId = 0;
+  }
+
+  /** An identifier holds only the low 24 bits of the term, so identifiers wrap around. */
+  private static int compareIds(long firstId, long secondId) {
+    return Long.signum(firstId - secondId);
+  }
+
+  private boolean isObsolete(long id) {
+    return lastCompletedId != 0 && compareIds(id, lastCompletedId) <= 0;
   }
 
   private void checkStripe(StripeDecoder stripe, int bodyLength) {
@@ -124,7 +133,7 @@ final class StripeAssembler {
 
   private void removeObsoleteAssemblies() {
     while (!assembliesById.isEmpty()
-        && (assembliesById.firstKey() <= lastCompletedId
+        && (isObsolete(assembliesById.firstKey())
             || pendingBytes > MAX_PENDING_BYTES
             || assembliesById.size() > MAX_PENDING_COUNT)) {
       Assembly assembly = assembliesById.pollFirstEntry().getValue();

@@ -149,7 +149,7 @@ final class ReleaseCoordinator {
     if (isHoldOffPending && marketClock.isSynchronized()) {
       startHoldOff();
     }
-    int workCount = advanceReleasePosition();
+    int workCount = advanceReleasePosition() + children.sendBacklogs();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextTimerTimeNs >= 0) {
       nextTimerTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;

@@ -1,0 +1,125 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One relay that the leader feeds directly, in a market that never pauses. */
+class SustainedReleaseTest {
+  private static final long DISTANT_DELAY_NS = 900_000;
+
+  private SimulatedTree tree;
+
+  @BeforeEach
+  void createTree(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1), "64MiB");
+  }
+
+  @Test
+  void replaysWhileBatchIntervalIsBelowPathCompensation() {
+    addNearAndDistantParticipants();
+    runFrequentBatches(100);
+
+    RecordingParticipant reader =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+    runFrequentBatches(900);
+
+    assertTrue(reader.getLastBatchNumber() > 990, "last batch " + reader.getLastBatchNumber());
+    tree.assertPromisesHold();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-distant-firms-are-later.md")
+  void compensatesPathThatExceedsBatchInterval() {
+    addNearAndDistantParticipants();
+    runFrequentBatches(100);
+    tree.awaitLive();
+
+    assertDeliveredTogether(100);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-distant-firms-are-later.md")
+  void compensatesFirmBeyondMedianDelay() {
+    delayFirstParticipant();
+    tree.addLiveParticipants(3);
+    tree.runBatches(500);
+    tree.awaitLive();
+
+    assertDeliveredTogether(500);
+  }
+
+  /** The terms are those at which a ciphertext identifier changes its sign, and wraps around. */
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 23, 1 << 24})
+  void deliversOnTimeInHighTerms(long term) {
+    tree.addLiveParticipants(2);
+    tree.restoreLog(0);
+    for (long nextTerm = term - 1; nextTerm <= term; nextTerm++) {
+      tree.leader.onLeadershipGained(nextTerm, tree.log.getLastBatchNumber());
+      tree.simulation.runFor(1000 * MILLISECOND_NS);
+      tree.runBatches(50);
+      tree.assertPromisesHold();
+    }
+
+    assertEquals(100, tree.participants.getFirst().deliveries.size());
+    assertEquals(0, tree.participants.getFirst().countLateAfter(0));
+  }
+
+  @Test
+  void leaderDrainsStripeBacklogBetweenBatches() {
+    tree.payloadLength = 1024;
+    tree.addLiveParticipants(1);
+    tree.setPaused("relay-1", true);
+    for (int index = 0; index < 3000; index++) {
+      tree.commitBatch(tree.proposeBatch());
+      tree.simulation.runFor(100_000);
+    }
+    tree.setPaused("relay-1", false);
+
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+    tree.runBatches(10);
+
+    tree.assertPromisesHold();
+    assertEquals(0, tree.participants.getFirst().countLateAfter(3000));
+  }
+
+  private void addNearAndDistantParticipants() {
+    delayFirstParticipant();
+    tree.addLiveParticipants(2);
+    tree.updateFirm(0, DISTANT_DELAY_NS, false);
+    tree.simulation.runFor(600 * MILLISECOND_NS);
+  }
+
+  private void delayFirstParticipant() {
+    tree.simulation.setTickNs(25_000);
+    tree.simulation.setDelay(25_000, 0);
+    tree.simulation.setDelay("relay-1", "participant-0", DISTANT_DELAY_NS, 0);
+    tree.simulation.setDelay("participant-0", "relay-1", DISTANT_DELAY_NS, 0);
+  }
+
+  private void runFrequentBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      tree.commitBatch(tree.proposeBatch());
+      tree.simulation.runFor(MILLISECOND_NS / 2);
+    }
+  }
+
+  private void assertDeliveredTogether(long batchNumber) {
+    long distantTimeNs = tree.participants.get(0).getDelivery(batchNumber).timeNs();
+    long nearTimeNs = tree.participants.get(1).getDelivery(batchNumber).timeNs();
+    assertEquals(0, (double) (distantTimeNs - nearTimeNs), 150_000);
+  }
+}
