@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.checker.DeliveryEvent;
@@ -26,6 +27,8 @@ import org.bilbrook.transport.TlsMaterial;
  */
 public final class EarlyRequestProbe implements AutoCloseable {
   private static final long REQUEST_INTERVAL_NS = 50_000_000;
+  private static final long REQUEST_TIMEOUT_NS = 1_000_000_000;
+  private static final int MIN_REPLAY_COUNT = 10;
   private static final int MAX_REQUEST_DISTANCE = 3;
   private static final int RETAINED_KEY_COUNT = 4096;
 
@@ -38,11 +41,19 @@ public final class EarlyRequestProbe implements AutoCloseable {
   private final SplittableRandom random = new SplittableRandom(0);
   private final CompletableFuture<Void> completion;
   private long lastBatchNumber;
+
+  /** The first batch that was not released when the open request was sent. */
+  private long heldBatchNumber;
+
+  private boolean isReplayRequested;
+  private boolean isRequestAnswered;
+  private int replayCount;
   private volatile boolean isClosed;
 
   /**
    * Starts a thread that runs until the true time {@code endNs}, or until {@link #close}. It
-   * continues while it has no key, since a slow start can leave no batch before {@code endNs}.
+   * continues until {@link #MIN_REPLAY_COUNT} replays have reached an unreleased batch, since a
+   * slow start can leave no batch before {@code endNs}.
    */
   public EarlyRequestProbe(
       Credentials firm, NanoClock trueClock, DeliveryRecorder recorder, long endNs) {
@@ -76,11 +87,11 @@ public final class EarlyRequestProbe implements AutoCloseable {
 
   private void sendRequests(long endNs) {
     try (var network = new NioNetwork(clock)) {
-      KeySession follower = openSession(network, () -> KeySession.LIVE_END);
-      KeySession request = openSession(network, this::drawBatchNumber);
+      KeySession follower = openSession(network, () -> KeySession.LIVE_END, this::recordKey);
+      KeySession request = openRequest(network);
+      long requestTimeNs = clock.nanoTime();
       while (!isClosed
-          && (lastBatchNumber == 0 || clock.nanoTime() + REQUEST_INTERVAL_NS < endNs)) {
-        boolean wasRequestSent = request.isLoggedOn();
+          && (replayCount < MIN_REPLAY_COUNT || clock.nanoTime() + REQUEST_INTERVAL_NS < endNs)) {
         long intervalEndNs = clock.nanoTime() + REQUEST_INTERVAL_NS;
         while (clock.nanoTime() < intervalEndNs) {
           network.awaitAndPoll(REQUEST_INTERVAL_NS / 10);
@@ -88,17 +99,33 @@ public final class EarlyRequestProbe implements AutoCloseable {
         recorder.flush();
         follower.sendProgress();
         if (follower.isClosed()) {
-          follower = openSession(network, () -> KeySession.LIVE_END);
+          follower = openSession(network, () -> KeySession.LIVE_END, this::recordKey);
         }
-        if (wasRequestSent || request.isClosed()) {
+        if (isRequestAnswered
+            || request.isClosed()
+            || clock.nanoTime() - requestTimeNs > REQUEST_TIMEOUT_NS) {
+          replayCount += isRequestAnswered && isReplayRequested ? 1 : 0;
           request.close("the request is complete");
-          request = openSession(network, this::drawBatchNumber);
+          request = openRequest(network);
+          requestTimeNs = clock.nanoTime();
         }
       }
     }
   }
 
-  private KeySession openSession(Network network, LongSupplier firstBatchNumber) {
+  private KeySession openRequest(Network network) {
+    isRequestAnswered = false;
+    return openSession(
+        network,
+        this::drawBatchNumber,
+        key -> {
+          recordKey(key);
+          isRequestAnswered |= key.batchNumber() >= heldBatchNumber;
+        });
+  }
+
+  private KeySession openSession(
+      Network network, LongSupplier firstBatchNumber, Consumer<KeyDecoder> keyListener) {
     Endpoint relay = firm.relays().get(random.nextInt(firm.relays().size()));
     return new KeySession(
         network,
@@ -106,13 +133,18 @@ public final class EarlyRequestProbe implements AutoCloseable {
         Security.forClient(tlsMaterial, relay.node()),
         relay,
         firstBatchNumber,
-        this::recordKey);
+        keyListener);
   }
 
   private long drawBatchNumber() {
-    return lastBatchNumber <= MAX_REQUEST_DISTANCE
-        ? KeySession.LIVE_END
-        : lastBatchNumber + random.nextInt(-MAX_REQUEST_DISTANCE, MAX_REQUEST_DISTANCE + 1);
+    heldBatchNumber = lastBatchNumber + 1;
+    if (lastBatchNumber <= MAX_REQUEST_DISTANCE) {
+      return KeySession.LIVE_END;
+    }
+    isReplayRequested = !isReplayRequested;
+    return isReplayRequested
+        ? lastBatchNumber - random.nextInt(MAX_REQUEST_DISTANCE + 1)
+        : heldBatchNumber + random.nextInt(MAX_REQUEST_DISTANCE);
   }
 
   private synchronized void recordKey(KeyDecoder message) {
