@@ -33,4 +33,8 @@
     <field name="epoch" id="1" type="int64"/>
     <field name="isHalted" id="2" type="uint8"/>
   </sbe:message>
+  <sbe:message name="ClockHistoryRecord" id="49" description="Replaces the known faults of a gateway's clock">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <data name="history" id="2" type="bytes"/>
+  </sbe:message>
 </sbe:messageSchema>
