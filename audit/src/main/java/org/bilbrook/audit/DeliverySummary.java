@@ -3,20 +3,21 @@ package org.bilbrook.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares each firm's deliveries with those of the whole audience. A delivery's time is the send
- * time of its key plus its path compensation. It reads the records twice, and keeps 16 bytes for
- * each batch.
+ * time of its key plus its path compensation. It reads the records twice, and keeps 28 bytes for
+ * each batch and 2 bits for each firm that received it.
  */
 public final class DeliverySummary {
   private static final int PAGE_LENGTH = 4096;
@@ -24,9 +25,8 @@ public final class DeliverySummary {
   /**
    * The deliveries of one firm.
    *
-   * @param firstShare the share of its on-time deliveries that no other delivery of the batch
-   *     preceded
-   * @param fairShare the value of {@code firstShare} that a random order would give
+   * @param firstShare the share of its on-time batches that no other firm was sent earlier
+   * @param fairShare the value of {@code firstShare} that a random order of the firms would give
    * @param meanLeadNs how much earlier its on-time deliveries were than their batches' mean
    * @param lateShare the share of its deliveries that were marked late or replayed
    */
@@ -43,47 +43,72 @@ public final class DeliverySummary {
     final int[] minLagsNs = new int[PAGE_LENGTH];
     final int[] deliveryCounts = new int[PAGE_LENGTH];
     final long[] lagSumsNs = new long[PAGE_LENGTH];
+    final long[] releaseTimesNs = new long[PAGE_LENGTH];
+    final int[] firmCounts = new int[PAGE_LENGTH];
+    final Int2ObjectHashMap<FirmBatches> batchesByFirm = new Int2ObjectHashMap<>();
+
+    /** The batches that have the same numbers but other release times, as after a restore. */
+    @Nullable BatchPage next;
 
     BatchPage() {
       Arrays.fill(minLagsNs, Integer.MAX_VALUE);
     }
+
+    FirmBatches getFirmBatches(int firmId) {
+      return batchesByFirm.computeIfAbsent(firmId, _ -> new FirmBatches());
+    }
+  }
+
+  /** The indexes in a page that count once for a firm, however many connections it has. */
+  private static final class FirmBatches {
+    final BitSet uncounted = new BitSet();
+    final BitSet first = new BitSet();
   }
 
   private static final class FirmTotals {
     long onTimeCount;
+    long onTimeBatchCount;
     long lateCount;
     long firstCount;
     double fairFirstCount;
     double leadSumNs;
 
     FirmRow createRow(int firmId) {
-      double divisor = Math.max(1, onTimeCount);
+      double divisor = Math.max(1, onTimeBatchCount);
       long deliveryCount = onTimeCount + lateCount;
       return new FirmRow(
           firmId,
           deliveryCount,
           firstCount / divisor,
           fairFirstCount / divisor,
-          leadSumNs / divisor,
+          leadSumNs / Math.max(1, onTimeCount),
           (double) lateCount / Math.max(1, deliveryCount));
     }
   }
 
   private final Long2ObjectHashMap<BatchPage> pages = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<FirmTotals> totalsByFirm = new Int2ObjectHashMap<>();
+  private final boolean isSingleBatch;
 
-  private DeliverySummary() {}
+  private DeliverySummary(boolean isSingleBatch) {
+    this.isSingleBatch = isSingleBatch;
+  }
 
-  /** Summarizes the selected events in the relays' {@code dataDirectories}, in order of firm id. */
+  /**
+   * Summarizes the relays' {@code dataDirectories}, in order of firm id.
+   *
+   * @param batchNumber the only batch to count, or null for all
+   */
   public static List<FirmRow> summarizeDeliveries(
-      List<Path> dataDirectories, Predicate<Event> isSelected) throws IOException {
-    var summary = new DeliverySummary();
+      List<Path> dataDirectories, @Nullable Long batchNumber) throws IOException {
+    var summary = new DeliverySummary(batchNumber != null);
     for (Consumer<Event> pass : List.<Consumer<Event>>of(summary::addToBatch, summary::addToFirm)) {
       for (Path directory : dataDirectories) {
         DeliveryRecordReader.readEvents(
             DeliveryRecordReader.getDirectory(directory),
             event -> {
-              if (event.kind() != Kind.REPORT && isSelected.test(event)) {
+              if (event.kind() != Kind.REPORT
+                  && (batchNumber == null || event.containsBatch(batchNumber))) {
                 pass.accept(event);
               }
             });
@@ -102,13 +127,18 @@ public final class DeliverySummary {
       page.minLagsNs[index] = Math.min(page.minLagsNs[index], (int) event.lagNs());
       page.lagSumsNs[index] += event.lagNs();
       page.deliveryCounts[index]++;
+      page.releaseTimesNs[index] = event.releaseTimeNs();
+      BitSet uncounted = page.getFirmBatches(event.firmId()).uncounted;
+      page.firmCounts[index] += uncounted.get(index) ? 0 : 1;
+      uncounted.set(index);
     }
   }
 
   private void addToFirm(Event event) {
     FirmTotals totals = totalsByFirm.computeIfAbsent(event.firmId(), _ -> new FirmTotals());
     if (event.kind() != Kind.ON_TIME) {
-      totals.lateCount += event.lastBatchNumber() - event.firstBatchNumber() + 1;
+      totals.lateCount +=
+          isSingleBatch ? 1 : event.lastBatchNumber() - event.firstBatchNumber() + 1;
       return;
     }
     BatchPage page = getPage(event);
@@ -117,13 +147,30 @@ public final class DeliverySummary {
     // A running relay appends batches between the two passes.
     if (audienceSize > 0) {
       totals.onTimeCount++;
-      totals.firstCount += event.lagNs() == page.minLagsNs[index] ? 1 : 0;
-      totals.fairFirstCount += 1 / audienceSize;
+      FirmBatches batches = page.getFirmBatches(event.firmId());
+      if (batches.uncounted.get(index)) {
+        batches.uncounted.clear(index);
+        totals.onTimeBatchCount++;
+        totals.fairFirstCount += 1.0 / page.firmCounts[index];
+      }
+      if (event.lagNs() == page.minLagsNs[index] && !batches.first.get(index)) {
+        batches.first.set(index);
+        totals.firstCount++;
+      }
       totals.leadSumNs += page.lagSumsNs[index] / audienceSize - event.lagNs();
     }
   }
 
   private BatchPage getPage(Event event) {
-    return pages.computeIfAbsent(event.firstBatchNumber() / PAGE_LENGTH, _ -> new BatchPage());
+    BatchPage page =
+        pages.computeIfAbsent(event.firstBatchNumber() / PAGE_LENGTH, _ -> new BatchPage());
+    int index = (int) (event.firstBatchNumber() % PAGE_LENGTH);
+    while (page.deliveryCounts[index] > 0 && page.releaseTimesNs[index] != event.releaseTimeNs()) {
+      if (page.next == null) {
+        page.next = new BatchPage();
+      }
+      page = page.next;
+    }
+    return page;
   }
 }

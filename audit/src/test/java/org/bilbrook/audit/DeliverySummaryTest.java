@@ -26,11 +26,46 @@ class DeliverySummaryTest {
 
     assertEquals(
         List.of(new FirmRow(0, 4, 0, 0.5, -200, 0.25), new FirmRow(1, 4, 1, 0.625, 150, 0)),
-        DeliverySummary.summarizeDeliveries(relays, _ -> true));
+        DeliverySummary.summarizeDeliveries(relays, null));
+  }
+
+  @Test
+  void countsOneDrawForFirmWithSeveralConnections(@TempDir Path relay) throws IOException {
+    for (int batchNumber = 1; batchNumber <= 2; batchNumber++) {
+      for (int connectionIndex = 0; connectionIndex < 3; connectionIndex++) {
+        appendDelivery(relay, batchNumber, 0, 200 + connectionIndex, false);
+      }
+      appendDelivery(relay, batchNumber, 1, batchNumber == 1 ? 101 : 301, false);
+    }
+
+    assertEquals(
+        List.of(new FirmRow(0, 6, 0.5, 0.5, 0, 0), new FirmRow(1, 2, 0.5, 0.5, 0, 0)),
+        DeliverySummary.summarizeDeliveries(List.of(relay), null));
+  }
+
+  @Test
+  void separatesBatchesThatShareNumberAfterRestore(@TempDir Path relay) throws IOException {
+    appendDelivery(relay, 7, 1_000_000, 0, 500, false);
+    appendDelivery(relay, 7, 9_000_000, 1, 100, false);
+
+    assertEquals(
+        List.of(new FirmRow(0, 1, 1, 1, 0, 0), new FirmRow(1, 1, 1, 1, 0, 0)),
+        DeliverySummary.summarizeDeliveries(List.of(relay), null));
   }
 
   private static void appendDelivery(
       Path relay, long batchNumber, int firmId, int sendOffsetNs, boolean isLate)
+      throws IOException {
+    appendDelivery(relay, batchNumber, 0, firmId, sendOffsetNs, isLate);
+  }
+
+  private static void appendDelivery(
+      Path relay,
+      long batchNumber,
+      long releaseTimeNs,
+      int firmId,
+      int sendOffsetNs,
+      boolean isLate)
       throws IOException {
     var buffer = new UnsafeBuffer(new byte[256]);
     var entry =
@@ -38,6 +73,7 @@ class DeliverySummaryTest {
             .wrapAndApplyHeader(buffer, Integer.BYTES, new MessageHeaderEncoder());
     entry
         .batchNumber(batchNumber)
+        .releaseTimeNs(releaseTimeNs)
         .deliveriesCount(1)
         .next()
         .firmId(firmId)

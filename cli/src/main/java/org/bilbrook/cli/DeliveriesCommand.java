@@ -64,7 +64,7 @@ final class DeliveriesCommand implements Callable<Integer> {
       }
     }
     output.println("firm_id,firm,deliveries,first_share,fair_share,mean_lead_ns,late_share");
-    for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, this::isBatchSelected)) {
+    for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, batchNumber)) {
       if (isFirmSelected(row.firmId())) {
         String name =
             row.firmId() < firms.size() ? CsvText.quoteText(firms.get(row.firmId()).name()) : "";
@@ -102,8 +102,7 @@ final class DeliveriesCommand implements Callable<Integer> {
   }
 
   private boolean isBatchSelected(Event event) {
-    return batchNumber == null
-        || (event.firstBatchNumber() <= batchNumber && batchNumber <= event.lastBatchNumber());
+    return batchNumber == null || event.containsBatch(batchNumber);
   }
 
   private static String formatEvent(Event event) {

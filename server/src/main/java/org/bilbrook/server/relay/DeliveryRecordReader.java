@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,7 +51,11 @@ public final class DeliveryRecordReader {
       long timeNs,
       long releaseTimeNs,
       long lagNs,
-      long pathCompensationNs) {}
+      long pathCompensationNs) {
+    public boolean containsBatch(long batchNumber) {
+      return firstBatchNumber <= batchNumber && batchNumber <= lastBatchNumber;
+    }
+  }
 
   private static final String SUFFIX = ".deliveries";
 
@@ -76,7 +81,11 @@ public final class DeliveryRecordReader {
 
   static List<Path> listSegments(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> getName(file).matches("\\d{12}\\" + SUFFIX)).sorted().toList();
+      // Versions up to 0.2.0 named segments in the digits of the host's locale.
+      return files
+          .filter(file -> getName(file).matches("\\p{Nd}{12}\\" + SUFFIX))
+          .sorted(Comparator.comparingLong(DeliveryRecordReader::getNumber))
+          .toList();
     }
   }
 
