@@ -7,15 +7,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.admin.SecretFiles;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.server.setup.RetentionLimits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,14 +67,39 @@ final class LocalCommand implements Callable<Integer> {
     boolean isNew = !Files.exists(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
     System.out.println(
         (isNew ? "Creating a cluster in " : "Restarting the cluster in ") + directory);
-    try (LocalCluster cluster =
-        isNew ? LocalCluster.start(directory, createTopology()) : LocalCluster.restart(directory)) {
+    try (var ports = new PortAllocator()) {
+      if (isNew) {
+        createCluster(ports);
+      }
+      runCluster();
+    }
+    return 1;
+  }
+
+  /** Delays the exit after a signal, so that it leaves no cluster without certificates or logs. */
+  private void createCluster(PortAllocator ports) throws IOException {
+    var completion = new CompletableFuture<Boolean>();
+    Runtime.getRuntime().addShutdownHook(new Thread(completion::join, "creation"));
+    try {
+      ClusterConfig config = createTopology().initializeCluster(directory, ports);
+      for (NodeConfig replica : config.getNodes(NodeRole.REPLICA)) {
+        LogDirectory.createLog(replica.getLogDirectory());
+      }
+    } finally {
+      completion.complete(true);
+    }
+  }
+
+  private void runCluster() throws IOException, InterruptedException {
+    try (LocalCluster cluster = LocalCluster.restart(directory)) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       Path credentialsFile = directory.resolve("demo.credentials");
-      if (isNew) {
-        Credentials credentials = cluster.addFirms(List.of(DEMO_FIRM)).getFirst();
+      var firms = new FirmManager(cluster.getAdminClient(), LocalCluster.START_TIMEOUT);
+      if (firms.getRegistry().getFirms().isEmpty()) {
+        Credentials credentials = firms.addFirms(List.of(DEMO_FIRM)).getFirst();
         SecretFiles.writeSecret(credentialsFile, credentials.toFileText());
+        firms.awaitPropagation();
       }
       for (LocalNode node : cluster.getNodes()) {
         System.out.printf(
@@ -75,11 +107,15 @@ final class LocalCommand implements Callable<Integer> {
       }
       System.out.println(
           "Cluster file: " + directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
-      System.out.println("Credentials:  " + credentialsFile);
+      System.out.println(
+          "Credentials:  "
+              + credentialsFile
+              + (Files.exists(credentialsFile)
+                  ? ""
+                  : " is missing; 'bilbrook firm rotate demo' writes a new file"));
       System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
       reportExits(cluster);
     }
-    return 1;
   }
 
   private LocalTopology createTopology() {
