@@ -43,7 +43,7 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookreplicalagging
 
       - alert: BilbrookFrequentElections
-        expr: max(delta(bilbrook_log_term[10m])) > 3
+        expr: max(max_over_time(bilbrook_log_term[10m]) - min_over_time(bilbrook_log_term[10m])) > 3
         labels: {severity: warning}
         annotations:
           summary: More than three elections in ten minutes
@@ -125,7 +125,8 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookparticipantslate
 
       - alert: BilbrookReplicaClocksMoved
-        expr: abs(delta(bilbrook_market_time_utc_offset_seconds[10m])) > 0.01
+        # In 5 minutes, market time's own approach of 20 ppm changes the offset by at most 6 ms.
+        expr: abs(delta(bilbrook_market_time_utc_offset_seconds[5m])) > 0.01
         labels: {severity: page}
         annotations:
           summary: The clocks of most replica hosts moved by more than 10 ms against market time
@@ -149,11 +150,11 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrooknodeavoided
 
       - alert: BilbrookHostClockWrong
-        expr: abs(bilbrook_host_clock_error_seconds) > 0.001
+        expr: abs(bilbrook_host_clock_error_seconds - scalar(quantile(0.5, bilbrook_host_clock_error_seconds))) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is more than 1 ms from the replica hosts' median"
+          summary: "The clock of {{ $labels.instance }} is more than 1 ms from the median of all nodes' clocks"
           runbook: docs/operations/monitoring.md#bilbrookhostclockwrong
 
       - alert: BilbrookCertificateExpiring

@@ -44,5 +44,7 @@ tests:
       - {series: 'bilbrook_market_time_doubtful', values: '0x20 1x40'}
       # BilbrookHostClockWrong
       - {series: 'bilbrook_host_clock_error_seconds', values: '0.0001x20 -0.01x40'}
+      - {series: 'bilbrook_host_clock_error_seconds{instance="replica-2"}', values: '0x61'}
+      - {series: 'bilbrook_host_clock_error_seconds{instance="replica-3"}', values: '0.0001x61'}
       # BilbrookCertificateExpiring
       - {series: 'bilbrook_certificate_expiry_timestamp_seconds', values: '2594000x61'}

@@ -65,8 +65,7 @@ class MonitoringTest {
 
   @Test
   void everyAlertFiresOnlyAfterItsFault() throws Exception {
-    var text = new StringBuilder("rule_files: ['" + AlertRules.FILE.toAbsolutePath() + "']\n");
-    text.append(Files.readString(Path.of("src/test/resources/alert-tests.yml")));
+    var text = new StringBuilder(Files.readString(Path.of("src/test/resources/alert-tests.yml")));
     text.append("    promql_expr_test:\n");
     text.append(
         "      - {expr: 'count(count_over_time(ALERTS[20m])) by (alertname)', eval_time: 20m}\n");
@@ -79,6 +78,16 @@ class MonitoringTest {
           """
               .formatted(name));
     }
+    assertRuleTestsPass(text.toString());
+  }
+
+  @Test
+  void noAlertFiresNearItsCondition() throws Exception {
+    assertRuleTestsPass(Files.readString(Path.of("src/test/resources/false-alert-tests.yml")));
+  }
+
+  private void assertRuleTestsPass(String tests) throws Exception {
+    String text = "rule_files: ['" + AlertRules.FILE.toAbsolutePath() + "']\n" + tests;
     Path file = Files.writeString(directory.resolve("tests.yml"), text);
 
     Process process =
