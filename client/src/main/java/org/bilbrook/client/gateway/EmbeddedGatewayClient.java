@@ -35,9 +35,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   public static final long CLOSED = -3;
 
   private static final long DEFAULT_FRAME_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  private static final long FINAL_STATE_IDLE_NS = MILLISECONDS.toNanos(1000);
 
   private final GatewaySettings settings;
-  private final GatewayListener listener;
+  private final GuardedListener listener;
   private final NanoClock clock;
   private final IngressConnector connector;
   private final ProbeSampler sampler;
@@ -54,6 +55,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
   private long nextOutcomeSequence;
+  private long confirmedSequence;
 
   /**
    * Creates a client, which starts to connect in the first {@link #doWork}.
@@ -64,7 +66,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   public EmbeddedGatewayClient(
       GatewaySettings settings, Network network, GatewayListener listener, RandomGenerator random) {
     this.settings = settings;
-    this.listener = listener;
+    this.listener =
+        new GuardedListener(
+            listener, cause -> stopClient(GatewayState.CLOSED, "the listener failed: " + cause));
     clock = network.getClock();
     connector = new IngressConnector(settings, network, random, new SessionListener());
     sampler = new ProbeSampler(settings.clockSource(), clock);
@@ -119,6 +123,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
    * submission or a network poll can make it earlier.
    */
   public long getNextDeadlineNs() {
+    if (state.isFinal()) {
+      return clock.nanoTime() + FINAL_STATE_IDLE_NS;
+    }
     return state == GatewayState.LOGGED_ON ? sender.getDueNs() : connector.getDueNs();
   }
 
@@ -135,7 +142,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     int workCount = 0;
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
-      sender.sendFrames(connection, nextOutcomeSequence - 1, nowNs);
+      sender.sendFrames(connection, advanceConfirmedSequence(), nowNs);
       workCount++;
     }
     return workCount + connector.doWork(nowNs);
@@ -199,7 +206,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
       sender.switchToStream(0, clock.nanoTime());
-      sender.sendFrames(connection, nextOutcomeSequence - 1, clock.nanoTime());
+      sender.sendFrames(connection, advanceConfirmedSequence(), clock.nanoTime());
     }
     stopClient(GatewayState.CLOSED, "closed by the application");
   }
@@ -221,6 +228,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
   }
 
+  private long advanceConfirmedSequence() {
+    long limit = Math.min(nextOutcomeSequence - 1, listener.getConfirmationLimit());
+    confirmedSequence = Math.max(confirmedSequence, limit);
+    return confirmedSequence;
+  }
+
   private void stopClient(GatewayState finalState, String reason) {
     if (!state.isFinal()) {
       connector.close();
@@ -235,6 +248,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   }
 
   private void startSession(LogonAcceptedDecoder message, long receiveTimeNs) {
+    if (state.isFinal()) {
+      return;
+    }
     long nextSequence = message.nextGatewaySequence();
     long firstUnconfirmed = message.firstUnconfirmedGatewaySequence();
     boolean isFirstLogon = !hasLoggedOn;
@@ -260,7 +276,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     if (isFirstLogon) {
       listener.onLoggedOn(nextSequence);
     }
-    listener.onStateChanged(state, connector.describeIngress());
+    if (!state.isFinal()) {
+      listener.onStateChanged(state, connector.describeIngress());
+    }
   }
 
   private @Nullable DatagramCipher createCipher(LogonAcceptedDecoder message) {
@@ -304,12 +322,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private void deliverOutcomes(OutcomeBlock block, long firstSequence, long endSequence) {
     while (nextOutcomeSequence < endSequence && !state.isFinal()) {
-      long gatewaySequence = nextOutcomeSequence++;
+      long gatewaySequence = nextOutcomeSequence;
       if (block.isRefusal()) {
         listener.onRefused(gatewaySequence, block.getRefusalReason());
       } else {
         long sequence = block.getSequence((int) (gatewaySequence - firstSequence));
         listener.onAcknowledged(gatewaySequence, sequence, block.getDeclaredBoundNs());
+      }
+      if (!listener.hasFailed()) {
+        nextOutcomeSequence++;
       }
     }
   }

@@ -8,7 +8,9 @@ import org.bilbrook.protocol.RefusalReason;
  * orders, but must not block: the same thread sends them.
  *
  * <p>A client delivers one outcome for each order, in gateway sequence, across any number of
- * reconnections. An event whose method throws is not delivered again.
+ * reconnections. It confirms an outcome to the service only after the method has returned. If any
+ * method throws, the client becomes {@link GatewayState#CLOSED}, and the gateway's next client
+ * receives the unconfirmed outcomes.
  */
 public interface GatewayListener {
   /**
@@ -36,4 +38,13 @@ public interface GatewayListener {
 
   /** The session's state changed; {@code reason} names the cause or the ingress. */
   default void onStateChanged(GatewayState state, String reason) {}
+
+  /**
+   * Returns the highest gateway sequence number whose outcome the client may confirm. A listener
+   * that stores outcomes on another thread returns the last one that is stored. The ingress closes
+   * the connection if an outcome stays unconfirmed for 5 s; the client then logs on again.
+   */
+  default long getConfirmationLimit() {
+    return Long.MAX_VALUE;
+  }
 }

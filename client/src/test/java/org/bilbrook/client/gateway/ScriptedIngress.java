@@ -1,0 +1,53 @@
+package org.bilbrook.client.gateway;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.gateway.FrameDecoder;
+import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
+import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+
+/** Accepts every logon as that of a new gateway, and records the confirmations. */
+final class ScriptedIngress implements ConnectionHandler {
+  long confirmedSequence;
+  private final UnsafeBuffer message = new UnsafeBuffer(new byte[256]);
+  private Connection session;
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+    if (templateId == LogonDecoder.TEMPLATE_ID) {
+      session = connection;
+      LogonAcceptedEncoder reply =
+          new LogonAcceptedEncoder()
+              .wrapAndApplyHeader(message, 0, new MessageHeaderEncoder())
+              .nextGatewaySequence(1)
+              .firstUnconfirmedGatewaySequence(1)
+              .epoch(1)
+              .datagramToken(0);
+      connection.send(message, 0, reply.limit());
+    } else if (templateId == FrameDecoder.TEMPLATE_ID) {
+      confirmedSequence =
+          new FrameDecoder()
+              .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+              .confirmedGatewaySequence();
+    }
+  }
+
+  void sendRefusals(long firstSequence, int count) {
+    int offset =
+        new OutcomesEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder()).limit();
+    int length =
+        OutcomeBlock.writeRefusals(
+            message, offset, 7, firstSequence, count, 0, RefusalReason.HALTED);
+    session.send(message, 0, offset + length);
+  }
+}
