@@ -21,7 +21,7 @@ public final class FeedException extends RuntimeException {
     /** The log does not continue what this client has received, as after a restore. */
     HISTORY_CHANGED,
 
-    /** No relay accepted a logon within the configured timeout. */
+    /** No relay supplied the feed within the configured timeout. */
     TIMEOUT,
 
     /** The listener threw an exception, which is the cause. */

@@ -1,6 +1,10 @@
 package org.bilbrook.client.participant;
 
-/** Receives the feed on the client's thread. A slow callback makes later batches late. */
+/**
+ * Receives the feed on the client's thread. A slow callback makes later batches late. Any {@link
+ * Throwable} from {@link #onBatch} or {@link #onStateChanged} ends the feed with {@link
+ * FeedException.Reason#LISTENER_FAILED}.
+ */
 @FunctionalInterface
 public interface FeedListener {
   /**

@@ -5,7 +5,10 @@ public enum FeedState {
   /** Not logged on to a relay. The client keeps trying its relays in turn. */
   CONNECTING,
 
-  /** Logged on, and catching up on missed batches. They are marked late. */
+  /**
+   * Logged on, and catching up on missed batches, which are marked late, or waiting for the leader
+   * to confirm the live end.
+   */
   REPLAYING,
 
   /** Logged on, and receiving batches by timed key. */

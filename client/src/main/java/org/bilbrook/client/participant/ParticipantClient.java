@@ -11,6 +11,7 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.TimeoutClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private final RelayList relays;
   private final Events events = new Events();
   private final RelaySession.Context context;
+  private final TimeoutClock stallClock;
 
   private volatile @Nullable EventLoop eventLoop;
   private volatile FeedState state = FeedState.CONNECTING;
@@ -62,9 +64,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private long lastCloseTimeNs;
   private long holdEndTimeNs;
   private long nextDeadlineNs;
-  private long disconnectTimeNs;
   private int failureCount;
   private boolean hasLoggedOn;
+  private boolean isStalled = true;
   private String lastCloseReason = "no reply";
 
   /**
@@ -101,7 +103,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
             new FeedHistory(settings, decryptor),
             events);
     nextDeadlineNs = network.getClock().nanoTime();
-    disconnectTimeNs = nextDeadlineNs;
+    stallClock = new TimeoutClock(nextDeadlineNs);
     earliestMoveTimeNs = nextDeadlineNs;
     holdEndTimeNs = nextDeadlineNs;
     lastCloseTimeNs = nextDeadlineNs;
@@ -169,12 +171,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 0;
     }
     long connectTimeoutNs = settings.connectTimeout().toNanos();
-    if (!isLoggedOn() && connectTimeoutNs > 0 && nowNs - disconnectTimeNs > connectTimeoutNs) {
-      events.onError(
-          new FeedException(
-              FeedException.Reason.TIMEOUT,
-              "no relay accepted a logon within %d ms; last error: %s"
-                  .formatted(settings.connectTimeout().toMillis(), lastCloseReason)));
+    if (isStalled && connectTimeoutNs > 0 && stallClock.checkExpiry(nowNs, connectTimeoutNs)) {
+      events.onError(createTimeoutError());
       return 1;
     }
     long batchNumber = context.history().getNextBatchNumber();
@@ -252,7 +250,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       active.close(reason);
       relay = origin;
       lastRelay = origin;
-      disconnectTimeNs = nowNs;
+      recordStall();
       setState(FeedState.CONNECTING, reason);
     }
   }
@@ -283,7 +281,14 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private void setState(FeedState newState, String reason) {
     if (state != newState && state != FeedState.CLOSED) {
       state = newState;
-      listener.onStateChanged(newState, reason);
+      try {
+        listener.onStateChanged(newState, reason);
+      } catch (Throwable e) {
+        if (state == FeedState.CLOSED) {
+          throw e;
+        }
+        handleListenerFailure(e);
+      }
     }
   }
 
@@ -302,6 +307,35 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     events.onError(error);
   }
 
+  /** An {@link Error} may concern the whole thread, so it also propagates. */
+  private void handleListenerFailure(Throwable cause) {
+    failWith(cause);
+    if (cause instanceof Error error) {
+      throw error;
+    }
+  }
+
+  /** Starts the connect timeout, unless it is running. */
+  private void recordStall() {
+    if (!isStalled) {
+      isStalled = true;
+      stallClock.restartAt(network.getClock().nanoTime());
+    }
+  }
+
+  private FeedException createTimeoutError() {
+    long timeoutMs = settings.connectTimeout().toMillis();
+    String lastError =
+        state == FeedState.REPLAYING
+            ? getRelayName() + ": the relay has no leader, or cannot read the next batch"
+            : lastCloseReason;
+    String problem =
+        hasLoggedOn || isLoggedOn() ? "no relay supplied the feed" : "no relay accepted a logon";
+    return new FeedException(
+        FeedException.Reason.TIMEOUT,
+        problem + " within " + timeoutMs + " ms; last error: " + lastError);
+  }
+
   private final class Events implements RelaySession.Observer {
     @Override
     public void onBatch(Delivery delivery) {
@@ -312,19 +346,37 @@ public final class ParticipantClient implements Agent, AutoCloseable {
           && (!relay.equals(move.getOrigin()) || (candidate != null && candidate.isLoggedOn()))) {
         move.recordLag(delivery.getDeliveryTimeNs() - delivery.getBatch().getBaseTimeNs());
       }
+      if (nextSequence == ParticipantSettings.LIVE_END) {
+        nextSequence = delivery.getBatch().getFirstSequence();
+      }
       try {
         listener.onBatch(delivery);
         nextSequence = context.history().getNextSequence();
-      } catch (RuntimeException e) {
-        failWith(e);
+      } catch (Throwable e) {
+        handleListenerFailure(e);
+      }
+    }
+
+    @Override
+    public void onStallChanged(RelaySession source, boolean isSourceStalled) {
+      if (!source.equals(session)) {
+        return;
+      }
+      if (isSourceStalled) {
+        recordStall();
+      } else {
+        isStalled = false;
       }
     }
 
     @Override
     public void onError(FeedException error) {
       if (state != FeedState.CLOSED) {
-        closeFeed(String.valueOf(error.getMessage()));
-        listener.onError(error);
+        try {
+          closeFeed(String.valueOf(error.getMessage()));
+        } finally {
+          listener.onError(error);
+        }
       }
     }
 
@@ -369,6 +421,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         session = null;
         move = null;
         lastCloseReason = getRelayName() + ": " + reason;
+        recordStall();
         selectNextRelay(closed);
         setState(FeedState.CONNECTING, lastCloseReason);
       }
@@ -381,7 +434,6 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     private void selectNextRelay(RelaySession closed) {
       failureCount = state == FeedState.CONNECTING ? failureCount + 1 : 0;
       if (failureCount == 0) {
-        disconnectTimeNs = lastCloseTimeNs;
         hasLoggedOn = true;
         lastRelay = relay;
       }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param startSequence the feed starts with the batch that holds this sequence number, or with the
  *     next batch to be released for {@link #LIVE_END}
  * @param idleTimeout the client moves to its next relay after this long without a message
- * @param connectTimeout the feed ends with an error after this long without a logon; zero retries
- *     without limit
+ * @param connectTimeout the feed ends with an error after this long without a relay that supplies
+ *     it; zero retries without limit
  * @param clockSource the host's clock; if it reports a bound, the relay can also compensate an
  *     asymmetric path
  * @param startPosition a saved position that the history must continue, or null

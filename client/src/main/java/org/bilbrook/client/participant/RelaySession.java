@@ -45,6 +45,9 @@ final class RelaySession implements ConnectionHandler {
 
     void onBatch(Delivery delivery);
 
+    /** A session is stalled while it has neither the next batch nor a confirmed live end. */
+    void onStallChanged(RelaySession session, boolean isStalled);
+
     /** A held batch needs {@link #runTimers} at {@code timeNs}. */
     void onHold(long timeNs);
 
@@ -274,6 +277,7 @@ final class RelaySession implements ConnectionHandler {
     if (!pending.hasKeys()) {
       recordProgress(receiveTimeNs);
       boolean isReplaying = heartbeat.flags().replayed();
+      context.observer().onStallChanged(this, isReplaying);
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
@@ -295,6 +299,7 @@ final class RelaySession implements ConnectionHandler {
       }
       long nowNs = clock.nanoTime();
       recordProgress(nowNs);
+      context.observer().onStallChanged(this, false);
       if (relayClock.isProgressOverdue(nowNs)) {
         relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
       }

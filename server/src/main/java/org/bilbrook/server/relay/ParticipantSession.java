@@ -39,6 +39,7 @@ final class ParticipantSession implements ConnectionHandler {
   private final WorkerContext context;
   private final Spool spool;
   private final BiConsumer<ParticipantSession, String> onClosed;
+  private final long logonTimeNs;
   private Firm firm;
   private long lastReportTimeNs;
   private long ratePeriodStartNs;
@@ -46,6 +47,9 @@ final class ParticipantSession implements ConnectionHandler {
   private long reportedLagNs;
   private long backlogNs = UNKNOWN_BACKLOG;
   private long nextHeartbeatTimeNs;
+
+  /** Whether the spool's release position covers every batch that was released before the logon. */
+  private boolean isLiveEndConfirmed;
 
   ParticipantSession(
       WorkerContext context,
@@ -61,7 +65,8 @@ final class ParticipantSession implements ConnectionHandler {
     stream = new FeedStream(context, spool, writer, firm.id());
     path = new PathCompensation(context.node.settings());
     path.updateCompensation(firm, context.state.zoneDelays);
-    lastReportTimeNs = context.node.getMonotonicTimeNs();
+    logonTimeNs = context.node.getMonotonicTimeNs();
+    lastReportTimeNs = logonTimeNs;
     ratePeriodStartNs = lastReportTimeNs;
     nextHeartbeatTimeNs = lastReportTimeNs;
   }
@@ -118,7 +123,11 @@ final class ParticipantSession implements ConnectionHandler {
       writer.close("no Progress message for " + IDLE_TIMEOUT_S + " s");
     }
     writer.setSilent(nowNs - lastReportTimeNs > SILENCE_LIMIT_NS);
-    writer.sendHeartbeatIfIdle(stream.isCaughtUp(spool.getReleasedBatchNumber()));
+    // The leader may have released more than a relay that is cut off from it knows.
+    isLiveEndConfirmed |=
+        spool.getLeaderTimeNs() >= context.node.marketClock().toMarketTimeNs(logonTimeNs);
+    writer.sendHeartbeatIfIdle(
+        isLiveEndConfirmed && stream.isCaughtUp(spool.getReleasedBatchNumber()));
   }
 
   @Override

@@ -1,0 +1,63 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients whose preferred relay, relay-1, is reachable but has no leader. */
+class CutOffRelayTest {
+  private static final ParticipantSettings FROM_START =
+      ParticipantSettings.createDefault().withStartSequence(1);
+
+  private SimulatedTree tree;
+
+  @BeforeEach
+  void startTree(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault());
+    tree.runBatches(50);
+    tree.simulation.runFor(500 * MILLISECOND_NS);
+  }
+
+  /** The relay sets {@code relayDegraded} only after 1,000 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1500})
+  void becomesLiveOnlyAtLiveEnd(int partitionAgeMs) {
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(20);
+    tree.simulation.runFor(partitionAgeMs * MILLISECOND_NS);
+
+    RecordingParticipant participant = tree.addParticipant(tree.addFirm(), FROM_START);
+    tree.simulation.runUntil(() -> participant.client.getState() == FeedState.LIVE, 10 * SECOND_NS);
+
+    assertEquals(70, participant.getLastBatchNumber());
+  }
+
+  @Test
+  void timesOutIfNoRelayCanConfirmLiveEnd() {
+    tree.leader.onLeadershipLost();
+    tree.simulation.runFor(100 * MILLISECOND_NS);
+
+    RecordingParticipant participant =
+        tree.addParticipant(tree.addFirm(), FROM_START.withConnectTimeout(Duration.ofSeconds(2)));
+    tree.simulation.runFor(3 * SECOND_NS);
+
+    assertEquals(FeedState.CLOSED, participant.client.getState());
+    assertEquals(FeedException.Reason.TIMEOUT, participant.error.getReason());
+    assertTrue(
+        participant.error.getMessage().contains("has no leader"), participant.error::getMessage);
+  }
+}
