@@ -12,10 +12,14 @@ from bilbrook import gateway_messages as messages
 from bilbrook.credentials import Credentials
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
+from bilbrook.outcome_future import GuardedCallback, OutcomeFuture
 from bilbrook.wire import Message, ServiceError
 
 _MAX_OUTSTANDING_COUNT = 100_000
 _MIN_FRAME_INTERVAL_NS = 250_000
+# A result reaches its callbacks in one iteration of the event loop, and needs one more for each
+# `gather`, `wait`, `wait_for` or `shield` between its future and the awaiting task.
+_DELIVERY_ITERATION_COUNT = 8
 
 
 class Gateway:
@@ -26,7 +30,10 @@ class Gateway:
 
     `gateway_id` defaults to the firm's first. `reported_bound_ns` is the largest error of this
     host's clock, if known. `on_missed_outcome` receives the outcomes that an earlier process of
-    this gateway did not confirm.
+    this gateway did not confirm, and those whose future was cancelled.
+
+    An outcome is confirmed after its future's callbacks have run and the awaiting task has resumed.
+    If a callback raises, the gateway stops, and its next client receives the unconfirmed outcomes.
     """
 
     def __init__(
@@ -49,7 +56,7 @@ class Gateway:
         self._gateway_id = gateway_id
         self._is_publisher = is_publisher
         self._logon_timeout_s = logon_timeout_s
-        self._on_missed_outcome = on_missed_outcome
+        self._on_missed_outcome = GuardedCallback(on_missed_outcome, self._stop_on_failure)
         callbacks = SessionCallbacks(
             self._encode_logon,
             self._encode_standby,
@@ -64,6 +71,7 @@ class Gateway:
         self._instance_id = secrets.randbits(63)
         self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
         self._next_sequence = 0
+        self._delivered_sequence = 0
         self._confirmed_sequence = 0
         self._epoch = 0
         self._link: IngressLink | None = None
@@ -73,6 +81,7 @@ class Gateway:
         self._has_logged_on = asyncio.Event()
         self._has_unsent_orders = asyncio.Event()
         self._error: Exception | None = ServiceError("the gateway has not been entered")
+        self._callback_error: ServiceError | None = None
 
     @property
     def clock_status(self) -> int:
@@ -85,22 +94,26 @@ class Gateway:
         return self._epoch
 
     async def __aenter__(self) -> Self:
-        self._error = None
+        self._error = self._callback_error = None
         self._task = asyncio.create_task(self._run_connector())
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._has_logged_on.wait(), self._logon_timeout_s)
-        if self._next_sequence == 0:
-            error = self._error or TimeoutError(
-                f"no logon within {self._logon_timeout_s} s: {self._connector.last_failure}"
-            )
-            await self.__aexit__()
-            raise error
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._logon_timeout_s):
+                    await self._has_logged_on.wait()
+            if self._next_sequence == 0:
+                raise self._error or TimeoutError(
+                    f"no logon within {self._logon_timeout_s} s: {self._connector.last_failure}"
+                )
+        except BaseException as error:
+            await self.__aexit__(type(error))
+            raise
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        self._task.cancel()
+    async def __aexit__(self, exception_type: object = None, *_: object) -> None:
+        self._stop_client(ServiceError("the gateway was closed; the outcome is unknown"))
         await asyncio.wait([self._task])
-        self._fail_outstanding(ServiceError("the gateway was closed; the outcome is unknown"))
+        if self._callback_error and exception_type is None:
+            raise self._callback_error
 
     def submit(self, payload: bytes) -> asyncio.Future[Outcome]:
         """Stamps and queues an order. Raises asyncio.QueueFull while too many are outstanding."""
@@ -112,7 +125,7 @@ class Gateway:
             )
         if len(self._outstanding) >= _MAX_OUTSTANDING_COUNT:
             raise asyncio.QueueFull(f"{_MAX_OUTSTANDING_COUNT} orders have no outcome yet")
-        future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        future = OutcomeFuture(self._stop_on_failure)
         self._outstanding[self._next_sequence] = (Order(time.time_ns(), bytes(payload)), future)
         self._next_sequence += 1
         self._has_unsent_orders.set()
@@ -153,6 +166,8 @@ class Gateway:
         )
 
     def _start_session(self, link: IngressLink, message: Message) -> None:
+        if self._error is not None:
+            return
         self._first_unsent_sequence = self._accept_logon(*message.unpack_fields("qqq"))
         self._link = link
         self._sender = asyncio.create_task(self._send_frames(link))
@@ -161,7 +176,7 @@ class Gateway:
         """Returns the first order to send."""
         if self._next_sequence == 0:
             self._next_sequence = next_sequence
-            self._confirmed_sequence = first_unconfirmed_sequence - 1
+            self._delivered_sequence = self._confirmed_sequence = first_unconfirmed_sequence - 1
             self._epoch = epoch
             self._has_logged_on.set()
         elif epoch != self._epoch:
@@ -169,13 +184,13 @@ class Gateway:
                 f"the log was restored: its epoch is {epoch}, expected {self._epoch}"
             )
         elif not (
-            first_unconfirmed_sequence - 1 <= self._confirmed_sequence
-            and self._confirmed_sequence < next_sequence <= self._next_sequence
+            first_unconfirmed_sequence - 1 <= self._delivered_sequence
+            and self._delivered_sequence < next_sequence <= self._next_sequence
         ):
             raise ServiceError(
                 f"the service expects order {next_sequence} and has the outcomes from"
                 f" {first_unconfirmed_sequence} on, but orders up to"
-                f" {self._confirmed_sequence} have outcomes and the next is {self._next_sequence}"
+                f" {self._delivered_sequence} have outcomes and the next is {self._next_sequence}"
             )
         return next_sequence
 
@@ -207,21 +222,44 @@ class Gateway:
 
     def _process_outcomes(self, message: Message) -> None:
         for outcome in messages.decode_outcomes(message.data):
-            if outcome.gateway_sequence > self._confirmed_sequence:
+            if outcome.gateway_sequence > self._delivered_sequence and self._error is None:
                 self._deliver_outcome(outcome)
+        self._confirm_outcomes(self._delivered_sequence, _DELIVERY_ITERATION_COUNT)
+
+    def _confirm_outcomes(self, last_sequence: int, iteration_count: int) -> None:
+        """Lets frames confirm `last_sequence` after `iteration_count` event loop iterations."""
+        if iteration_count > 0:
+            loop = asyncio.get_running_loop()
+            loop.call_soon(self._confirm_outcomes, last_sequence, iteration_count - 1)
+        elif self._error is None:
+            self._confirmed_sequence = last_sequence
 
     def _deliver_outcome(self, outcome: Outcome) -> None:
-        if not self._confirmed_sequence + 1 == outcome.gateway_sequence < self._next_sequence:
+        if not self._delivered_sequence + 1 == outcome.gateway_sequence < self._next_sequence:
             raise ServiceError(
                 f"the outcome of order {outcome.gateway_sequence} does not continue the outstanding"
-                f" orders [{self._confirmed_sequence + 1}, {self._next_sequence})"
+                f" orders [{self._delivered_sequence + 1}, {self._next_sequence})"
             )
-        self._confirmed_sequence = outcome.gateway_sequence
+        self._delivered_sequence = outcome.gateway_sequence
         _, future = self._outstanding.pop(outcome.gateway_sequence, (None, None))
-        if future is None:
-            self._on_missed_outcome(outcome)
-        elif not future.cancelled():
+        if future is None or future.cancelled():
+            # The guard has stopped the client with the exception as the cause.
+            with contextlib.suppress(Exception):
+                self._on_missed_outcome(outcome)
+        else:
             future.set_result(outcome)
+
+    def _stop_on_failure(self, cause: BaseException) -> None:
+        if self._error is None:
+            error = ServiceError(f"an outcome callback failed: {cause!r}")
+            error.__cause__ = cause
+            self._callback_error = error
+            self._stop_client(error)
+
+    def _stop_client(self, error: Exception) -> None:
+        self._end_session()
+        self._task.cancel()
+        self._fail_outstanding(error)
 
     def _fail_outstanding(self, error: Exception) -> None:
         self._error = self._error or error

@@ -1,0 +1,105 @@
+"""The gateway confirms only outcomes that the application has, and ends when its scope does."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from test_standby import TEST_TIMEOUT_S, ScriptedCluster, ScriptedConnection, run_script
+
+from bilbrook import Acknowledgement, Gateway, ServiceError, ingress_connector
+from bilbrook import gateway_messages as messages
+from bilbrook.credentials import Endpoint
+from bilbrook.wire import decode_message
+
+ITERATION_COUNT = 50
+CREDENTIALS = mock.Mock(
+    firm="acme", token="t0", gateway_ids=[0], ingresses=[Endpoint("a", "a1", 1)]
+)
+
+
+def read_confirmed_sequence(gateway: Gateway, connection: ScriptedConnection) -> int:
+    """Submits an order, and returns the `confirmedGatewaySequence` of its frame."""
+    with mock.patch.object(connection, "send") as send:
+        gateway.submit(b"order").cancel()
+        gateway.flush()
+    frame = decode_message(messages.SCHEMA_ID, send.call_args.args[0][4:], messages.SCHEMA_VERSION)
+    return frame.unpack_fields("qq")[1]
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_confirms_outcome_after_application_has_it(is_nested: bool) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        received = []
+        future = cluster.gateway.submit(b"order")
+        if is_nested:
+            nested = asyncio.wait_for(asyncio.gather(asyncio.shield(future)), TEST_TIMEOUT_S)
+            future = asyncio.ensure_future(nested)
+        future.add_done_callback(received.append)
+        cluster.active.send_acknowledgement(1, 70)
+
+        for _ in range(ITERATION_COUNT):
+            assert read_confirmed_sequence(cluster.gateway, cluster.active) <= len(received)
+            await asyncio.sleep(0)
+
+        assert read_confirmed_sequence(cluster.gateway, cluster.active) == 1
+
+    run_script(script)
+
+
+def test_stops_without_confirming_if_done_callback_raises() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        cluster.gateway.submit(b"order").add_done_callback(mock.Mock(side_effect=OSError("full")))
+        cluster.active.send_acknowledgement(1, 70)
+        for _ in range(ITERATION_COUNT):
+            assert read_confirmed_sequence(cluster.gateway, cluster.active) == 0
+            await asyncio.sleep(0)
+
+    with pytest.raises(ServiceError, match=r"callback failed: OSError\('full'\)"):
+        run_script(script)
+
+
+async def acknowledge_cancelled_order(on_missed_outcome: mock.Mock) -> None:
+    cluster = ScriptedCluster()
+
+    async def accept_logon() -> ScriptedConnection:
+        connection = await cluster.accept_connection("a1")
+        await connection.accept_logon()
+        return connection
+
+    with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+        logon = asyncio.create_task(accept_logon())
+        async with Gateway(CREDENTIALS, on_missed_outcome=on_missed_outcome) as gateway:
+            gateway.submit(b"order").cancel()
+            (await logon).send_acknowledgement(1, 70)
+            for _ in range(ITERATION_COUNT):
+                await asyncio.sleep(0)
+
+
+def test_reports_outcome_of_cancelled_future_as_missed() -> None:
+    on_missed_outcome = mock.Mock()
+
+    asyncio.run(acknowledge_cancelled_order(on_missed_outcome))
+
+    on_missed_outcome.assert_called_once_with(Acknowledgement(1, 70, 1000))
+
+
+def test_raises_on_exit_if_missed_outcome_callback_raised() -> None:
+    with pytest.raises(ServiceError, match="callback failed"):
+        asyncio.run(acknowledge_cancelled_order(mock.Mock(side_effect=OSError("full"))))
+
+
+def test_cancelled_logon_leaves_no_task_or_connection() -> None:
+    async def cancel_logon() -> None:
+        cluster = ScriptedCluster()
+        with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+            logon = asyncio.create_task(Gateway(CREDENTIALS).__aenter__())
+            connection = await cluster.accept_connection("a1")
+            await connection.read_request(messages.LOGON)
+
+            logon.cancel()
+            await asyncio.wait([logon])
+
+            assert connection.is_closed.is_set()
+            assert asyncio.all_tasks() == {asyncio.current_task()}
+
+    asyncio.run(cancel_logon())
