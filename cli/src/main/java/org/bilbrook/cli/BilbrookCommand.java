@@ -28,6 +28,8 @@ public final class BilbrookCommand {
   /** Exit status for bad input or an unusable environment; 1 is reserved for a failed check. */
   public static final int ERROR_EXIT_STATUS = 2;
 
+  static final String OUTPUT_ERROR_MESSAGE = "cannot write to the standard output";
+
   /** In the order of the help text: first steps, firms, operators and audits. */
   private static final Class<?>[] SUBCOMMANDS = {
     LocalCommand.class,
@@ -71,10 +73,16 @@ public final class BilbrookCommand {
     subcommands.add(CommandLine.HelpCommand.class);
     CommandLine root = new CommandLine(new BilbrookCommand());
     selectSubcommands(subcommands, arguments).forEach(root::addSubcommand);
-    return root.setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
-        .setExecutionExceptionHandler(BilbrookCommand::reportException)
-        .execute(arguments);
+    int exitStatus =
+        root.setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+            .setExecutionExceptionHandler(BilbrookCommand::reportException)
+            .execute(arguments);
+    if (System.out.checkError() && exitStatus != ERROR_EXIT_STATUS) {
+      System.err.println("bilbrook: " + OUTPUT_ERROR_MESSAGE);
+      return ERROR_EXIT_STATUS;
+    }
+    return exitStatus;
   }
 
   /** Returns only the named subcommand if there is one, because building each delays the start. */

@@ -6,9 +6,12 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.BufferedInputStream;
 import java.io.CharConversionException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -17,18 +20,20 @@ import java.util.Base64;
 import org.bilbrook.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
-/** Reads payloads from a sequence of JSON objects, usually one on each line. */
+/** Reads payloads from a sequence of JSON objects, each of which must end its line. */
 final class OrderReader {
   private static final String EXPECTED_OBJECT =
       "expected an object with one string field, \"payload\" or \"payload_base64\"";
 
   private final CharsetEncoder encoder = UTF_8.newEncoder();
+  private final TokenInput source;
   private final JsonParser parser;
 
   /** Blocks until {@code input} has the first four bytes, which show its encoding. */
   OrderReader(InputStream input) throws IOException {
+    source = new TokenInput(input);
     try {
-      parser = new JsonFactory().createParser(input);
+      parser = new JsonFactory().createParser(source);
     } catch (CharConversionException e) {
       throw createError(1, e.getMessage(), e);
     }
@@ -46,7 +51,9 @@ final class OrderReader {
         return null;
       }
       lineNumber = parser.currentTokenLocation().getLineNr();
-      return parseOrder();
+      byte[] payload = parseOrder();
+      checkLineEnd();
+      return payload;
     } catch (JsonProcessingException e) {
       throw createError(
           lineNumber > 0 ? lineNumber : parser.currentLocation().getLineNr(),
@@ -81,6 +88,20 @@ final class OrderReader {
     return payload;
   }
 
+  /** Bypasses the parser, which would block until the next line has a token. */
+  private void checkLineEnd() throws IOException {
+    int character;
+    do {
+      source.mark(Integer.BYTES);
+      character = parser.getInputSource() instanceof Reader reader ? reader.read() : source.read();
+    } while (character == ' ' || character == '\t');
+    if (character != '\n' && character != '\r' && character != -1) {
+      throw new IllegalArgumentException("invalid JSON: the line continues after the object");
+    }
+    // The parser counts the lines.
+    source.reset();
+  }
+
   /** Unlike {@link String#getBytes}, rejects text that has no UTF-8 form. */
   private byte[] encodeText(String text) throws CharacterCodingException {
     ByteBuffer encoded = encoder.encode(CharBuffer.wrap(text.toCharArray()));
@@ -92,5 +113,36 @@ final class OrderReader {
   private static IllegalArgumentException createError(
       int lineNumber, @Nullable String problem, Exception cause) {
     return new IllegalArgumentException("line " + lineNumber + ": " + problem, cause);
+  }
+
+  /**
+   * Ends each read after a closing brace, white space or a zero byte. The parser and its UTF-16 or
+   * UTF-32 decoder then never buffer anything beyond the end of an object.
+   */
+  private static final class TokenInput extends FilterInputStream {
+    TokenInput(InputStream input) {
+      super(new BufferedInputStream(input));
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int count = 0;
+      while (count < length) {
+        int value = read();
+        if (value < 0) {
+          return count == 0 ? -1 : count;
+        }
+        buffer[offset + count++] = (byte) value;
+        if (value == '}' || value <= ' ') {
+          break;
+        }
+      }
+      return count;
+    }
+
+    @Override
+    public int available() {
+      return 0;
+    }
   }
 }

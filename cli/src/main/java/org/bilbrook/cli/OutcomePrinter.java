@@ -1,21 +1,24 @@
 package org.bilbrook.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.bilbrook.client.gateway.GatewayListener;
+import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prints outcomes as JSON Lines. It formats and prints on its own thread, because a delay on the
- * client's thread gets orders refused. Each order needs a permit, which bounds the queue.
+ * client's thread gets orders refused. Each order needs a permit, which bounds the queue. An
+ * outcome is confirmed only once it is written.
  */
 final class OutcomePrinter implements GatewayListener, AutoCloseable {
   /**
@@ -26,15 +29,20 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
 
   private static final int MAX_PERMIT_COUNT = 2048;
   private static final int OUTCOMES_PER_ADDED_PERMIT = 16;
-  private static final long PERMIT_POLL_INTERVAL_MS = 100;
+  private static final int FLUSH_LENGTH = 8192;
 
   private final Semaphore permits = new Semaphore(INITIAL_PERMIT_COUNT);
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicLong refusedCount = new AtomicLong();
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
+  private final StringBuilder lines = new StringBuilder();
   private final PrintWriter output;
   private final boolean isPrintingUnconfirmed;
   private final BiPredicate<Long, RefusalReason> resubmission;
+  private volatile long lastWrittenSequence;
+  private volatile boolean hasOutputFailed;
+  private volatile @Nullable String stopReason;
+  private long lastQueuedSequence;
   private long firstOwnSequence;
   private int permitCount = INITIAL_PERMIT_COUNT;
 
@@ -52,9 +60,25 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
     executor.execute(output::flush);
   }
 
-  /** Returns false if no outcome was printed for a while, and too many are outstanding. */
-  boolean tryAcquirePermit() throws InterruptedException {
-    return permits.tryAcquire(PERMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  /** Blocks while too many outcomes are outstanding or queued. */
+  void acquirePermit() throws InterruptedException {
+    permits.acquire();
+  }
+
+  /** Throws if an outcome could not be written. */
+  void checkOutput() throws IOException {
+    if (hasOutputFailed) {
+      throw new IOException(
+          BilbrookCommand.OUTPUT_ERROR_MESSAGE
+              + "; run 'submit --unconfirmed' next to get the missing outcomes");
+    }
+  }
+
+  /** Throws if the client has reached a final state. */
+  void checkClientState() throws IOException {
+    if (stopReason != null) {
+      throw new IOException(stopReason);
+    }
   }
 
   /** Returns how many of this process's orders were refused. */
@@ -95,6 +119,19 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   }
 
   @Override
+  public void onStateChanged(GatewayState state, String reason) {
+    if (state.isFinal()) {
+      stopReason = "the client is " + state + ": " + reason;
+    }
+  }
+
+  @Override
+  public long getConfirmationLimit() {
+    long writtenSequence = lastWrittenSequence;
+    return writtenSequence == lastQueuedSequence ? Long.MAX_VALUE : writtenSequence;
+  }
+
+  @Override
   public void close() {
     executor.close();
   }
@@ -104,18 +141,32 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
     if (!isOwn && !isPrintingUnconfirmed) {
       return;
     }
+    lastQueuedSequence = gatewaySequence;
     queuedCount.incrementAndGet();
     executor.execute(
         () -> {
-          output.print(
+          lines.append(
               "{\"gateway_sequence\":" + gatewaySequence + ",\"outcome\":" + outcome.get() + "}\n");
-          if (queuedCount.decrementAndGet() == 0) {
-            output.flush();
+          if (queuedCount.decrementAndGet() == 0 || lines.length() >= FLUSH_LENGTH) {
+            writeLines(gatewaySequence);
           }
           if (isOwn) {
             releasePermit(gatewaySequence);
           }
         });
+  }
+
+  /** Writes nothing after a failure, so that the output has no gap. */
+  private void writeLines(long lastGatewaySequence) {
+    if (!hasOutputFailed) {
+      output.append(lines);
+      if (output.checkError()) {
+        hasOutputFailed = true;
+      } else {
+        lastWrittenSequence = lastGatewaySequence;
+      }
+    }
+    lines.setLength(0);
   }
 
   private void releasePermit(long gatewaySequence) {

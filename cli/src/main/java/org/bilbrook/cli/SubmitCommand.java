@@ -1,21 +1,24 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import org.agrona.LangUtil;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Submits orders from standard input and prints their outcomes. */
 @Command(
@@ -31,9 +34,9 @@ final class SubmitCommand implements Callable<Integer> {
   /** After a pause in the input, at most this much of the unused rate is made up for. */
   private static final long MAX_BURST_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private final OrderResubmitter resubmitter = new OrderResubmitter(System::nanoTime);
+  private static final long SUPERVISION_INTERVAL_MS = 100;
 
-  @Spec private @Nullable CommandSpec spec;
+  private final OrderResubmitter resubmitter = new OrderResubmitter(System::nanoTime);
 
   @Option(
       names = "--credentials",
@@ -86,39 +89,57 @@ final class SubmitCommand implements Callable<Integer> {
     // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(
-            Objects.requireNonNull(spec).commandLine().getOut(),
+            new PrintWriter(System.out, false, StandardCharsets.UTF_8),
             isPrintingUnconfirmed,
             maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
     try (printer;
         var client =
             GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
-      try {
-        submitOrders(new OrderReader(System.in), client, printer);
-      } catch (IllegalArgumentException e) {
-        // The orders before a malformed line are already sent, so their outcomes are printed.
-        awaitFinalOutcomes(client);
-        throw e;
-      }
-      awaitFinalOutcomes(client);
+      superviseSubmission(client, printer);
     } catch (TimeoutException e) {
       throw new IOException(e.getMessage(), e);
     }
+    printer.checkOutput();
     return printer.getRefusedCount() == 0 ? 0 : 1;
   }
 
-  private void submitOrders(OrderReader reader, GatewayClient client, OutcomePrinter printer)
+  /** Submits on another thread, because a read of the input can block without limit. */
+  private void superviseSubmission(GatewayClient client, OutcomePrinter printer)
       throws IOException, InterruptedException, TimeoutException {
+    var submission =
+        new FutureTask<>(
+            () -> {
+              submitOrders(new OrderReader(System.in), client, printer);
+              return true;
+            });
+    Thread thread = Thread.ofPlatform().name("submit-input").daemon().start(submission);
+    try {
+      while (!thread.join(Duration.ofMillis(SUPERVISION_INTERVAL_MS))) {
+        printer.checkOutput();
+        client.awaitOutcomes(timeout);
+        printer.checkClientState();
+      }
+    } finally {
+      thread.interrupt();
+    }
+    // The orders before a malformed line are already sent, so their outcomes are printed.
+    awaitFinalOutcomes(client);
+    if (submission.state() == Future.State.FAILED) {
+      LangUtil.rethrowUnchecked(submission.exceptionNow());
+    }
+  }
+
+  private void submitOrders(OrderReader reader, GatewayClient client, OutcomePrinter printer)
+      throws IOException, InterruptedException {
     long intervalNs =
         maxOrdersPerSecond == 0 ? 0 : Math.ceilDiv(TimeUnit.SECONDS.toNanos(1), maxOrdersPerSecond);
     long dueTimeNs = System.nanoTime();
     for (byte[] payload = reader.readPayload(); payload != null; payload = reader.readPayload()) {
-      // Without a permit, either outcomes are missing, which is an error, or the output is slow.
-      while (!printer.tryAcquirePermit()) {
-        client.awaitOutcomes(timeout);
-      }
+      printer.acquirePermit();
       if (intervalNs > 0) {
         dueTimeNs = waitUntilDue(dueTimeNs) + intervalNs;
       }
+      printer.checkOutput();
       // The client's buffer holds every permitted order, so only its handoff queue can be full.
       while (!resubmitter.trySubmitOrder(client::submit, payload)) {
         LockSupport.parkNanos(BACKPRESSURE_DELAY_NS);

@@ -64,7 +64,7 @@ final class TailCommand implements Callable<Integer> {
       names = "--timeout",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "Longest time without a relay; default: 15s.")
+      description = "Longest time without a relay that supplies the feed; default: 15s.")
   private Duration timeout = Duration.ofSeconds(15);
 
   @Override
@@ -87,14 +87,15 @@ final class TailCommand implements Callable<Integer> {
       } finally {
         client.close();
       }
+      return output.hasUnrecordedBatch ? BilbrookCommand.ERROR_EXIT_STATUS : 0;
     } catch (ExecutionException e) {
       throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
     }
-    return 0;
   }
 
   private final class Output implements FeedListener, AutoCloseable {
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    volatile boolean hasUnrecordedBatch;
     private final FeedPrinter printer = new FeedPrinter(format, System.out);
     private @Nullable FeedRecordingWriter recording;
 
@@ -108,15 +109,17 @@ final class TailCommand implements Callable<Integer> {
         return;
       }
       BatchView batch = delivery.getBatch();
-      long endIndex = Math.min(batch.getRecordCount(), toSequence - batch.getFirstSequence() + 1);
+      int endIndex =
+          Math.clamp(toSequence - batch.getFirstSequence() + 1, 0, batch.getRecordCount());
       try {
         recordBatch(delivery);
-        printer.printRecords(batch, delivery.getStartIndex(), (int) endIndex, delivery.isLate());
+        printer.printRecords(batch, delivery.getStartIndex(), endIndex, delivery.isLate());
       } catch (IOException e) {
         completion.completeExceptionally(e);
       }
-      // An error on the standard output means that its reader, such as head, has finished.
-      if (batch.getNextSequence() > toSequence || System.out.checkError()) {
+      if (System.out.checkError()) {
+        completion.completeExceptionally(new IOException(BilbrookCommand.OUTPUT_ERROR_MESSAGE));
+      } else if (batch.getNextSequence() > toSequence) {
         completion.complete(true);
       }
     }
@@ -151,6 +154,12 @@ final class TailCommand implements Callable<Integer> {
       }
       if (recording != null && delivery.hasModel()) {
         recording.appendBatch(delivery.getBatch(), delivery.getModel());
+      } else if (recording != null && !hasUnrecordedBatch) {
+        hasUnrecordedBatch = true;
+        System.err.println(
+            "bilbrook: the recording is incomplete: it omits the batches from sequence number "
+                + delivery.getBatch().getFirstSequence()
+                + " up to the next model, because their model is no longer retained");
       }
     }
   }

@@ -10,10 +10,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderReaderTest {
   private static final String FIRST_LINE = "{\"payload\": \"a\"}\n";
@@ -42,6 +46,35 @@ class OrderReaderTest {
     assertRejected("line 2: expected an object", "{\"payload\": \"a\", \"payload\": \"b\"}");
     assertRejected("line 2: Illegal base64", "{\"payload_base64\": \"**\"}");
     assertRejected("line 2: the payload has 1025", "{\"payload\": \"" + "x".repeat(1025) + "\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+  void returnsNoPayloadFromLineThatContinuesAfterObject(Charset charset) throws IOException {
+    for (String lineEnd : List.of("\n", " \t\r\n", "\r")) {
+      for (String suffix : List.of("50\"}", " ,", "}", "{\"payload\": \"c\"}", "\u200A")) {
+        String text =
+            "{\"payload\": \"a }\"}" + lineEnd + "{\"payload\": \"b\"}" + suffix + lineEnd;
+        var reader = new OrderReader(new ByteArrayInputStream(text.getBytes(charset)));
+
+        assertEquals("a }", new String(reader.readPayload(), UTF_8));
+        assertEquals(
+            "line 2: invalid JSON: the line continues after the object",
+            assertThrows(IllegalArgumentException.class, reader::readPayload).getMessage());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+  void returnsPayloadWithoutReadingBeyondItsLine(Charset charset) throws IOException {
+    InputStream closedInput = InputStream.nullInputStream();
+    closedInput.close();
+    var line = new ByteArrayInputStream(FIRST_LINE.getBytes(charset));
+
+    var reader = new OrderReader(new SequenceInputStream(line, closedInput));
+
+    assertEquals("a", new String(reader.readPayload(), UTF_8));
   }
 
   @Test
