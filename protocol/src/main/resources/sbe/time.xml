@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.time" id="5" version="2" byteOrder="littleEndian"
+    package="org.bilbrook.protocol.sbe.time" id="5" version="3" byteOrder="littleEndian"
     description="Market time between service nodes, over mutual TLS">
   <xi:include href="common-types.xml"/>
 

@@ -154,7 +154,10 @@ final class SimulatedCluster {
   private long getMarketTimeNs() {
     long latestNs = Long.MIN_VALUE;
     for (ServiceHost service : services) {
-      if (service.isRunning() && !service.getMarketClock().isDoubtful()) {
+      // A node needs a probe exchange to detect a step of its own monotonic clock.
+      if (service.isRunning()
+          && !service.getMarketClock().isDoubtful()
+          && !service.hasMonotonicStep()) {
         latestNs = Math.max(latestNs, service.getMarketClock().getTimeNs());
       }
     }

@@ -22,6 +22,7 @@ abstract class SimulatedHost {
   private final List<SimulatedNetwork> networks = new ArrayList<>();
   private long clockOffsetNs;
   private long clockErrorNs;
+  private long monotonicStepNs;
 
   SimulatedHost(SimulatedCluster cluster, String name) {
     this.cluster = cluster;
@@ -30,7 +31,7 @@ abstract class SimulatedHost {
     random = simulation.getRandom();
     long offsetNs = random.nextLong(-MAX_UPTIME_NS, MAX_UPTIME_NS);
     double rate = 1 + random.nextDouble(-MAX_DRIFT, MAX_DRIFT);
-    monotonicClock = () -> offsetNs + (long) (simulation.getTimeNs() * rate);
+    monotonicClock = () -> offsetNs + monotonicStepNs + (long) (simulation.getTimeNs() * rate);
   }
 
   /** Starts a process that has no memory of earlier ones. */
@@ -76,6 +77,15 @@ abstract class SimulatedHost {
   final void stepClock() {
     long maxErrorNs = getMaxClockErrorNs();
     clockErrorNs = random.nextLong(-maxErrorNs, maxErrorNs + 1);
+  }
+
+  /** Changes the monotonic clock, as the migration of a paused virtual machine can. */
+  final void stepMonotonicClock(long stepNs) {
+    monotonicStepNs += stepNs;
+  }
+
+  final boolean hasMonotonicStep() {
+    return monotonicStepNs != 0;
   }
 
   final long getRealTimeNs() {

@@ -38,6 +38,7 @@ public final class PeerTable {
   private final Map<String, Queue<Exchange>> recentExchangesByName = new HashMap<>();
 
   private volatile Report ownReport = Report.NONE;
+  private volatile boolean isMarketTimeLost;
 
   /**
    * Returns the round trip to a peer without transient queueing, or its silence if that is more.
@@ -60,6 +61,15 @@ public final class PeerTable {
   /** Sends {@code report} with this node's probes from now on. */
   public void publishReport(Report report) {
     ownReport = report;
+  }
+
+  /** Returns whether this node has had market time, and does not have it now. */
+  public boolean isMarketTimeLost() {
+    return isMarketTimeLost;
+  }
+
+  void setMarketTimeLost(boolean isLost) {
+    isMarketTimeLost = isLost;
   }
 
   Report getOwnReport() {

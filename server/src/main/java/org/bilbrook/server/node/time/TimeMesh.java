@@ -23,6 +23,7 @@ public final class TimeMesh {
   /** A node and its time port. */
   public record Member(String name, InetSocketAddress address, Security security) {}
 
+  private final PeerTable peerTable;
   private final int ownIndex;
   private final int replicaCount;
   private final List<PeerLink> links = new ArrayList<>();
@@ -41,6 +42,7 @@ public final class TimeMesh {
       List<Member> members,
       int replicaCount,
       int ownIndex) {
+    this.peerTable = peerTable;
     this.ownIndex = ownIndex;
     this.replicaCount = replicaCount;
     for (int index = 0; index < members.size(); index++) {
@@ -71,6 +73,10 @@ public final class TimeMesh {
     }
     connection.close(connection.getPeerName() + " is not a time peer in this node's cluster file");
     return (_, _, _, _, _) -> {};
+  }
+
+  PeerTable getPeerTable() {
+    return peerTable;
   }
 
   int getOwnIndex() {

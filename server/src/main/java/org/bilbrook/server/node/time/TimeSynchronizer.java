@@ -129,6 +129,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
       updateClock(nowNs, nowNs - updateTimeNs);
       updateTimeNs = nowNs;
       ownTime = createOwnTime(nowNs);
+      mesh.getPeerTable().setMarketTimeLost(clock.isInitialized() && !clock.isSynchronized());
     }
     return mesh.sendDueProbes(ownTime, nowNs);
   }

@@ -18,7 +18,10 @@ enum HealthMeasure {
   DISK("the time until a write is durable", 20),
 
   /** Only the leader's event loops are busy, so nothing short of a hang may count. */
-  THREADS("the response time of an event loop", 250);
+  THREADS("the response time of an event loop", 250),
+
+  /** A leader proposes nothing without market time, and its clock may stand still for long. */
+  MARKET_TIME("the wait for market time", 250);
 
   private final String description;
   private final long toleranceNs;

@@ -59,6 +59,7 @@ final class HealthSampler {
                   case PROCESSOR -> sampleProcessorDelayNs(elapsedNs);
                   case DISK -> sampleDiskDelayNs(log, nowNs, elapsedNs);
                   case THREADS -> sampleThreadDelayNs(nowNs);
+                  case MARKET_TIME -> peers.isMarketTimeLost() ? PeerTable.MAX_DELAY_NS : 0L;
                 })
         .toList();
   }
