@@ -111,7 +111,6 @@ final class DataSender {
     return 1;
   }
 
-  /** Starts at a random session, so that no firm is reliably first to get a late batch. */
   private int sendBacklog() {
     long releasedBatchNumber = spool.getReleasedBatchNumber();
     int backlogCount = 0;
@@ -122,10 +121,10 @@ final class DataSender {
       return 0;
     }
     long nowNs = node.getMonotonicTimeNs();
-    int startIndex = orderRandom.nextInt(sessions.size());
     boolean isHistoryTurn = orderRandom.nextInt(TURNS_PER_HISTORY_TURN) == 0;
     for (FeedStream.Priority priority : isHistoryTurn ? PRIORITIES_FAVOURING_HISTORY : PRIORITIES) {
-      for (int count = 0; count < sessions.size(); count++) {
+      int startIndex = drawStartIndex(priority, releasedBatchNumber);
+      for (int count = 0; startIndex >= 0 && count < sessions.size(); count++) {
         FeedStream stream = sessions.get((startIndex + count) % sessions.size()).stream;
         if (stream.hasBacklog(releasedBatchNumber)
             && stream.getPriority() == priority
@@ -135,5 +134,28 @@ final class DataSender {
       }
     }
     return 0;
+  }
+
+  /**
+   * Returns the index of a session with a backlog of {@code priority}, or -1. Each firm has one
+   * draw, so that none is reliably first to get a late batch, however many connections it has.
+   */
+  private int drawStartIndex(FeedStream.Priority priority, long releasedBatchNumber) {
+    long seed = orderRandom.nextLong();
+    int firstIndex = orderRandom.nextInt(sessions.size());
+    int startIndex = -1;
+    long minDraw = Long.MAX_VALUE;
+    for (int count = 0; count < sessions.size(); count++) {
+      int index = (firstIndex + count) % sessions.size();
+      ParticipantSession session = sessions.get(index);
+      if (session.stream.hasBacklog(releasedBatchNumber)) {
+        long draw = SendPlan.drawOffsetNs(seed, session.getFirm().id(), Long.MAX_VALUE);
+        if (draw < minDraw && session.stream.getPriority() == priority) {
+          minDraw = draw;
+          startIndex = index;
+        }
+      }
+    }
+    return startIndex;
   }
 }

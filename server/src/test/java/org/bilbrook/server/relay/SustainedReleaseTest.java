@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,51 @@ class SustainedReleaseTest {
     tree.awaitLive();
 
     assertDeliveredTogether(500);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-on-time-deliveries-exceed-spread.md")
+  void marksDeliveryThatIsBeyondSpreadTargetFromFirst() {
+    tree.simulation.setTickNs(25_000);
+    tree.simulation.setDelay(25_000, 0);
+    tree.simulation.setDelay("relay-1", "participant-0", 1_400_000, 0);
+    tree.addLiveParticipants(2);
+    tree.updateFirm(1, DISTANT_DELAY_NS, false);
+    tree.runBatches(500);
+    tree.awaitLive();
+
+    Received last = tree.participants.get(0).getDelivery(500);
+    long spreadNs = last.timeNs() - tree.participants.get(1).getDelivery(500).timeNs();
+    assertTrue(last.isLate() || spreadNs <= tree.settings.spreadTargetNs(), "spreadNs " + spreadNs);
+  }
+
+  @Test
+  void moreConnectionsGiveNoFurtherDrawForOverdueBatch() {
+    tree.simulation.setDelay(25_000, 0);
+    tree.addLiveParticipants(1);
+    Credentials firm = tree.addFirm();
+    for (int index = 0; index < 9; index++) {
+      tree.addParticipant(firm, ParticipantSettings.createDefault());
+    }
+    tree.awaitLive();
+    int firstCount = 0;
+
+    for (int batchNumber = 1; batchNumber <= 200; batchNumber++) {
+      tree.setPaused("relay-1", true);
+      tree.runBatches(1);
+      tree.simulation.runFor(40 * MILLISECOND_NS);
+      tree.setPaused("relay-1", false);
+      tree.simulation.runFor(10 * MILLISECOND_NS);
+      long timeNs = tree.participants.getFirst().getDelivery(batchNumber).timeNs();
+      firstCount +=
+          tree.participants.stream()
+                  .skip(1)
+                  .allMatch(it -> it.deliveries.getLast().timeNs() > timeNs)
+              ? 1
+              : 0;
+    }
+
+    assertEquals(100, firstCount, 25);
   }
 
   /** The terms are those at which a ciphertext identifier changes its sign, and wraps around. */
