@@ -10,16 +10,18 @@
  * object that any replica may hear from at any later time, also after its owner was deposed or
  * restarted, and it keeps the votes and confirmations of replicas that have since lost them.
  * Pre-votes, timeouts and the test for a live leader only remove behaviours, and are left out.
- * So are snapshots, and the delay between an append and its write. The two rounds of reports are
- * one step, taken at the instant between them; report-rounds.pml checks that this is sound.
+ * So are snapshots, and a follower's records that are not yet durable. The two rounds of reports
+ * are one step, taken at the instant between them; report-rounds.pml checks that this is sound.
  *
- * Each entry names the suspended replicas. Here a replica knows at once that an entry of its log is
- * committed. Suspensions.java learns that from a later record, so it counts fewer replicas and
- * requires more reports than the model does, which only removes behaviours.
+ * As in Suspensions.java, each entry holds the current and the previous set of suspended replicas,
+ * a change takes two entries with any others between them, and a replica decides by its log alone.
+ * Also checked: a replica that may stand reaches the floor that the reports give.
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
- * RESTARTS, ENTRIES (at most 3), SUSPENDED (replicas whose suspension is committed at the start)
- * and CHANGES (entries that suspend or resume a replica). A BUG_ macro plants a bug.
+ * RESTARTS, ENTRIES (at most 6), SUSPENDED (replicas whose suspension is committed at the start),
+ * CHANGES (suspensions and resumptions that begin), DECLARE_LOST (1 lets the operator declare one
+ * replica lost) and WRITE_DELAY (1 makes the leader's write a separate step). A BUG_ macro plants
+ * a bug.
  */
 
 #ifndef SUSPENDED
@@ -28,14 +30,21 @@
 #ifndef CHANGES
 #define CHANGES 0
 #endif
+#ifndef DECLARE_LOST
+#define DECLARE_LOST 0
+#endif
+#ifndef WRITE_DELAY
+#define WRITE_DELAY 0
+#endif
 
 #define MAJORITY (REPLICAS / 2 + 1)
 
 /* A log is the terms of its entries as base-4 digits, the last entry lowest. */
-#define LENGTH(log) ((log) >= 16 -> 3 : ((log) >= 4 -> 2 : ((log) >= 1 -> 1 : 0)))
+#define LENGTH(log) \
+  (((log) > 0) + ((log) > 3) + ((log) > 15) + ((log) > 63) + ((log) > 255) + ((log) > 1023))
 #define PREFIX(log, count) ((log) >> (2 * (LENGTH(log) - (count))))
 #define IS_PREFIX(a, b) (LENGTH(a) <= LENGTH(b) && PREFIX(b, LENGTH(a)) == (a))
-#define VERSION(log) (((log) & 3) * 4 + LENGTH(log))
+#define VERSION(log) (((log) & 3) * 8 + LENGTH(log))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 #define OPEN 0
@@ -46,12 +55,15 @@
 /* Whatever refers to a replica is stored in it, so that sorting the array removes symmetry. */
 typedef Replica {
   byte term;
-  byte log;
+  short log;
   byte isVoteSpent;
   byte gate;
   byte floor;
   byte isDamaged;
-  byte suspensions[CAMPAIGNS + 1]; /* by term, bit n: the entry that ends a log of length n */
+  byte isDeclaredLost;
+  byte hasDeclaration;      /* 1 if it was told of isDeclaredLost, 2 if it has stood since */
+  byte current[CAMPAIGNS + 1]; /* by term, bit n: in that set of the entry that ends length n */
+  byte previous[CAMPAIGNS + 1];
   byte campaign;            /* 1 + the campaign that it runs, or 0 */
   byte counted[CAMPAIGNS];  /* the candidate has its vote, or the length that the leader counts */
   byte admission[CAMPAIGNS] /* the marker appended after the leader heard this incarnation */
@@ -59,10 +71,11 @@ typedef Replica {
 
 typedef Campaign {
   byte term;
-  byte log;
+  short log;
   byte isActive;
   byte hasWon;
-  byte commitLength
+  byte commitLength;
+  byte changeLength /* up to the term's first entry, or the last that changed a set */
 }
 
 Replica replicas[REPLICAS];
@@ -70,12 +83,21 @@ Campaign campaigns[CAMPAIGNS];
 byte campaignCount = 1;
 byte restartCount;
 byte changeCount;
-byte committedLog;
+byte declarationCount;
+short committedLog;
 byte commitTerm; /* the term in which committedLog was reached */
 
-/* The replica, campaign and entry count of the current step; zero between steps. */
-byte i, c, k;
-hidden byte j, m, n, count, bestLog, inAny, inAll, isPermitted;
+/*
+ * By term and length, a lower bound of the commit length in an entry's header: that of the last
+ * entry that began a suspension.
+ */
+byte headerCommits[(CAMPAIGNS + 1) * (ENTRIES + 1)];
+#define HEADER_COMMIT(log) headerCommits[((log) & 3) * (ENTRIES + 1) + LENGTH(log)]
+
+/* The replica, campaign and entry counts of the current step; zero between steps. */
+byte i, c, k, knownLength;
+hidden byte j, count, excludedSet, isPermitted, isQuorum;
+hidden short bestLog, reportedLog, electableLog, prefixLog;
 
 #define R replicas[i]
 #define C campaigns[c]
@@ -93,31 +115,64 @@ inline countReplicas(condition) {
   }
 }
 
-#define IS_SUSPENDED(index, log) ((replicas[index].suspensions[(log) & 3] >> LENGTH(log)) & 1)
-
-/* The replicas that any, and that all, entries from the last committed one on suspend. */
-inline findSuspensions(entries) {
-  inAny = 0; inAll = 255; n = entries;
-  do
-  :: for (j : 0 .. REPLICAS - 1) {
-      inAny = inAny | (IS_SUSPENDED(j, n) << j);
-      inAll = inAll & ~((1 - IS_SUSPENDED(j, n)) << j)
-    }
-    if
-    :: IS_PREFIX(n, committedLog) -> break
-    :: else -> n = n >> 2
-    fi
-  od;
-  inAll = inAll & inAny
-}
+#define IN_CURRENT(index, log) ((replicas[index].current[(log) & 3] >> LENGTH(log)) & 1)
+#define IN_PREVIOUS(index, log) ((replicas[index].previous[(log) & 3] >> LENGTH(log)) & 1)
+#define IS_EXCLUDED(index, log) (IN_CURRENT(index, log) | IN_PREVIOUS(index, log))
 
 #if defined(BUG_COUNT_SUSPENDED)
-#define IS_COUNTED 1
+#define IS_UNCOUNTED(log) 0
 #elif defined(BUG_RESUME_BEFORE_COMMIT)
-#define IS_COUNTED (!IS_SUSPENDED(j, C.log))
+#define IS_UNCOUNTED(log) IN_CURRENT(j, log)
 #else
-#define IS_COUNTED (!((inAny >> j) & 1))
+#define IS_UNCOUNTED(log) IS_EXCLUDED(j, log)
 #endif
+
+/* The replicas that the campaign's last entry, or the last of entries, excludes. */
+inline findExcludedSet(entries) {
+  excludedSet = 0;
+  for (j : 0 .. REPLICAS - 1) {
+    excludedSet = excludedSet | ((IS_UNCOUNTED(C.log) | IS_UNCOUNTED(entries)) << j)
+  }
+}
+
+/* A majority, in which an excluded replica counts only in place of one that is declared lost. */
+inline checkQuorum(isMember) {
+  countReplicas(replicas[j].campaign == c + 1 && replicas[j].hasDeclaration == 2);
+  isPermitted = count;
+#ifdef BUG_DECLARATION_ENDS_SUSPENSIONS
+  excludedSet = (isPermitted -> 0 : excludedSet);
+#endif
+  countReplicas(!((excludedSet >> j) & 1) &&
+                ((isMember) || (isPermitted && replicas[j].isDeclaredLost)));
+  isQuorum = count >= MAJORITY;
+#ifndef BUG_LOST_REPLICA_COUNTS
+  countReplicas(isMember);
+#endif
+  isQuorum = isQuorum && count >= MAJORITY
+}
+
+/*
+ * The part of a replica's log that can be committed with its confirmation. If the log excludes the
+ * replica, that is the part that it knows to be committed: by the header, or up to knownLength.
+ */
+inline findReportedLog(index) {
+  reportedLog = replicas[index].log;
+  if
+#ifndef BUG_LEADER_REPORTS_DURABLE
+  :: replicas[index].campaign > 0 -> reportedLog = campaigns[replicas[index].campaign - 1].log
+#endif
+  :: replicas[index].campaign == 0 && IS_EXCLUDED(index, reportedLog) ->
+    count = HEADER_COMMIT(reportedLog);
+    do
+    :: LENGTH(reportedLog) > count &&
+       (LENGTH(reportedLog) > knownLength || !IS_PREFIX(reportedLog, committedLog)) ->
+      reportedLog = reportedLog >> 2
+    :: else -> break
+    od
+  :: else
+  fi;
+  count = 0
+}
 
 inline clearCounts(campaignIndex) {
   for (j : 0 .. REPLICAS - 1) {
@@ -147,12 +202,16 @@ inline observeTerm(otherTerm) {
 }
 
 inline appendEntry() {
+  prefixLog = C.log;
   C.log = C.log * 4 + C.term;
+  HEADER_COMMIT(C.log) = HEADER_COMMIT(prefixLog);
   for (j : 0 .. REPLICAS - 1) {
-    replicas[j].suspensions[C.term] =
-      replicas[j].suspensions[C.term] | (IS_SUSPENDED(j, C.log >> 2) << LENGTH(C.log));
+    replicas[j].current[C.term] =
+      replicas[j].current[C.term] | (IN_CURRENT(j, prefixLog) << LENGTH(C.log));
+    replicas[j].previous[C.term] =
+      replicas[j].previous[C.term] | (IN_PREVIOUS(j, prefixLog) << LENGTH(C.log));
     if
-    :: replicas[j].campaign == c + 1 ->
+    :: replicas[j].campaign == c + 1 && !WRITE_DELAY ->
       replicas[j].log = C.log; replicas[j].counted[c] = LENGTH(C.log)
     :: else
     fi
@@ -164,7 +223,7 @@ inline finishStep() {
   :: R.gate >= ADMITTED && VERSION(R.log) >= R.floor -> R.gate = OPEN; R.floor = 0; R.isDamaged = 0
   :: else
   fi;
-  i = 0; c = 0; k = 0;
+  i = 0; c = 0; k = 0; knownLength = 0;
   c_code {
     replicaSize = sizeof(now.replicas[0]);
     qsort(now.replicas, REPLICAS, replicaSize, compareReplicas);
@@ -176,17 +235,17 @@ inline finishStep() {
 #ifdef BUG_SUSPENDED_STANDS
 #define MAY_STAND 1
 #else
-#define MAY_STAND (!((inAny >> i) & 1))
+#define MAY_STAND (!IS_EXCLUDED(i, R.log))
 #endif
 
 inline standForElection() {
-  findSuspensions(R.log);
   if
   :: MAY_STAND ->
     endCampaign();
     c = campaignCount; campaignCount++;
     R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
-    C.term = R.term; C.log = R.log; C.isActive = 1
+    R.hasDeclaration = (R.hasDeclaration -> 2 : 0);
+    C.term = R.term; C.log = R.log; C.isActive = 1; C.changeLength = 1
   :: else
   fi
 }
@@ -199,18 +258,20 @@ inline standForElection() {
 
 inline handleVoteRequest() {
   observeTerm(C.term);
+  findReportedLog(i);
   if
-  :: !R.isVoteSpent && VERSION(C.log) >= VERSION(R.log) && MAY_VOTE ->
+  :: !R.isVoteSpent && VERSION(C.log) >= VERSION(reportedLog) && (C.log & 3) >= (R.log & 3) &&
+     MAY_VOTE ->
     R.isVoteSpent = 1; R.counted[c] = C.isActive
   :: else
   fi
 }
 
 inline winElection() {
-  findSuspensions(C.log);
-  countReplicas(replicas[j].counted[c] && IS_COUNTED);
+  findExcludedSet(C.log);
+  checkQuorum(replicas[j].counted[c]);
   if
-  :: count >= MAJORITY ->
+  :: isQuorum ->
     for (j : 0 .. CAMPAIGNS - 1) {
       assert(!(campaigns[j].hasWon && campaigns[j].term == C.term))
     }
@@ -225,7 +286,7 @@ inline winElection() {
 inline handleAppend() {
   observeTerm(C.term);
   endCampaign();
-  R.isVoteSpent = 1;
+  R.isVoteSpent = 1; R.hasDeclaration = 0;
   do
   :: !IS_PREFIX(R.log, C.log) -> R.log = R.log >> 2
   :: else -> break
@@ -234,11 +295,20 @@ inline handleAppend() {
   R.counted[c] = (C.isActive -> k : 0)
 }
 
+inline writeOwnEntries() {
+  R.log = PREFIX(C.log, k); R.counted[c] = k
+}
+
 inline commitEntries() {
-  findSuspensions(C.log);
-  countReplicas(replicas[j].counted[c] >= k && IS_COUNTED);
+#ifdef BUG_COUNT_BEFORE_RESUMPTION
+  prefixLog = C.log;
+#else
+  prefixLog = PREFIX(C.log, k);
+#endif
+  findExcludedSet(prefixLog);
+  checkQuorum(replicas[j].counted[c] >= k);
   if
-  :: (PREFIX(C.log, k) & 3) == C.term && count >= MAJORITY ->
+  :: (PREFIX(C.log, k) & 3) == C.term && isQuorum ->
     C.commitLength = k;
     assert(IS_PREFIX(committedLog, PREFIX(C.log, k)) || IS_PREFIX(PREFIX(C.log, k), committedLog));
     for (j : 0 .. CAMPAIGNS - 1) {
@@ -254,23 +324,30 @@ inline commitEntries() {
 }
 
 /*
- * Suspends or resumes the replica, once the previous change is committed. Before a suspension, a
- * majority of the others must have confirmed an entry of this term, and all committed ones.
+ * Appends the next entry that suspends or resumes the replica; the previous one is committed.
+ * Before a suspension, a majority of the others must have confirmed every commit.
  */
 inline changeSuspension() {
-  findSuspensions(C.log);
-  countReplicas(j != i && IS_COUNTED && replicas[j].counted[c] >= C.commitLength &&
-                (PREFIX(C.log, replicas[j].counted[c]) & 3) == C.term);
+  findExcludedSet(C.log);
+  excludedSet = excludedSet | (1 << i);
+  checkQuorum(j != i && replicas[j].counted[c] >= C.commitLength);
 #ifdef BUG_SUSPEND_NEEDED_REPLICA
-  count = MAJORITY;
+  isQuorum = 1;
 #endif
-  isPermitted = IS_SUSPENDED(i, C.log) || count >= MAJORITY;
-  countReplicas(IS_SUSPENDED(j, C.log) || j == i);
+  countReplicas(IN_CURRENT(j, C.log) != IN_PREVIOUS(j, C.log));
+  isPermitted = count == 0 && !IS_OWNER && (IN_CURRENT(i, C.log) || isQuorum);
+  countReplicas(IN_CURRENT(j, C.log) || j == i);
   if
-  :: inAny == inAll && count < MAJORITY && !IS_OWNER && isPermitted ->
+  :: IN_CURRENT(i, C.log) != IN_PREVIOUS(i, C.log) ->
+    appendEntry();
+    C.changeLength = LENGTH(C.log);
+    R.previous[C.term] = R.previous[C.term] ^ (1 << LENGTH(C.log))
+  :: isPermitted && count < MAJORITY && changeCount < CHANGES ->
     changeCount++;
     appendEntry();
-    R.suspensions[C.term] = R.suspensions[C.term] ^ (1 << LENGTH(C.log))
+    C.changeLength = LENGTH(C.log);
+    R.current[C.term] = R.current[C.term] ^ (1 << LENGTH(C.log));
+    HEADER_COMMIT(C.log) = (IN_CURRENT(i, C.log) -> C.commitLength : HEADER_COMMIT(C.log))
   :: else
   fi
 }
@@ -281,7 +358,7 @@ inline restartReplica() {
   endCampaign();
   clearAdmissions();
   restartCount++;
-  R.floor = 0;
+  R.floor = 0; R.hasDeclaration = 0;
   R.isVoteSpent = 0; /* The vote is not on disk. */
 #ifdef BUG_NO_GATE
   R.gate = RESTRICTED
@@ -301,9 +378,38 @@ inline restartOnOldDisk() {
   fi
 }
 
+/* The replica is down, and its disk counts as damaged. It may still return, with any disk. */
+inline declareLost() {
+  declarationCount++;
+  R.isDeclaredLost = 1;
+  clearAdmissions();
+  for (j : 0 .. REPLICAS - 1) {
+#ifdef BUG_DECLARATION_IN_CURRENT_TERM
+    replicas[j].hasDeclaration = 2 * (j != i)
+#else
+    replicas[j].hasDeclaration = j != i
+#endif
+  }
+}
+
+/* The replica of this step has connected to the one with index. */
+inline endDeclaration(index) {
+#ifdef BUG_DECLARATION_OUTLASTS_RETURN
+  skip
+#else
+  replicas[index].hasDeclaration = (R.isDeclaredLost -> 0 : replicas[index].hasDeclaration)
+#endif
+}
+
 /* The first rule: a leader commits a marker without the restarted replica. */
 
 inline hearIncarnation() {
+  for (j : 0 .. REPLICAS - 1) {
+    if
+    :: replicas[j].campaign == c + 1 -> endDeclaration(j)
+    :: else
+    fi
+  }
   R.counted[c] = 0;
 #ifdef BUG_NO_FRESH_MARKER
   R.admission[c] = C.commitLength
@@ -320,7 +426,7 @@ inline hearIncarnation() {
 #endif
 
 inline admitReplica() {
-  R.gate = ADMITTED; R.floor = C.term * 4 + R.admission[c];
+  R.gate = ADMITTED; R.floor = C.term * 8 + R.admission[c];
   clearAdmissions();
   observeTerm(C.term);
   R.isVoteSpent = 1
@@ -333,39 +439,45 @@ inline admitReplica() {
 #if defined(BUG_SKIP_ONE_REPORT)
 #define MAY_SKIP (k == 1 << j)
 #elif defined(BUG_SKIP_BEFORE_COMMIT)
-#define MAY_SKIP IS_SUSPENDED(j, bestLog)
+#define MAY_SKIP IN_CURRENT(j, bestLog)
 #elif defined(BUG_SKIP_AFTER_RESUME)
-#define MAY_SKIP (((inAll >> j) & 1) || IS_SUSPENDED(j, 0))
+#define MAY_SKIP IN_PREVIOUS(j, bestLog)
+#elif defined(BUG_SKIP_BY_OWN_LOG)
+#define MAY_SKIP (IN_CURRENT(j, R.log) && IN_PREVIOUS(j, R.log))
 #else
-#define MAY_SKIP ((inAll >> j) & 1)
+#define MAY_SKIP (IN_CURRENT(j, bestLog) && IN_PREVIOUS(j, bestLog))
+#endif
+
+#ifdef BUG_IGNORE_SUSPENDED_LOG
+#define IS_COMPARED (IS_REPORTING && !IS_EXCLUDED(j, replicas[j].log))
+#else
+#define IS_COMPARED IS_REPORTING
 #endif
 
 inline collectReports() {
-  bestLog = 0;
-  for (m : 0 .. REPLICAS - 1) {
-    /* A log that excludes its own replica cannot be elected, so it is not the floor. */
-    findSuspensions(replicas[m].log);
-    inAny = inAny | (IS_SUSPENDED(m, replicas[m].log >> 2) << m);
+  bestLog = 0; electableLog = 0;
+  for (j : 0 .. REPLICAS - 1) {
+    findReportedLog(j);
+    bestLog = (IS_COMPARED && VERSION(reportedLog) > VERSION(bestLog) -> reportedLog : bestLog);
     if
-    :: !(((k | inAny) >> m) & 1) && VERSION(replicas[m].log) > VERSION(bestLog) ->
-      bestLog = replicas[m].log
+    :: IS_REPORTING && !IS_EXCLUDED(j, replicas[j].log) &&
+       VERSION(reportedLog) > VERSION(electableLog) -> electableLog = reportedLog
     :: else
     fi
   }
-#ifdef BUG_SKIP_BY_OWN_LOG
-  findSuspensions(R.log);
-#else
-  findSuspensions(bestLog);
-#endif
   isPermitted = 1;
   for (j : 0 .. REPLICAS - 1) {
     isPermitted = isPermitted && (IS_REPORTING || (j != i && MAY_SKIP))
   }
   if
   :: isPermitted ->
+    assert(VERSION(electableLog) >= VERSION(bestLog));
     R.gate = RESTRICTED; R.floor = VERSION(bestLog);
     for (j : 0 .. REPLICAS - 1) {
-      R.term = (IS_REPORTING -> MAX(R.term, replicas[j].term) : R.term)
+      if
+      :: IS_REPORTING -> R.term = MAX(R.term, replicas[j].term); endDeclaration(j)
+      :: else
+      fi
     }
 #ifndef BUG_VOTE_NOT_SPENT
     R.isVoteSpent = 1;
@@ -404,12 +516,15 @@ inline selectCampaign() {
   fi
 }
 
-inline selectCount(maximum) {
+inline selectCount(target, maximum) {
   if
-  :: k = 0
-  :: maximum >= 1 -> k = 1
-  :: maximum >= 2 -> k = 2
-  :: maximum >= 3 -> k = 3
+  :: target = 0
+  :: maximum >= 1 -> target = 1
+  :: maximum >= 2 -> target = 2
+  :: maximum >= 3 -> target = 3
+  :: maximum >= 4 -> target = 4
+  :: maximum >= 5 -> target = 5
+  :: maximum >= 6 -> target = 6
   fi
 }
 
@@ -420,7 +535,8 @@ init {
     C.term = 1; C.isActive = 1; C.hasWon = 1; R.campaign = 1;
     for (j : 0 .. REPLICAS - 1) {
       replicas[j].term = 1; replicas[j].isVoteSpent = 1;
-      replicas[j].suspensions[0] = (j >= REPLICAS - SUSPENDED)
+      replicas[j].current[0] = (j >= REPLICAS - SUSPENDED);
+      replicas[j].previous[0] = replicas[j].current[0]
     }
     finishStep()
   }
@@ -430,7 +546,11 @@ init {
       if
       :: STEP(R.gate == OPEN && campaignCount < CAMPAIGNS, standForElection())
       :: STEP(restartCount < RESTARTS, restartReplica())
+      :: STEP(declarationCount < DECLARE_LOST && R.gate == CLOSED && R.isDamaged, declareLost())
       :: R.gate != OPEN ->
+#if SUSPENDED + CHANGES > 0
+        selectCount(knownLength, LENGTH(committedLog));
+#endif
 #if SUSPENDED + CHANGES > 0 || defined(BUG_SKIP_ONE_REPORT)
         selectSkippedReplica();
 #endif
@@ -443,15 +563,16 @@ init {
         :: STEP(!C.hasWon && R.gate != CLOSED && C.term >= R.term, handleVoteRequest())
         :: STEP(!C.hasWon && IS_OWNER, winElection())
         :: STEP(C.hasWon && IS_OWNER && LENGTH(C.log) < ENTRIES, appendEntry())
-        :: STEP(C.hasWon && C.isActive && changeCount < CHANGES && LENGTH(C.log) < ENTRIES,
-                changeSuspension())
+        :: STEP(C.hasWon && C.isActive && CHANGES > 0 && C.commitLength >= C.changeLength &&
+                LENGTH(C.log) < ENTRIES, changeSuspension())
         :: STEP(C.hasWon && C.isActive && R.gate == CLOSED && R.admission[c] == 0 &&
                 LENGTH(C.log) < ENTRIES, hearIncarnation())
         :: STEP(R.gate == CLOSED && R.admission[c] > 0 && IS_MARKER_COMMITTED, admitReplica())
-        :: C.hasWon -> selectCount(LENGTH(C.log));
+        :: C.hasWon -> selectCount(k, LENGTH(C.log));
           if
           :: STEP(R.gate != CLOSED && C.term >= R.term && !IS_OWNER && k >= R.counted[c],
                   handleAppend())
+          :: STEP(IS_OWNER && k > LENGTH(R.log), writeOwnEntries())
           :: STEP(IS_OWNER && k > C.commitLength, commitEntries())
           :: STEP(restartCount < RESTARTS && C.term <= R.term, restartOnOldDisk())
           :: else -> i = 0; c = 0; k = 0

@@ -192,7 +192,8 @@ public final class Consensus implements Agent {
 
   /**
    * Counts the replica {@code name} as an empty disk until it reports, so that this replica's
-   * recovery gate need not wait for it. Its process must have ended.
+   * recovery gate need not wait for it, and a suspended replica can count in its place. Its process
+   * must have ended.
    *
    * @throws IllegalArgumentException if that replica is connected
    */
@@ -318,15 +319,30 @@ public final class Consensus implements Agent {
     election.onTermChanged();
   }
 
+  /**
+   * Returns the end of the records whose commit can depend on this replica. A leader can still
+   * commit any of its records. A follower confirms only what is durable, and the record that
+   * suspends it carries the position of every commit in which it counted.
+   */
+  private long getReportedBoundary() {
+    if (leader.isActive()) {
+      return tail.getEndPosition();
+    }
+    return context.isLocalReplicaSuspended()
+        ? tail.getCommitPosition()
+        : Math.max(tail.getCommitPosition(), tail.getDurablePosition());
+  }
+
   private ReplicaReport createReport() {
+    long boundary = getReportedBoundary();
     return new ReplicaReport(
         context.localBit(),
         context.incarnation(),
         context.state().getEpoch(),
         tail.getLogId(),
         context.state().getTerm(),
-        tail.getVersion(),
-        context.getSuspensions(),
+        tail.getVersionAt(boundary),
+        context.getSuspensionsAt(boundary),
         observedPosition.get(),
         context.state().isIntact(),
         leader.isActive(),

@@ -1,5 +1,6 @@
 package org.bilbrook.log.consensus;
 
+import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.protocol.sbe.log.VoteKind;
@@ -78,12 +79,12 @@ final class Election {
       isCandidate = false;
       return 0;
     }
-    if (isCandidate && isMajority(voters) && state.isTermDurable()) {
+    if (isCandidate && isMajority(voters, state.getTerm()) && state.isTermDurable()) {
       isCandidate = false;
       leader.startTerm();
       return 1;
     }
-    if (isPreVoting && isMajority(preVoters)) {
+    if (isPreVoting && isMajority(preVoters, state.getTerm() + 1)) {
       startElection();
       return 1;
     }
@@ -112,7 +113,7 @@ final class Election {
       return;
     }
     int comparison = version.compareTo(context.tail().getVersion());
-    boolean isAcceptable = comparison >= 0 && context.gate().permitsVote(version);
+    boolean isAcceptable = isLogSufficient(version) && context.gate().permitsVote(version);
     if (kind == VoteKind.PRE_VOTE) {
       boolean hasPriority =
           isPreVoting
@@ -194,8 +195,21 @@ final class Election {
         || (follower.getLiveLeader() != null && state.getTerm() != suspectedTerm);
   }
 
-  private boolean isMajority(int peerSet) {
-    int countedSet = peerSet & ~Suspensions.getExcludedSet(context.getSuspensions());
-    return Integer.bitCount(countedSet) + 1 >= context.quorumSize();
+  private boolean isMajority(int peerSet, long term) {
+    return context.isQuorum(
+        peerSet | context.localBit(), Suspensions.getExcludedSet(context.getSuspensions()), term);
+  }
+
+  /**
+   * A suspended replica cannot stand, so it must not block the others with records that it does not
+   * know to be committed. It still requires its last term, whose leader may have counted it in
+   * place of a lost replica.
+   */
+  private boolean isLogSufficient(LogVersion candidateVersion) {
+    LogTail tail = context.tail();
+    return context.isLocalReplicaSuspended()
+        ? candidateVersion.isAtLeast(
+            new LogVersion(tail.getVersion().lastTerm(), tail.getCommitPosition()))
+        : candidateVersion.isAtLeast(tail.getVersion());
   }
 }

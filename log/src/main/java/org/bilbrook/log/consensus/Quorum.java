@@ -1,47 +1,61 @@
 package org.bilbrook.log.consensus;
 
-import java.util.Arrays;
+import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.Suspensions;
 
-/** The leader's majorities, in which a suspended replica never counts. */
+/** The leader's majorities, as {@link ConsensusContext#isQuorum} defines them. */
 final class Quorum {
   private final ConsensusContext context;
   private final Replicator[] replicators;
-  private final long[] matchPositions;
 
   Quorum(ConsensusContext context, Replicator[] replicators) {
     this.context = context;
     this.replicators = replicators;
-    matchPositions = new long[replicators.length + 1];
   }
 
   /**
    * Returns the position that is durable on a majority without the replicas in {@code ignoredSet}.
+   * A resumed replica counts only from the record that completes its resumption: while its log ends
+   * before that record, it does not report what it has confirmed.
    */
   long findDurablePosition(int ignoredSet) {
+    LogTail tail = context.tail();
     int excludedSet = getExcludedSet() | ignoredSet;
-    for (int index = 0; index < replicators.length; index++) {
-      Replicator replicator = replicators[index];
-      matchPositions[index] =
-          (replicator.getPeer().bit & excludedSet) == 0 ? replicator.getMatchPosition() : 0;
+    long position = findQuorumPosition(excludedSet, ignoredSet);
+    if (position <= tail.getCommitPosition()) {
+      return position;
     }
-    matchPositions[replicators.length] = context.tail().getDurablePosition();
-    Arrays.sort(matchPositions);
-    return matchPositions[matchPositions.length - context.quorumSize()];
+    int resumedSet = Suspensions.getExcludedSet(tail.getSuspensionsAt(position)) & ~excludedSet;
+    return resumedSet == 0 ? position : findQuorumPosition(excludedSet | resumedSet, ignoredSet);
   }
 
   boolean hasRepliedSince(long timeNs) {
-    int liveCount = 1;
+    int liveSet = context.localBit();
     for (Replicator replicator : replicators) {
-      if (replicator.getLastReplyNs() > timeNs
-          && (replicator.getPeer().bit & getExcludedSet()) == 0) {
-        liveCount++;
-      }
+      liveSet |= replicator.getLastReplyNs() > timeNs ? replicator.getPeer().bit : 0;
     }
-    return liveCount >= context.quorumSize();
+    return context.isQuorum(liveSet, getExcludedSet(), context.state().getTerm());
   }
 
   int getExcludedSet() {
     return Suspensions.getExcludedSet(context.tail().getSuspensions());
+  }
+
+  private long findQuorumPosition(int excludedSet, int ignoredSet) {
+    long localPosition = context.tail().getDurablePosition();
+    long quorumPosition = 0;
+    for (int index = 0; index <= replicators.length; index++) {
+      long position =
+          index < replicators.length ? replicators[index].getMatchPosition() : localPosition;
+      int holderSet = localPosition >= position ? context.localBit() : 0;
+      for (Replicator replicator : replicators) {
+        holderSet |= replicator.getMatchPosition() >= position ? replicator.getPeer().bit : 0;
+      }
+      if (position > quorumPosition
+          && context.isQuorum(holderSet & ~ignoredSet, excludedSet, context.state().getTerm())) {
+        quorumPosition = position;
+      }
+    }
+    return quorumPosition;
   }
 }

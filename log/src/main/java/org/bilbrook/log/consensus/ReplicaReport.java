@@ -9,7 +9,8 @@ import org.bilbrook.log.storage.Suspensions;
  *
  * @param replicaBit stands for the replica in a set of replicas
  * @param incarnation random for each start of the replica
- * @param suspensions the {@link Suspensions} of the last record
+ * @param version the part of the log whose commit can depend on this replica
+ * @param suspensions the {@link Suspensions} of the last record of that part
  * @param observedPosition an ingress or a stored header shows the log committed to at least here
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open

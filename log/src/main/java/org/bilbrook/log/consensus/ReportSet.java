@@ -2,7 +2,6 @@ package org.bilbrook.log.consensus;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
@@ -42,13 +41,12 @@ final class ReportSet {
 
   /** Returns the replicas whose reports are not needed, because the best log suspends them. */
   int getSuspendedSet() {
-    return Suspensions.getCommittedSet(
-        findBestReport().map(ReplicaReport::suspensions).orElse(Suspensions.NONE));
+    return Suspensions.getCommittedSet(findBestReport().suspensions());
   }
 
   RecoveryGate.Decision decideRecovery(int quorumSize) {
     long term = members.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-    LogVersion floor = findBestReport().map(ReplicaReport::version).orElse(LogVersion.EMPTY);
+    LogVersion floor = findBestReport().version();
     boolean keepsEpoch =
         own.epoch().isCommitted()
             || (!reference.epoch().isCommitted() && !own.epoch().equals(Epoch.NONE));
@@ -76,16 +74,17 @@ final class ReportSet {
                         report.isIntact()
                             && (report.term() > 0 || !reference.epoch().isCommitted()))
                 .count();
-    return intactCount < quorumSize
-        ? "only " + intactCount + " disks are intact, and a majority is " + quorumSize
-        : "";
+    if (intactCount < quorumSize) {
+      return "only " + intactCount + " disks are intact, and a majority is " + quorumSize;
+    }
+    return members.stream()
+            .anyMatch(report -> !report.isSuspended() && report.version().isAtLeast(floor))
+        ? ""
+        : "only a suspended replica holds the commits up to " + floor;
   }
 
-  /** A log that suspends its own replica cannot be elected, and the others hold its commits. */
-  private Optional<ReplicaReport> findBestReport() {
-    return members.stream()
-        .filter(report -> !report.isSuspended())
-        .max(Comparator.comparing(ReplicaReport::version));
+  private ReplicaReport findBestReport() {
+    return members.stream().max(Comparator.comparing(ReplicaReport::version)).orElseThrow();
   }
 
   private static long countHolders(List<ReplicaReport> reports, Epoch epoch) {

@@ -156,8 +156,7 @@ public final class LogTail {
       moveToRecordAfter(boundary, view);
       lastPosition = view.getPreviousPosition();
       lastChecksum = view.getPreviousChecksum();
-      suspensions =
-          boundary == firstBoundary ? firstBoundarySuspensions : readSuspensions(lastPosition);
+      suspensions = getSuspensionsAt(boundary);
       terms.truncate(boundary);
       generation = generation + 1;
       durablePosition = Math.min(durablePosition, boundary);
@@ -257,9 +256,12 @@ public final class LogTail {
 
   /** Returns the version of the log that is on disk; empty while a snapshot is being installed. */
   public synchronized LogVersion getDurableVersion() {
-    return durablePosition < firstBoundary
-        ? LogVersion.EMPTY
-        : new LogVersion(terms.getTermEndingAt(durablePosition), durablePosition);
+    return durablePosition < firstBoundary ? LogVersion.EMPTY : getVersionAt(durablePosition);
+  }
+
+  /** Returns the version of the log up to {@code boundary}, which must be in memory. */
+  public synchronized LogVersion getVersionAt(long boundary) {
+    return new LogVersion(terms.getTermEndingAt(boundary), boundary);
   }
 
   /** Returns the term of the last record that is known to be committed. */
@@ -270,6 +272,16 @@ public final class LogTail {
   /** Returns the {@link Suspensions} of the last record. */
   public int getSuspensions() {
     return suspensions;
+  }
+
+  /** Returns the {@link Suspensions} of the record that ends at {@code boundary}, in memory. */
+  public synchronized int getSuspensionsAt(long boundary) {
+    if (boundary == endPosition) {
+      return suspensions;
+    }
+    return boundary == firstBoundary
+        ? firstBoundarySuspensions
+        : readSuspensions(moveToRecordAfter(boundary, view).getPreviousPosition());
   }
 
   /** Returns the snapshot that the records in memory continue. */

@@ -1,0 +1,154 @@
+package org.bilbrook.log;
+
+import static org.bilbrook.log.SimulatedLogCluster.toNanos;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.bilbrook.log.consensus.ConsensusLimits;
+import org.bilbrook.log.storage.Suspensions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Elections beside replicas that may not stand. All durations are virtual. */
+class ElectionLivenessTest {
+  private SimulatedLogCluster cluster;
+  private SimulatedReplica leader;
+  private List<SimulatedReplica> followers;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void restartedReplicasElectBesideHungDiskWithUnwrittenRecords(int replicaCount) {
+    startReplicas(replicaCount);
+    SimulatedReplica hung = followers.getLast();
+    cluster.replicas.forEach(replica -> replica.setDiskHung(true));
+    cluster.runForMs(30);
+    assertTrue(cluster.getStatus(hung).lastIndex() > cluster.getStatus(leader).durableIndex());
+
+    cluster.replicas.stream().filter(r -> !r.equals(hung)).forEach(cluster::restartReplica);
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+    hung.setDiskHung(false);
+    cluster.verifyCompleteHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void replicasThatStoppedOneAtATimeRestartWithoutLostLeader(int replicaCount) {
+    startReplicas(replicaCount);
+    followers.forEach(this::stopForThreeSeconds);
+    cluster.wipeDisk(leader);
+    followers.forEach(cluster::startReplica);
+    cluster.assertNoLeader();
+
+    declareLeaderLost();
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+    cluster.startReplica(leader);
+    cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void suspendedReplicaWithLongestLogReplacesLostLeader() {
+    startReplicas(3);
+    SimulatedReplica suspended = followers.getLast();
+    stopForThreeSeconds(suspended);
+    followers.getFirst().setWriteLatencyNs(toNanos(100));
+    cluster.startReplica(suspended);
+    cluster.runUntil(() -> cluster.getStatus(suspended).role() == LogStatus.Role.FOLLOWER);
+    followers.getFirst().crash();
+    followers.getFirst().setWriteLatencyNs(0);
+    cluster.runForMs(50);
+    cluster.wipeDisk(leader);
+    cluster.startReplica(followers.getFirst());
+    cluster.assertNoLeader();
+    assertTrue(
+        cluster.getStatus(suspended).lastIndex()
+            > cluster.getStatus(followers.getFirst()).lastIndex());
+
+    declareLeaderLost();
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+  }
+
+  @Test
+  void oneLostReplicaIsReplacedByOnlyOneSuspendedReplica() {
+    startReplicas(5);
+    List<SimulatedReplica> suspended = followers.subList(0, 2);
+    suspended.forEach(replica -> replica.setPaused(true));
+    cluster.runForMs(3000);
+    leader.crash();
+    followers.getLast().setPaused(true);
+    suspended.forEach(replica -> replica.setPaused(false));
+    cluster.runForMs(1000);
+
+    followers.subList(0, 3).forEach(this::declareLeaderLost);
+
+    cluster.assertNoLeader();
+    followers.getLast().setPaused(false);
+    cluster.awaitCommits(30);
+  }
+
+  @Test
+  void declarationEndsWhenLostReplicaReturns() {
+    startReplicas(3);
+    SimulatedReplica suspended = followers.getLast();
+    suspended.setPaused(true);
+    cluster.runForMs(3000);
+    stopForThreeSeconds(leader);
+    declareLeaderLost(followers.getFirst());
+    cluster.wipeDisk(leader);
+    cluster.startReplica(leader);
+    cluster.awaitCommits(30);
+
+    leader.crash();
+    suspended.setPaused(false);
+
+    cluster.assertNoLeader();
+  }
+
+  @Test
+  void followersElectWhenOnlySuspendedReplicaStoredItsSuspension() {
+    startReplicas(3);
+    // The suspension must begin before the partitioned connection times out.
+    cluster.replicas.forEach(r -> r.setLimits(new ConsensusLimits(2, 512, toNanos(100))));
+    cluster.replicas.forEach(cluster::restartReplica);
+    cluster.verifyCompleteHistory();
+    leader = cluster.findLeader();
+    followers = cluster.listFollowers();
+    SimulatedReplica suspended = followers.getLast();
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(500);
+    cluster.simulation.partitionOneWay(suspended.getName(), leader.getName());
+    long idleCommitIndex = cluster.getStatus(leader).commitIndex();
+    cluster.runUntil(() -> cluster.getStatus(leader).commitIndex() > idleCommitIndex);
+    cluster.simulation.partitionHosts(leader.getName(), followers.getFirst().getName());
+    cluster.runUntil(() -> SuspensionSafetyTest.readSuspensions(suspended) != Suspensions.NONE);
+    assertEquals(Suspensions.NONE, SuspensionSafetyTest.readSuspensions(followers.getFirst()));
+
+    leader.crash();
+
+    cluster.setProposalIntervalMs(4);
+    assertTrue(cluster.awaitCommits(30) < 2000);
+  }
+
+  private void startReplicas(int replicaCount) {
+    cluster = SimulatedLogCluster.startCluster(replicaCount, SimulatedLogCluster.SETTINGS);
+    leader = cluster.findLeader();
+    followers = cluster.listFollowers();
+  }
+
+  private void stopForThreeSeconds(SimulatedReplica replica) {
+    replica.crash();
+    cluster.runForMs(3000);
+  }
+
+  private void declareLeaderLost() {
+    followers.forEach(this::declareLeaderLost);
+  }
+
+  private void declareLeaderLost(SimulatedReplica recipient) {
+    recipient.getLog().getConsensus().declareLost(leader.getName());
+  }
+}
