@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.admin" id="6" version="2" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.admin" id="6" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="CommandRequest" id="1" description="Operator to node">
@@ -24,5 +24,7 @@
     <data name="content" id="2" type="bytes" description="RegistryDocument; empty at version 0"/>
   </sbe:message>
 
-  <sbe:message name="Heartbeat" id="5" description="Replica to subscriber"/>
+  <sbe:message name="Heartbeat" id="5" description="Replica to subscriber">
+    <field name="epoch" id="1" type="int64" description="Of the replica's log; 0 if unknown"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -89,8 +89,8 @@ final class AdminCodec {
     return connection.send(output, 0, encoder.limit());
   }
 
-  boolean sendHeartbeat(Connection connection) {
-    var encoder = new HeartbeatEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+  boolean sendHeartbeat(Connection connection, long epoch) {
+    var encoder = new HeartbeatEncoder().wrapAndApplyHeader(output, 0, headerEncoder).epoch(epoch);
     return connection.send(output, 0, encoder.limit());
   }
 }

@@ -23,6 +23,10 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
     return registry;
   }
 
+  long getEpoch() {
+    return history.epoch();
+  }
+
   /**
    * Adopts {@code document} and returns true, unless it is stale: a deposed leader must not undo a
    * revocation. A restore lowers the version, but changes the epoch.

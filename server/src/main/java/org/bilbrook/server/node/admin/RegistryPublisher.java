@@ -52,7 +52,7 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     long nowNs = clock.nanoTime();
     if (nowNs - lastHeartbeatTimeNs >= HEARTBEAT_INTERVAL_NS) {
       lastHeartbeatTimeNs = nowNs;
-      subscribers.forEach(codec::sendHeartbeat);
+      subscribers.forEach(connection -> codec.sendHeartbeat(connection, history.epoch()));
     }
     return hasSent ? 1 : 0;
   }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private final RegistryHolder holder;
   private final AdminCodec codec = new AdminCodec();
   private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
+  private final Map<Connection, Long> epochsByConnection = new HashMap<>();
   private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
 
   public RegistrySubscriber(
@@ -92,8 +95,18 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (codec.readHeader(buffer, offset, length) != HeartbeatDecoder.TEMPLATE_ID) {
-      RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
+    if (codec.readHeader(buffer, offset, length) == HeartbeatDecoder.TEMPLATE_ID) {
+      long epoch = codec.readBody(new HeartbeatDecoder()).epoch();
+      epochsByConnection.put(connection, epoch);
+      if (isEpochPreferred(epoch)) {
+        // The leader's last update may have arrived before its followers reported the epoch.
+        codec.sendSubscription(connection);
+      }
+      return;
+    }
+    RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
+    epochsByConnection.put(connection, update.epoch());
+    if (update.epoch() == holder.getEpoch() || isEpochPreferred(update.epoch())) {
       holder.updateRegistry(
           new ConfigurationStore.Document(
               update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),
@@ -102,7 +115,26 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   }
 
   @Override
+  public void onClosed(Connection connection, String reason) {
+    epochsByConnection.remove(connection);
+  }
+
+  @Override
   public String roleName() {
     return "registry-subscriber";
+  }
+
+  /**
+   * Returns whether more replicas have {@code epoch} than that of the held registry. Epochs have no
+   * order, and a leader that was paused during a forced recovery still pushes the previous one.
+   */
+  private boolean isEpochPreferred(long epoch) {
+    return countReplicas(epoch) > countReplicas(holder.getEpoch());
+  }
+
+  private int countReplicas(long epoch) {
+    return epoch == ConfigurationStore.History.UNKNOWN.epoch()
+        ? 0
+        : Collections.frequency(epochsByConnection.values(), epoch);
   }
 }

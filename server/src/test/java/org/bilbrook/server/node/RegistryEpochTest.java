@@ -1,0 +1,85 @@
+package org.bilbrook.server.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.node.admin.RegistryHolder;
+import org.bilbrook.server.node.admin.RegistryPublisher;
+import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replica 0 was frozen during a forced recovery, and still leads the previous epoch. */
+class RegistryEpochTest {
+  private static final long DURATION_NS = 1_200_000_000;
+  private static final long STALE_VERSION = 9;
+  private static final long CURRENT_VERSION = 4;
+
+  private final Simulation simulation = new Simulation(1);
+  private final RegistryHolder holder = new RegistryHolder();
+  private List<NodeConfig> replicas;
+
+  @BeforeEach
+  void startSubscriber(@TempDir Path directory) throws IOException {
+    try (var ports = new PortAllocator()) {
+      replicas =
+          LocalTopology.createDefault()
+              .initializeCluster(directory, ports)
+              .getNodes(NodeRole.REPLICA);
+    }
+    simulation.setTickNs(1_000_000);
+    SimulatedNetwork network = simulation.createNetwork("ingress-1");
+    network.addAgent(new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder));
+  }
+
+  @Test
+  void ignoresLeaderOfPreviousEpoch() {
+    startCurrentEpoch();
+    startReplica(0, 1, STALE_VERSION, true);
+
+    for (long endNs = simulation.getTimeNs() + DURATION_NS; simulation.getTimeNs() < endNs; ) {
+      simulation.runStep();
+      assertEquals(CURRENT_VERSION, holder.get().getVersion());
+    }
+  }
+
+  @Test
+  void leavesPreviousEpochThatItHeardFirst() {
+    startReplica(0, 1, STALE_VERSION, true);
+    simulation.runFor(DURATION_NS);
+    startCurrentEpoch();
+
+    assertEquals(CURRENT_VERSION, holder.get().getVersion());
+  }
+
+  private void startCurrentEpoch() {
+    startReplica(1, 2, CURRENT_VERSION, true);
+    startReplica(2, 2, CURRENT_VERSION, false);
+    simulation.runFor(DURATION_NS);
+  }
+
+  private void startReplica(int index, long epoch, long version, boolean isLeader) {
+    var store = new InMemoryConfigurationStore();
+    store.document = new ConfigurationStore.Document(version, RegistryCodec.encodeFirms(List.of()));
+    store.history = new ConfigurationStore.History(epoch, true);
+    store.isLeader = isLeader;
+    NodeConfig replica = replicas.get(index);
+    SimulatedNetwork network = simulation.createNetwork(replica.name());
+    var publisher = new RegistryPublisher(store, new RegistryHolder(), network.getClock());
+    network.listen(
+        replica.getAddress(replica.ports().getAdminPort()), Security.PLAIN, _ -> publisher);
+    network.addAgent(publisher);
+  }
+}
