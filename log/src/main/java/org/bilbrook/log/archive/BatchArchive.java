@@ -17,12 +17,15 @@ public final class BatchArchive implements AutoCloseable {
   /** A power of two, well above the batches that all readers take between two turns of one. */
   private static final int HINT_COUNT = 1 << 14;
 
+  /** A longer run of entries without a batch, as in a halt, is searched instead of read. */
+  private static final int MAX_SCAN_DISTANCE = 128 << 10;
+
   private final LogReader reader;
   private final EntryView entry = new EntryView();
 
   /**
-   * For the successor of each batch that was read recently, the index from which it is the first
-   * batch. A search costs about 20 disk reads, and readers at different positions take turns.
+   * For each batch that was read recently and for its successor, the index from which it is the
+   * first batch. A search costs about 20 disk reads, and readers at different positions take turns.
    */
   private final long[] hintBatchNumbers = new long[HINT_COUNT];
 
@@ -102,16 +105,47 @@ public final class BatchArchive implements AutoCloseable {
   }
 
   private @Nullable EntryView readBatchFrom(long firstIndex) {
-    for (long index = firstIndex; readEntry(index); index = reader.getEntryIndex() + 1) {
+    long scanStartIndex = firstIndex;
+    long index = firstIndex;
+    while (readEntry(index)) {
+      index = reader.getEntryIndex() + 1;
       if (entry.hasBatch()) {
-        long nextBatchNumber = entry.getBatchNumber() + 1;
-        int slot = getHintSlot(nextBatchNumber);
-        hintBatchNumbers[slot] = nextBatchNumber;
-        hintIndexes[slot] = reader.getEntryIndex() + 1;
+        // A request that timed out is repeated, and must not repeat the search.
+        storeHint(entry.getBatchNumber(), reader.getEntryIndex());
+        storeHint(entry.getBatchNumber() + 1, index);
         return entry;
+      }
+      if (index - scanStartIndex > MAX_SCAN_DISTANCE) {
+        index = approachBatch(index, entry.getNextBatchNumber());
+        scanStartIndex = index;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns an index shortly before the batch {@code batchNumber}, which is the first from {@code
+   * firstIndex} on, or before the end of the log. The read count is logarithmic in the distance.
+   */
+  private long approachBatch(long firstIndex, long batchNumber) {
+    long index = firstIndex;
+    boolean hasUpperBound = false;
+    for (long distance = MAX_SCAN_DISTANCE;
+        distance >= MAX_SCAN_DISTANCE;
+        distance = hasUpperBound ? distance / 2 : distance * 2) {
+      if (readEntry(index + distance) && entry.getNextBatchNumber() <= batchNumber) {
+        index = reader.getEntryIndex() + 1;
+      } else {
+        hasUpperBound = true;
+      }
+    }
+    return index;
+  }
+
+  private void storeHint(long batchNumber, long index) {
+    int slot = getHintSlot(batchNumber);
+    hintBatchNumbers[slot] = batchNumber;
+    hintIndexes[slot] = index;
   }
 
   private static int getHintSlot(long batchNumber) {

@@ -43,6 +43,9 @@ public final class FetchServer implements Agent {
   /** Sending may run this far ahead of the rate, which covers the thread's timer resolution. */
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A turn also ends after this long, since batches that are far apart take many disk reads. */
+  private static final long MAX_TURN_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final TreeNode node;
   private final BatchSource source;
   private final ByteRateLimit rateLimit;
@@ -125,8 +128,12 @@ public final class FetchServer implements Agent {
         endRequest(source.locateSequence(sequence, lastBatchNumber));
       }
       int turnEndLength = replyLength + MAX_QUEUED_BYTES;
+      long turnEndTimeNs = node.getMonotonicTimeNs() + MAX_TURN_DURATION_NS;
       while (isActive && replyLength < turnEndLength) {
         sendNextBatch();
+        if (node.getMonotonicTimeNs() - turnEndTimeNs >= 0) {
+          break;
+        }
       }
       connection.flush();
       return true;
