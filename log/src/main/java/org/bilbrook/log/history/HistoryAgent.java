@@ -70,7 +70,7 @@ public final class HistoryAgent implements Agent {
     nextScrubNs = nextStepNs + SCRUB_INTERVAL_NS;
   }
 
-  /** Starts to verify every complete segment now instead of at the daily time. Thread-safe. */
+  /** Starts to verify every segment now instead of at the daily time. Thread-safe. */
   public void requestScrub() {
     isScrubRequested = true;
   }
@@ -167,6 +167,7 @@ public final class HistoryAgent implements Agent {
       scrubNumber = history.getEndNumber();
       isScrubRequested = false;
       nextScrubNs = nowNs + SCRUB_INTERVAL_NS;
+      return new TailVerifyTask(context, scrubNumber);
     }
     long number = scrubNumber - 1;
     if (number < history.getFirstCompleteNumber()) {

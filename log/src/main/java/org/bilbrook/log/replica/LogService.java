@@ -160,7 +160,7 @@ public final class LogService implements AutoCloseable {
         () -> replica.getConsensus().declareLost(name), consensusLoop);
   }
 
-  /** Starts to verify every complete segment, and to repair the damaged ones. */
+  /** Starts to verify every segment, and to repair the damaged ones. */
   public void startScrub() {
     replica.getHistoryAgent().requestScrub();
   }
