@@ -3,10 +3,10 @@ package org.bilbrook.audit;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.StoredRange;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
@@ -46,12 +46,14 @@ public final class HistorySearch implements AutoCloseable {
   private final long[] gatewaySequences = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final EntryTimes firstEntry;
   private final EntryTimes lastEntry;
+  private final long lastCommittedIndex;
 
   /** Opens a replica's data directory, a backup or an export directory, and modifies nothing. */
   public HistorySearch(Path source) {
     Path directory = BatchCursor.findLogDirectory(source);
-    Supplier<LogReader> readers = LogDirectory.createReaderFactory(directory);
-    reader = readers.get();
+    StoredRange range = LogDirectory.loadRange(directory);
+    lastCommittedIndex = range.getLastPosition();
+    reader = LogDirectory.openReader(directory, range.withEntriesInDoubt());
     EntryTimes first = readTimes(reader.getFirstIndex());
     if (first == null) {
       reader.close();
@@ -59,7 +61,9 @@ public final class HistorySearch implements AutoCloseable {
     }
     firstEntry = first;
     lastEntry = findLastEntry();
-    registries = new RegistryHistory(directory, readers.get());
+    registries =
+        new RegistryHistory(
+            directory, LogDirectory.openReader(directory, range.withEntriesInDoubt()));
   }
 
   public long getFirstUtcNs() {
@@ -72,17 +76,34 @@ public final class HistorySearch implements AutoCloseable {
 
   /** Returns the firms at the end of the history, each at the index of its id. */
   public List<Firm> readFirms() {
-    registries.moveTo(lastEntry.index);
+    return readFirmsAt(lastCommittedIndex);
+  }
+
+  private List<Firm> readFirmsAt(long index) {
+    registries.moveTo(Math.min(index, lastEntry.index));
     return registries.getRegistry().getFirms();
   }
 
-  /** Passes the selected outcomes to {@code consumer}, in log order. */
-  public void findOutcomes(Query query, Consumer<LoggedOutcome> consumer) {
-    if (query.firmName != null && readFirms().stream().noneMatch(query::containsFirm)) {
+  /**
+   * Passes the selected outcomes to {@code consumer}, in log order.
+   *
+   * @param inDoubtConsumer receives instead those that the source does not show to be committed;
+   *     see {@link StoredRange#hasEntriesInDoubt}
+   */
+  public void findOutcomes(
+      Query query, Consumer<LoggedOutcome> consumer, Consumer<LoggedOutcome> inDoubtConsumer) {
+    if (query.firmName != null
+        && readFirmsAt(lastEntry.index).stream().noneMatch(query::containsFirm)) {
       throw new IllegalArgumentException("the history has no firm '" + query.firmName + "'");
     }
     var start = new EntryTimes(firstEntry.index - 1, 0, 0, firstEntry.utcOffsetNs);
-    searchRange(start, lastEntry, query, consumer);
+    searchRange(
+        start,
+        lastEntry,
+        query,
+        outcome ->
+            (reader.getEntryIndex() <= lastCommittedIndex ? consumer : inDoubtConsumer)
+                .accept(outcome));
   }
 
   @Override

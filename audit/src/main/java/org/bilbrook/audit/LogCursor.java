@@ -42,9 +42,10 @@ final class LogCursor implements BatchCursor {
     return true;
   }
 
+  /** Skips no entry, so that damage before the first batch is visible. */
   @Override
   public boolean moveToFirst() {
-    return setEntry(archive.readFirstBatch());
+    return scanFrom(reader.getFirstIndex());
   }
 
   @Override

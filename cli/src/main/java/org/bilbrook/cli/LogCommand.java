@@ -152,6 +152,13 @@ final class LogCommand {
         .printf(
             "Segments copied: %d. %s holds %s.%n",
             result.copiedSegmentCount(), directory, SequenceRange.readRange(directory));
+    if (result.hasOmittedEntries()) {
+      throw new IOException(
+          directory
+              + " is usable, but may lack the last acknowledged orders: the source ends in entries"
+              + " that it does not show to be committed. Start the replicas, and back up one that"
+              + " is ready");
+    }
   }
 
   private PrintWriter getOutput() {

@@ -45,16 +45,27 @@ final class OrdersCommand implements Callable<Integer> {
   private final TimeFormatter times = new TimeFormatter();
   private final Map<String, String> quotedNames = new HashMap<>();
   private long rowCount;
+  private long inDoubtRowCount;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     timeRange.checkRange();
     try (var search = new HistorySearch(source)) {
       search.findOutcomes(
           new HistorySearch.Query(
               timeRange.getFromNs(), timeRange.getToNs(), firmName, isRefusedOnly),
-          this::appendRow);
+          outcome -> appendRow(outcome, getOutcomeName(outcome)),
+          this::appendRowInDoubt);
       flushOutput();
+      if (inDoubtRowCount > 0) {
+        throw new IOException(
+            "the last "
+                + inDoubtRowCount
+                + " rows are in doubt: "
+                + source
+                + " does not show whether they were committed. Start the replicas, and repeat this"
+                + " on one that is ready");
+      }
       if (rowCount == 0) {
         System.err.printf(
             "Nothing matches. %s holds %s to %s.%n",
@@ -64,21 +75,32 @@ final class OrdersCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void appendRow(LoggedOutcome outcome) {
+  private static String getOutcomeName(LoggedOutcome outcome) {
+    if (!(outcome instanceof LoggedOutcome.Sequenced record)) {
+      return "refused";
+    }
+    return switch (record.kind()) {
+      case ORDER -> "acknowledged";
+      case RESULT -> "result";
+      case SESSION_END -> "session_end";
+    };
+  }
+
+  private void appendRowInDoubt(LoggedOutcome outcome) {
+    inDoubtRowCount++;
+    appendRow(outcome, "in_doubt");
+  }
+
+  private void appendRow(LoggedOutcome outcome, String outcomeName) {
     Firm firm = outcome.firm();
     times.appendTime(output, outcome.utcNs()).append(',');
     output
         .append(firm == null ? "" : quotedNames.computeIfAbsent(firm.name(), CsvText::quoteText))
         .append(',');
     output.append(outcome.gatewayId()).append(',').append(outcome.gatewaySequence());
+    output.append(',').append(outcomeName).append(',');
     switch (outcome) {
       case LoggedOutcome.Sequenced record -> {
-        output.append(
-            switch (record.kind()) {
-              case ORDER -> ",acknowledged,";
-              case RESULT -> ",result,";
-              case SESSION_END -> ",session_end,";
-            });
         output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
         if (record.kind() == LoggedOutcome.Kind.ORDER) {
           times.appendTime(output, record.stampNs()).append(',').append(record.declaredBoundNs());
@@ -89,7 +111,7 @@ final class OrdersCommand implements Callable<Integer> {
         output.append(",0x").append(HexFormat.of().formatHex(record.payload())).append(",,\n");
       }
       case LoggedOutcome.Refusal refusal -> {
-        output.append(",refused,,,,,,").append(refusal.reason()).append(',');
+        output.append(",,,,,").append(refusal.reason()).append(',');
         output.append(CsvText.quoteText(explainRefusal(refusal))).append('\n');
       }
     }

@@ -36,6 +36,7 @@ public final class MemoryDisk implements Disk {
   private final Map<String, Inode> files = new TreeMap<>();
   private final List<Runnable> unsyncedWriteUndos = new ArrayList<>();
   private Runnable writeHook = () -> {};
+  private Consumer<String> readHook = _ -> {};
   private long capacityBytes = 1L << 40;
   private int operationsUntilPowerLoss;
   private boolean isFailing;
@@ -84,6 +85,11 @@ public final class MemoryDisk implements Disk {
     writeHook = hook;
   }
 
+  /** Passes {@code hook} the name of each file before it is opened for reading. */
+  public void setReadHook(Consumer<String> hook) {
+    readHook = hook;
+  }
+
   /** Loses what was not synced, and cancels a scheduled power loss. */
   public void cutPower() {
     unsyncedWriteUndos.reversed().forEach(Runnable::run);
@@ -112,6 +118,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public File openForReading(String name) {
+    readHook.accept(name);
     return hasFile(name) ? new MemoryFile(name) : null;
   }
 

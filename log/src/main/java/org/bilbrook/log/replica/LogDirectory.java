@@ -7,6 +7,9 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.bilbrook.log.LogReader;
@@ -21,6 +24,11 @@ import org.bilbrook.log.storage.StoredRange;
 /** Operations on a replica's log directory that need no running replica. */
 public final class LogDirectory {
   private static final String LOCK_NAME = "lock";
+
+  /** A log that commits nothing for this long counts as stopped. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(50);
 
   private LogDirectory() {}
 
@@ -51,8 +59,40 @@ public final class LogDirectory {
    * the committed end reads the last segment, so several readers should share one factory.
    */
   public static Supplier<LogReader> createReaderFactory(Path directory) {
-    var range = StoredRange.load(new FileDisk(directory), LogFiles.SEGMENT_LENGTH);
-    return () -> new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
+    StoredRange range = loadRange(directory, StoredRange::hasPartialRecord);
+    return () -> openReader(directory, range);
+  }
+
+  /**
+   * Inspects a directory like {@link #createReaderFactory}. The range has entries in doubt only if
+   * no replica is committing them.
+   */
+  public static StoredRange loadRange(Path directory) {
+    return loadRange(directory, range -> range.hasPartialRecord() || range.hasEntriesInDoubt());
+  }
+
+  /** Waits while {@code isUnsettled} holds, to tell a running log's end from a stopped one's. */
+  private static StoredRange loadRange(Path directory, Predicate<StoredRange> isUnsettled) {
+    var disk = new FileDisk(directory);
+    StoredRange range = StoredRange.load(disk, LogFiles.SEGMENT_LENGTH);
+    long initialPosition = range.getLastPosition();
+    long deadlineNs = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
+    for (long delayNs = MIN_POLL_INTERVAL.toNanos();
+        isUnsettled.test(range) && System.nanoTime() - deadlineNs < 0;
+        delayNs *= 2) {
+      LockSupport.parkNanos(Math.min(delayNs, deadlineNs - System.nanoTime()));
+      range = StoredRange.load(disk, LogFiles.SEGMENT_LENGTH);
+      if (range.getLastPosition() > initialPosition) {
+        range = range.withoutUncommittedRecords();
+      }
+    }
+    range.checkComplete();
+    return range;
+  }
+
+  /** Opens a reader of a {@code range} of {@code directory}. */
+  public static LogReader openReader(Path directory, StoredRange range) {
+    return new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
   }
 
   /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
@@ -74,10 +114,11 @@ public final class LogDirectory {
 
   private static LogCopier.Result copyLog(Path source, Path target) {
     var sourceDisk = new FileDisk(source);
+    StoredRange range = loadRange(source);
     FileDisk targetDisk = FileDisk.createDirectory(target);
     FileChannel lock = lockDirectory(target);
     try {
-      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog();
+      return new LogCopier(sourceDisk, targetDisk, LogFiles.SEGMENT_LENGTH).copyLog(range);
     } finally {
       CloseHelper.close(lock);
     }

@@ -1,7 +1,5 @@
 package org.bilbrook.log.storage;
 
-import java.util.OptionalInt;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.storage.Snapshot.LastRecord;
 import org.bilbrook.transport.Disk;
@@ -10,6 +8,9 @@ import org.bilbrook.transport.Disk;
  * Copies the committed records of a log directory, which may be in use, and verifies everything
  * that it copies. The copy is a log directory that starts a new epoch when replicas run on it.
  * Copying to an earlier copy adds only what is new, and never removes a committed record.
+ *
+ * <p>A copy ends where its metadata or its snapshot says. Both are stored after the segments, so an
+ * interruption leaves the earlier copy, or a directory that is marked as incomplete.
  */
 public final class LogCopier {
   private static final String TEMPORARY_NAME = "copied" + LogFiles.TEMPORARY_SUFFIX;
@@ -18,8 +19,13 @@ public final class LogCopier {
    * What the copy holds.
    *
    * @param firstPosition the start of the history that is complete up to the end
+   * @param hasOmittedEntries see {@link StoredRange#hasEntriesInDoubt}
    */
-  public record Result(long firstPosition, LogVersion version, int copiedSegmentCount) {}
+  public record Result(
+      long firstPosition, LogVersion version, int copiedSegmentCount, boolean hasOmittedEntries) {}
+
+  /** The end position and the checksum of the last record to copy from a segment. */
+  private record SegmentEnd(long position, int checksum) {}
 
   private final Disk source;
   private final Disk target;
@@ -42,93 +48,127 @@ public final class LogCopier {
    * @throws CorruptLogException if the source or the target is damaged
    */
   public Result copyLog() {
-    Metadata metadata = Metadata.load(source);
-    LogTail tail = new LogTail(segmentLength, () -> 0);
-    if (!LogLoader.loadLog(source, tail) || !metadata.isIntact()) {
-      throw new CorruptLogException(source + " holds no log, or is damaged or catching up");
-    }
-    tail.truncate(tail.getCommitPosition());
-    Snapshot snapshot = tail.getSnapshot();
-    long firstNumber =
-        target.hasFile(LogFiles.METADATA_NAME) ? extendHistory(tail) : copyHistory(snapshot);
-    copyTail(tail);
-    if (snapshot.getSegmentNumber() > 0) {
-      snapshot.withFirstStaleSegmentNumber(snapshot.getSegmentNumber()).storeAsOwn(target);
-    }
-    LogFiles.storeFirstRetainedNumber(target, firstNumber);
-    long term = Math.max(1, Math.max(metadata.term(), tail.getVersion().lastTerm()));
-    new Metadata(term, true, new Epoch(0, term, false), "", tail.getEndPosition()).store(target);
-    return new Result(firstNumber * segmentLength, tail.getVersion(), copiedSegmentCount);
+    return copyLog(StoredRange.load(source, segmentLength));
   }
 
-  private void copyTail(LogTail tail) {
-    long position = tail.getSnapshot().getSegmentNumber() * segmentLength;
-    do {
-      int length = Math.clamp(tail.getEndPosition() - position, 0, segmentLength);
-      var content = new UnsafeBuffer(tail.sliceSegment(position));
-      content.setMemory(length, segmentLength - length, (byte) 0);
-      buffer.putBytes(0, content, 0, segmentLength);
-      storeSegment(position / segmentLength);
-      position += segmentLength;
-    } while (position < tail.getEndPosition());
+  /** Like {@link #copyLog()}, for a {@code range} that was loaded from the source. */
+  public Result copyLog(StoredRange range) {
+    range.checkComplete();
+    CommitScanner.Result scan = range.getScan();
+    LastRecord last = scan.lastCommitted();
+    Snapshot copiedSnapshot = Snapshot.INITIAL;
+    long firstNumber;
+    if (target.hasFile(LogFiles.METADATA_NAME)) {
+      CommitScanner.Result copied = CommitScanner.scanLog(target, segmentLength);
+      copiedSnapshot = copied.snapshot();
+      firstNumber = extendHistory(copied, last);
+    } else {
+      firstNumber = copyHistory(scan.snapshot(), last);
+    }
+    long snapshotNumber = scan.snapshot().getSegmentNumber();
+    finishSegments(last, Math.max(snapshotNumber, copiedSnapshot.getSegmentNumber()));
+    if (snapshotNumber > copiedSnapshot.getSegmentNumber()) {
+      scan.snapshot().withFirstStaleSegmentNumber(snapshotNumber).storeAsOwn(target);
+    }
+    LogFiles.storeFirstRetainedNumber(target, firstNumber);
+    storeMetadata(scan);
+    target.deleteFile(LogFiles.INCOMPLETE_NAME);
+    return new Result(
+        firstNumber * segmentLength,
+        new LogVersion(last.term(), last.endPosition()),
+        copiedSegmentCount,
+        range.hasEntriesInDoubt());
+  }
+
+  private void storeMetadata(CommitScanner.Result scan) {
+    LastRecord last = scan.lastCommitted();
+    long term = Math.max(1, Math.max(scan.metadata().term(), last.term()));
+    new Metadata(term, true, new Epoch(0, term, false), "", last.endPosition()).store(target);
+  }
+
+  /** Deletes what an interrupted copy left beyond the end, and creates the snapshot's segment. */
+  private void finishSegments(LastRecord last, long snapshotNumber) {
+    long endNumber = Math.ceilDiv(last.endPosition(), segmentLength);
+    if (endNumber == snapshotNumber) {
+      buffer.clearFrom(0);
+      storeSegment(endNumber++);
+    }
+    deleteSegmentsFrom(endNumber);
+  }
+
+  private void deleteSegmentsFrom(long firstNumber) {
+    for (long number : LogFiles.listSegmentNumbers(target, firstNumber, Long.MAX_VALUE)) {
+      target.deleteFile(LogFiles.getSegmentName(number));
+    }
   }
 
   /** Copies downwards, away from retention, and returns the lowest segment that it reaches. */
-  private long copyHistory(Snapshot snapshot) {
-    if (LogFiles.summarizeSegmentNumbers(target, Long.MAX_VALUE).getCount() > 0) {
-      throw refuseTarget("holds segments but no metadata, like an export or an interrupted copy");
+  private long copyHistory(Snapshot snapshot, LastRecord last) {
+    if (!target.hasFile(LogFiles.INCOMPLETE_NAME)
+        && LogFiles.summarizeSegmentNumbers(target, Long.MAX_VALUE).getCount() > 0) {
+      throw refuseTarget("holds segments but no metadata, like an export");
     }
-    int lastChecksum = snapshot.getLastRecord().checksum();
-    for (long number = snapshot.getSegmentNumber() - 1; number >= 0; number--) {
-      if (!readSourceSegment(number, lastChecksum)) {
-        if (number >= LogFiles.loadFirstRetainedNumber(source)) {
+    target.replaceFile(LogFiles.INCOMPLETE_NAME, new byte[0]);
+    LogFiles.SNAPSHOT_NAMES.forEach(target::deleteFile);
+    deleteSegmentsFrom(0);
+    for (SegmentEnd end = getEnd(last); end.position() > 0; end = getPreviousEnd()) {
+      long number = getSegmentNumber(end);
+      if (!readVerifiedSegment(source, end)) {
+        if (number
+            >= Math.min(snapshot.getSegmentNumber(), LogFiles.loadFirstRetainedNumber(source))) {
           throw createDamageError(source, number);
         }
         return number + 1;
       }
       storeSegment(number);
-      lastChecksum = buffer.getPreviousChecksum();
     }
     return 0;
   }
 
   /**
-   * Copies upwards from the end of the earlier copy, so that an interruption leaves no gap, and
-   * returns that copy's lowest segment.
+   * Copies upwards from the end of the earlier copy, ahead of retention, and returns that copy's
+   * lowest segment.
    */
-  private long extendHistory(LogTail tail) {
-    Snapshot copiedSnapshot = StoredRange.loadLatestSnapshot(target);
-    LastRecord copied =
-        CommitScanner.findLastCommittedRecord(target, segmentLength, copiedSnapshot);
-    if (copied.endPosition() > 0 && copied.logId() != tail.getLogId()) {
+  private long extendHistory(CommitScanner.Result earlier, LastRecord last) {
+    LastRecord copied = earlier.lastCommitted();
+    if (copied.endPosition() > 0 && copied.logId() != last.logId()) {
       throw refuseTarget("holds another cluster's log");
     }
-    if (Math.max(copied.endPosition(), Metadata.load(target).commitPosition())
-        > tail.getEndPosition()) {
+    if (!earlier.metadata().clusterIdentity().isEmpty()) {
+      throw refuseTarget("holds a replica's log, not a backup");
+    }
+    if (copied.endPosition() > last.endPosition()) {
       throw refuseTarget("holds a longer log than " + source);
     }
     checkSourceContinues(copied);
-    long firstNumber = LogFiles.findRunStart(target, copiedSnapshot.getSegmentNumber());
-    if (firstNumber > LogFiles.loadFirstRetainedNumber(target)) {
-      throw createDamageError(target, firstNumber - 1);
+    if (!earlier.metadata().isBackup()) {
+      storeMetadata(earlier); // Format version 1 has no end position.
     }
-    Snapshot snapshot = tail.getSnapshot();
-    for (long number = copied.position() / segmentLength;
-        number < snapshot.getSegmentNumber();
-        number++) {
-      OptionalInt lastChecksum =
-          number + 1 == snapshot.getSegmentNumber()
-              ? OptionalInt.of(snapshot.getLastRecord().checksum())
-              : buffer.readPreviousChecksum(source, number + 1, segmentLength);
-      // A stale segment may link to its stale successor, although its records never committed.
-      if (number >= snapshot.getFirstStaleSegmentNumber()
-          || lastChecksum.isEmpty()
-          || !readSourceSegment(number, lastChecksum.getAsInt())) {
-        throw createDamageError(source, lastChecksum.isEmpty() ? number + 1 : number);
+    long endNumber = Math.ceilDiv(last.endPosition(), segmentLength);
+    for (long number = copied.position() / segmentLength; number < endNumber; number++) {
+      SegmentEnd end = number + 1 == endNumber ? getEnd(last) : readSourceEnd(number);
+      if (!readVerifiedSegment(source, end)) {
+        throw createDamageError(source, number);
       }
       storeSegment(number);
     }
+    long firstNumber = LogFiles.loadFirstRetainedNumber(target);
+    verifyTarget(firstNumber, last);
     return firstNumber;
+  }
+
+  /** Follows the checksums through the whole copy, and replaces damaged segments. */
+  private void verifyTarget(long firstNumber, LastRecord last) {
+    for (SegmentEnd end = getEnd(last);
+        end.position() > firstNumber * segmentLength;
+        end = getPreviousEnd()) {
+      if (!readVerifiedSegment(target, end)) {
+        if (!readVerifiedSegment(source, end)) {
+          throw createDamageError(target, getSegmentNumber(end));
+        }
+        storeSegment(getSegmentNumber(end));
+      }
+    }
   }
 
   private void checkSourceContinues(LastRecord copied) {
@@ -138,7 +178,7 @@ public final class LogCopier {
           "ends in %s, which retention has deleted from %s"
               .formatted(LogFiles.getSegmentName(number), source));
     }
-    if (!buffer.readSegment(source, number, 0, segmentLength)) {
+    if (!buffer.loadSegment(source, number, 0, segmentLength)) {
       throw createDamageError(source, number);
     }
     RecordView record = buffer.moveToRecord((int) (copied.position() % segmentLength));
@@ -147,9 +187,36 @@ public final class LogCopier {
     }
   }
 
-  private boolean readSourceSegment(long number, int lastChecksum) {
-    return buffer.readSegment(source, number, 0, segmentLength)
-        && buffer.verifySegment(number, lastChecksum);
+  /** Reads the end of a complete segment from the first header of its successor. */
+  private SegmentEnd readSourceEnd(long number) {
+    if (buffer.readPreviousChecksum(source, number + 1, segmentLength).isEmpty()) {
+      throw createDamageError(source, number + 1);
+    }
+    return getPreviousEnd();
+  }
+
+  /** Returns the end of the segment before the one in the buffer. */
+  private SegmentEnd getPreviousEnd() {
+    RecordView first = buffer.moveToRecord(0);
+    return new SegmentEnd(first.getPreviousEndPosition(), first.getPreviousChecksum());
+  }
+
+  private static SegmentEnd getEnd(LastRecord last) {
+    return new SegmentEnd(last.endPosition(), last.checksum());
+  }
+
+  private long getSegmentNumber(SegmentEnd end) {
+    return (end.position() - 1) / segmentLength;
+  }
+
+  /** Leaves a segment's records up to {@code end} in the buffer; false if any is damaged. */
+  private boolean readVerifiedSegment(Disk disk, SegmentEnd end) {
+    long number = getSegmentNumber(end);
+    if (!buffer.loadSegment(disk, number, 0, segmentLength)) {
+      return false;
+    }
+    buffer.clearFrom((int) (end.position() - number * segmentLength));
+    return buffer.verifySegment(number, end.checksum());
   }
 
   private void storeSegment(long number) {

@@ -7,6 +7,7 @@ import java.util.LongSummaryStatistics;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.transport.Disk;
@@ -26,6 +27,9 @@ public final class LogFiles {
    */
   public static final List<String> SNAPSHOT_NAMES =
       List.of("even.snapshot", "odd.snapshot", "installed.snapshot");
+
+  /** Marks the target of a first copy until its metadata is stored. */
+  static final String INCOMPLETE_NAME = "incomplete";
 
   private static final String RETENTION_NAME = "retention";
   private static final String SEGMENT_SUFFIX = ".segment";
@@ -92,6 +96,13 @@ public final class LogFiles {
       number--;
     }
     return number;
+  }
+
+  /** Returns whether {@code disk} has none of the files that accompany a log's segments. */
+  static boolean isExport(Disk disk) {
+    return Stream.concat(
+            SNAPSHOT_NAMES.stream(), Stream.of(METADATA_NAME, RETENTION_NAME, INCOMPLETE_NAME))
+        .noneMatch(disk::hasFile);
   }
 
   /** Returns the number below which retention has deleted every segment. */

@@ -196,10 +196,10 @@ public final class LogLoader {
     for (int offset = Math.clamp(endPosition - segmentStart, 0, segmentLength);
         offset < segment.capacity();
         offset += RecordView.HEADER_LENGTH) {
-      if (scanner.moveTo(offset).hasValidHeader(segmentStart + offset)
-          && (endPosition == 0 || scanner.getLogId() == tail.getLogId())
-          && scanner.getTerm() > stored.epoch().inheritedTerm()
-          && scanner.getCommitPosition() > endPosition) {
+      if (scanner
+          .moveTo(offset)
+          .provesCommitBeyond(
+              segmentStart + offset, endPosition, tail.getLogId(), stored.epoch())) {
         observedPosition = Math.max(observedPosition, scanner.getCommitPosition());
         hasLostRecords |= segmentStart + offset >= tornEndPosition;
       }

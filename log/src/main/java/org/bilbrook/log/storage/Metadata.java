@@ -40,6 +40,11 @@ public record Metadata(
     return new Metadata(term, isIntact, epoch, clusterIdentity, commitPosition);
   }
 
+  /** Returns whether {@link LogCopier} wrote this, and no replica has joined a cluster with it. */
+  boolean isBackup() {
+    return epoch.isRestoring() && clusterIdentity.isEmpty();
+  }
+
   public void store(Disk disk) {
     byte[] identityBytes = clusterIdentity.getBytes(StandardCharsets.UTF_8);
     ByteBuffer content =

@@ -121,6 +121,17 @@ public final class RecordView {
     return hasValidHeader(position) && hasValidPayload();
   }
 
+  /**
+   * Returns whether a header for {@code position} is here that shows a commit in {@code epoch}
+   * beyond {@code endPosition}, the end of the valid records of the log {@code logId}.
+   */
+  boolean provesCommitBeyond(long position, long endPosition, long logId, Epoch epoch) {
+    return hasValidHeader(position)
+        && (endPosition == 0 || getLogId() == logId)
+        && getTerm() > epoch.inheritedTerm()
+        && getCommitPosition() > endPosition;
+  }
+
   /** Returns the header checksum, which covers the payload and all earlier records indirectly. */
   public int getChecksum() {
     return buffer.getInt(offset + CHECKSUM_OFFSET);

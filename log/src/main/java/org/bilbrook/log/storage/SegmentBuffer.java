@@ -39,14 +39,26 @@ public final class SegmentBuffer {
 
   /** Reads a range of a segment to the same offset here; false if it is missing or unreadable. */
   public boolean readSegment(Disk disk, long segmentNumber, int offset, int length) {
+    try {
+      return loadSegment(disk, segmentNumber, offset, length);
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  /** Like {@link #readSegment}, but throws the error of an unreadable file. */
+  boolean loadSegment(Disk disk, long segmentNumber, int offset, int length) {
     try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(segmentNumber))) {
       if (file != null) {
         file.read(offset, content.slice(offset, length));
       }
       return file != null;
-    } catch (UncheckedIOException e) {
-      return false;
     }
+  }
+
+  /** Fills the buffer with zeros from {@code offset} on. */
+  void clearFrom(int offset) {
+    buffer.setMemory(offset, content.capacity() - offset, (byte) 0);
   }
 
   /** Writes a range of this buffer to the same offset of {@code file}. */

@@ -1,44 +1,130 @@
 package org.bilbrook.log.storage;
 
-import java.util.Comparator;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
-import java.util.Optional;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.storage.Snapshot.LastRecord;
 import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
 
 /** The committed part of a log directory, determined once and without modifying it. */
 public final class StoredRange implements SegmentReader.Range {
+  private final Disk disk;
   private final long logId;
   private final long firstPosition;
   private final long lastPosition;
 
-  private StoredRange(long logId, long firstPosition, long lastPosition) {
+  /** The highest retained segment that a replica lacks below the first position, or -1. */
+  private final long missingNumber;
+
+  /** Null for an export directory. */
+  private final CommitScanner.@Nullable Result scan;
+
+  private StoredRange(
+      Disk disk,
+      long logId,
+      long firstPosition,
+      long lastPosition,
+      long missingNumber,
+      CommitScanner.@Nullable Result scan) {
+    this.disk = disk;
     this.logId = logId;
     this.firstPosition = firstPosition;
     this.lastPosition = lastPosition;
+    this.missingNumber = missingNumber;
+    this.scan = scan;
   }
 
   /**
-   * Inspects a directory. One with neither metadata nor a snapshot is an export directory, all of
-   * whose segments are complete.
+   * Inspects a directory. One with nothing but segments is an export directory, all of whose
+   * segments are complete.
    *
-   * @throws CorruptLogException if a segment is missing between two others, or from a backup
+   * @throws CorruptLogException if a segment is missing between two others or from a backup, or
+   *     committed records are missing at the end
    */
   public static StoredRange load(Disk disk, int segmentLength) {
-    if (!disk.hasFile(LogFiles.METADATA_NAME)
-        && LogFiles.SNAPSHOT_NAMES.stream().noneMatch(disk::hasFile)) {
+    if (LogFiles.isExport(disk)) {
       return loadExport(disk, segmentLength);
     }
-    Snapshot snapshot = loadLatestSnapshot(disk);
-    LastRecord last = CommitScanner.findLastCommittedRecord(disk, segmentLength, snapshot);
+    CommitScanner.Result scan = CommitScanner.scanLog(disk, segmentLength);
+    Snapshot snapshot = scan.snapshot();
+    LastRecord last = scan.lastCommitted();
     long firstNumber =
         snapshot.getFirstStaleSegmentNumber() < snapshot.getSegmentNumber()
             ? snapshot.getSegmentNumber()
             : findFirstNumber(disk, snapshot.getSegmentNumber());
+    long missingNumber =
+        firstNumber > LogFiles.loadFirstRetainedNumber(disk) ? firstNumber - 1 : -1;
+    if (missingNumber >= 0 && scan.metadata().isBackup()) {
+      throw new CorruptLogException(
+          LogFiles.getSegmentName(missingNumber) + " is missing from the backup in " + disk);
+    }
     return new StoredRange(
-        last.logId(), firstNumber * segmentLength, last.endPosition() == 0 ? -1 : last.position());
+        disk,
+        last.logId(),
+        firstNumber * segmentLength,
+        last.endPosition() == 0 ? -1 : last.position(),
+        missingNumber,
+        scan);
+  }
+
+  /** Returns whether the last record is damaged, torn or being written. */
+  public boolean hasPartialRecord() {
+    return scan != null && scan.hasPartialRecord();
+  }
+
+  /**
+   * Returns whether entries follow the range. They are in doubt: only a later header shows a
+   * commit, so they may have been acknowledged, or a later leader may have discarded them.
+   */
+  public boolean hasEntriesInDoubt() {
+    return scan != null && scan.lastEntryPosition() > lastPosition;
+  }
+
+  /** Returns this range extended by the entries that are in doubt. */
+  public StoredRange withEntriesInDoubt() {
+    long position = scan == null ? lastPosition : Math.max(lastPosition, scan.lastEntryPosition());
+    return new StoredRange(disk, logId, firstPosition, position, missingNumber, scan);
+  }
+
+  /** Returns this range of a log that is committing, whose later records are still in flight. */
+  public StoredRange withoutUncommittedRecords() {
+    return scan == null
+        ? this
+        : new StoredRange(
+            disk,
+            logId,
+            firstPosition,
+            lastPosition,
+            missingNumber,
+            scan.withoutUncommittedRecords());
+  }
+
+  /**
+   * Checks for the defects that a running replica removes by itself.
+   *
+   * @throws CorruptLogException if the oldest retained segment or the last record is incomplete
+   */
+  public void checkComplete() {
+    if (missingNumber >= 0) {
+      throw new CorruptLogException(
+          LogFiles.getSegmentName(missingNumber)
+              + " is missing from "
+              + disk
+              + ". A running replica fetches it by itself");
+    }
+    if (hasPartialRecord()) {
+      throw new CorruptLogException(
+          "the last record in "
+              + disk
+              + " is damaged or torn. Restart its replica, or use another replica's log");
+    }
+  }
+
+  CommitScanner.Result getScan() {
+    if (scan == null) {
+      throw new CorruptLogException(disk + " holds segments but no metadata, like an export");
+    }
+    return scan;
   }
 
   @Override
@@ -72,35 +158,14 @@ public final class StoredRange implements SegmentReader.Range {
     if (olderNumbers.getCount() > 0) {
       throw new CorruptLogException(
           ("%s has a gap from %s to %s. A running replica fills it by itself. Otherwise copy those"
-               + " files from another replica's log or export, or move the segments before the gap"
-               + " to their own directory")
+               + " files from another replica's log or export, or copy the complete segments on one"
+               + " side of the gap to their own directory")
               .formatted(
                   disk,
                   LogFiles.getSegmentName(olderNumbers.getMax() + 1),
                   LogFiles.getSegmentName(firstNumber - 1)));
     }
-    boolean isBackup = Metadata.load(disk).commitPosition() > 0;
-    if (isBackup && firstNumber > LogFiles.loadFirstRetainedNumber(disk)) {
-      throw new CorruptLogException(
-          LogFiles.getSegmentName(firstNumber - 1) + " is missing from the backup in " + disk);
-    }
     return firstNumber;
-  }
-
-  static Snapshot loadLatestSnapshot(Disk disk) {
-    Optional<Snapshot> latest =
-        LogFiles.SNAPSHOT_NAMES.stream()
-            .map(disk::readAll)
-            .filter(Objects::nonNull)
-            .map(Snapshot::decode)
-            .filter(Objects::nonNull)
-            .max(Comparator.comparingLong(Snapshot::getSegmentNumber));
-    if (latest.isEmpty()
-        && LogFiles.SNAPSHOT_NAMES.stream().anyMatch(disk::hasFile)
-        && !disk.hasFile(LogFiles.getSegmentName(0))) {
-      throw new CorruptLogException("every snapshot in " + disk + " is damaged");
-    }
-    return latest.orElse(Snapshot.INITIAL);
   }
 
   private static StoredRange loadExport(Disk disk, int segmentLength) {
@@ -119,6 +184,11 @@ public final class StoredRange implements SegmentReader.Range {
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
     return new StoredRange(
-        last.getLogId(), findFirstNumber(disk, lastNumber) * segmentLength, last.getPosition());
+        disk,
+        last.getLogId(),
+        findFirstNumber(disk, lastNumber) * segmentLength,
+        last.getPosition(),
+        -1,
+        null);
   }
 }

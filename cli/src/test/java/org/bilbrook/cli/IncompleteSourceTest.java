@@ -1,0 +1,93 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runCommand;
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.bilbrook.log.LogReader;
+import org.bilbrook.log.archive.BatchArchive;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.RecordView;
+import org.bilbrook.server.setup.SettingsTables;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on a stopped replica's log whose end is damaged or in doubt. */
+class IncompleteSourceTest {
+  @TempDir Path directory;
+  private String configOption;
+  private Path log;
+  private Path segment;
+  private byte[] content;
+  private long lastSequence;
+
+  /** The offset after the record that holds the last order. */
+  private int endOffset;
+
+  @BeforeEach
+  void copyLog() throws IOException {
+    runSuccessfully(
+        "init",
+        "127.0.0.1",
+        "127.0.0.2",
+        "127.0.0.3",
+        "--retention=keep",
+        "--directory",
+        directory);
+    Path clusterFile = directory.resolve("cluster.toml");
+    configOption = "--config=" + clusterFile;
+    log = SettingsTables.loadCluster(clusterFile).getNode("replica-1").getLogDirectory();
+    Files.createDirectories(log);
+    try (var files = Files.newDirectoryStream(Path.of("src/test/logs/e8c3041-replica"))) {
+      for (Path file : files) {
+        Files.copy(file, log.resolve(file.getFileName()));
+      }
+    }
+    segment = log.resolve(LogFiles.getSegmentName(1));
+    content = Files.readAllBytes(segment);
+    LogReader reader = LogDirectory.createReaderFactory(log).get();
+    try (var archive = new BatchArchive(reader)) {
+      lastSequence = archive.readLastBatch().getNextSequence() - 1;
+      archive.readBatchWithSequence(lastSequence);
+      endOffset =
+          (int) (reader.getEntryIndex() - LogFiles.SEGMENT_LENGTH)
+              + RecordView.getRecordLength(reader.getEntry().capacity());
+    }
+  }
+
+  @Test
+  void everyCommandRefusesDamagedLastOrder() throws IOException {
+    content[endOffset - 1] ^= 1;
+    Files.write(segment, content);
+
+    String expected = "lacks committed records";
+    assertFails(expected, "verify", log);
+    assertFails(expected, "orders", log);
+    assertFails(expected, "explain", "1", "2", "--source", log);
+    assertFails(expected, "log", "backup", configOption, "replica-1", directory.resolve("backup"));
+    assertFails(expected, "log", "restore", configOption, "replica-2", log);
+  }
+
+  @Test
+  void reportsOrdersWhoseCommitIsInDoubt() throws IOException {
+    Files.write(segment, Arrays.copyOf(content, endOffset));
+    Path backup = directory.resolve("backup");
+
+    assertFails(",in_doubt," + lastSequence + ",", "orders", log);
+    assertFails("may lack the last", "log", "backup", configOption, "replica-1", backup);
+    runSuccessfully("log", "restore", configOption, "replica-2", backup);
+  }
+
+  private static void assertFails(String expectedText, Object... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());
+    assertTrue(result.output().contains(expectedText), result.output());
+  }
+}
