@@ -343,6 +343,11 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     @Override
+    public long getConfirmationLimit() {
+      return listener.getConfirmationLimit();
+    }
+
+    @Override
     public void onStateChanged(GatewayState newState, String reason) {
       if (state.isFinal()) {
         return;
