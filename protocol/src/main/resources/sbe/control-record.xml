@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of sequencer.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.control" id="1" version="2" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.control" id="1" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
@@ -17,6 +17,7 @@
     <field name="clientInstanceId" id="5" type="int64"/>
     <field name="attempt" id="6" type="int64"/>
     <field name="endState" id="7" type="uint8" sinceVersion="2" description="0 no end is published, 1 connected, 2 disconnected"/>
+    <field name="firstConnectTimeNs" id="8" type="int64" sinceVersion="3" description="The market time at which the client instance opened the connection of its first logged logon"/>
   </sbe:message>
   <sbe:message name="HaltRecord" id="41">
     <field name="isHalted" id="1" type="uint8"/>

@@ -8,7 +8,7 @@
   returns through new logons, each with a logged time floor.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="2" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="RunKind" encodingType="uint8">
@@ -16,8 +16,7 @@
       <validValue name="REFUSALS">1</validValue>
       <validValue name="RESULTS">2</validValue>
       <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
-      <validValue name="SESSION_START" description="No orders. The session's firm has asked that its end be published">4</validValue>
-      <validValue name="DISCONNECT" description="No orders. The connection of a session that sent SESSION_START has closed">5</validValue>
+      <validValue name="DISCONNECT" description="No orders. The session has no connection any more, whether or not it was established">4</validValue>
     </enum>
     <enum name="CloseReason" encodingType="uint8">
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
@@ -59,6 +58,8 @@
     <field name="attempt" id="4" type="int64" description="Increases with each logon of the client instance"/>
     <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
     <field name="handoverCause" id="6" type="HandoverCause"/>
+    <field name="cancelsOnDisconnect" id="7" type="Flag" description="The feed gets the end of this session"/>
+    <field name="connectTimeNs" id="8" type="int64" description="The market time at which the source accepted the connection; on a standby connection, the logon"/>
   </sbe:message>
   <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about four times a second, and when its flags change. It is sent, and resent, ahead of the fragment during which it was made, and holds from the closedThroughNs of the previous fragment">
     <field name="gatewayId" id="1" type="uint16"/>
@@ -106,14 +107,14 @@
     <field name="epoch" id="2" type="int64" description="Valid from a leader. When it changes, the source discards its sessions and fragments before it resumes"/>
     <field name="nextSequence" id="3" type="int64" description="The first sequence number that the sender has not applied"/>
   </sbe:message>
-  <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, and resends its retained fragments in order. The leader resends all unconfirmed outcomes">
+  <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, resends its retained fragments in order, and sends DISCONNECT for each listed session that it lacks. The leader resends all unconfirmed outcomes">
     <field name="term" id="1" type="int64"/>
     <group name="sessions" id="2">
       <field name="gatewayId" id="3" type="uint16"/>
       <field name="sessionId" id="4" type="int64"/>
     </group>
   </sbe:message>
-  <sbe:message name="LogonAccepted" id="22" description="Followed by Outcomes for every order from firstUnconfirmedGatewaySequence up to nextGatewaySequence. A repeat for an established session is ignored">
+  <sbe:message name="LogonAccepted" id="22" description="Followed by Outcomes for every order from firstUnconfirmedGatewaySequence up to nextGatewaySequence. A repeat for an established session is ignored, and DISCONNECT answers one for a closed session">
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="sessionId" id="2" type="int64"/>
     <field name="nextGatewaySequence" id="3" type="int64" description="The first order without an outcome; sequences start at 1"/>

@@ -87,9 +87,9 @@ public final class FragmentWriter {
     finishRun(RunKind.HANDOVER_END, 0, 0, 0);
   }
 
-  /** Completes the started run as the start, or else the disconnection, of a monitored session. */
-  public void addConnectionChange(boolean isConnected) {
-    finishRun(isConnected ? RunKind.SESSION_START : RunKind.DISCONNECT, 0, 0, 0);
+  /** Completes the started run as the report that its session has no connection any more. */
+  public void addDisconnect() {
+    finishRun(RunKind.DISCONNECT, 0, 0, 0);
   }
 
   public boolean hasRuns() {

@@ -98,6 +98,11 @@ public interface Connection {
   /** Returns the common name in the peer's verified certificate, or null if it presented none. */
   @Nullable String getPeerName();
 
+  /** Returns the time from the creation of the socket to {@code onConnected}, or 0 without TLS. */
+  default long getHandshakeDurationNs() {
+    return 0;
+  }
+
   /** Returns the peer's address. */
   InetSocketAddress getRemoteAddress();
 

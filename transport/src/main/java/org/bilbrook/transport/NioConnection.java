@@ -37,6 +37,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   private final Security security;
   private final @Nullable Acceptor acceptor;
   private final SocketWriter writer;
+  private final long creationTimeNs;
 
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
@@ -46,6 +47,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   private boolean isOutputShutDown;
   private boolean hasDeadline = true;
   private long deadlineNs;
+  private long handshakeDurationNs;
 
   NioConnection(
       NioNetwork network,
@@ -67,7 +69,8 @@ final class NioConnection extends FramedConnection implements DatagramSender {
     this.channel = channel;
     this.security = security;
     this.acceptor = acceptor;
-    this.deadlineNs = network.getClock().nanoTime() + CONNECT_TIMEOUT_NS;
+    this.creationTimeNs = network.getClock().nanoTime();
+    this.deadlineNs = creationTimeNs + CONNECT_TIMEOUT_NS;
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     // Keepalive frees the connections of a host that lost power and never sends a reset.
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
@@ -77,6 +80,11 @@ final class NioConnection extends FramedConnection implements DatagramSender {
     }
     this.key = network.register(channel);
     key.attach(this);
+  }
+
+  @Override
+  public long getHandshakeDurationNs() {
+    return handshakeDurationNs;
   }
 
   /** Starts the TCP handshake with a resolved address. */
@@ -317,6 +325,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
         var establishedCodec =
             new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
+        handshakeDurationNs = network.getClock().nanoTime() - creationTimeNs;
         establishConnection(current.getPeerName(), security.isMutual(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());
       }

@@ -119,6 +119,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   }
 
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
+    // The last message of the TLS handshake can be delayed together with the logon.
+    Long acceptTimeNs = anonymousSinceNs.get(connection);
+    long connectTimeNs =
+        acceptTimeNs == null ? nowNs : acceptTimeNs - connection.getHandshakeDurationNs();
     Firm firm = authorizeGateway(connection, logon, nowNs);
     if (firm != null) {
       Handover.State requestedState =
@@ -128,7 +132,13 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       connection.setHandler(
           new SessionHandler(
               sessions.openSession(
-                  connection, logon, firm, getLimits(logon, nowNs), requestedState, nowNs)));
+                  connection,
+                  logon,
+                  firm,
+                  getLimits(logon, nowNs),
+                  requestedState,
+                  connectTimeNs,
+                  nowNs)));
     }
   }
 

@@ -21,6 +21,13 @@ final class GatewaySession {
   final GatewayWindow window;
   final SessionPace pace;
   final Handover handover;
+
+  /** The firm's setting at the logon, which holds for the whole session. */
+  final boolean cancelsOnDisconnect;
+
+  /** When the connection was accepted; for a standby connection, when its logon arrived. */
+  long connectTimeNs;
+
   Firm firm;
   boolean isEstablished;
 
@@ -95,6 +102,7 @@ final class GatewaySession {
     this.logon = logon;
     this.gatewayId = logon.gatewayId();
     this.firm = firm;
+    cancelsOnDisconnect = firm.limits().cancelsOnDisconnect();
     this.sessionId = sessionId;
     this.limits = limits;
     this.estimator = estimator;

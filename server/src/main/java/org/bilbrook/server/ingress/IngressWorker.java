@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.clock.MarketFit;
@@ -325,12 +325,12 @@ public final class IngressWorker implements Agent {
     }
 
     @Override
-    public void onSourceAccepted(LongHashSet sessionIds) {
+    public void onSourceAccepted(Map<Long, Integer> gatewayIdsBySession) {
       fragments.rewindFragments();
       if (fragments.getRetainedBytes() > 0) {
         catchUp.recordOutage(clock.nanoTime());
       }
-      sessions.resumeSessions(sessionIds, clock.nanoTime());
+      sessions.resumeSessions(gatewayIdsBySession, clock.nanoTime());
     }
 
     @Override

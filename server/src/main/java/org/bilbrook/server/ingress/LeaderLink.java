@@ -3,12 +3,13 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.MarketFit;
@@ -65,8 +66,10 @@ final class LeaderLink {
      */
     void onGatewayDisplaced(int gatewayId, long nowNs);
 
-    /** A leader accepted this source; the log has only the sessions in {@code sessionIds}. */
-    void onSourceAccepted(LongHashSet sessionIds);
+    /**
+     * A leader accepted this source; the log has only the sessions in {@code gatewayIdsBySession}.
+     */
+    void onSourceAccepted(Map<Long, Integer> gatewayIdsBySession);
 
     void onLogonAccepted(LogonAcceptedDecoder message, long nowNs);
 
@@ -218,6 +221,8 @@ final class LeaderLink {
             .sessionId(session.sessionId)
             .clientInstanceId(session.logon.clientInstanceId())
             .attempt(session.logon.attempt())
+            .cancelsOnDisconnect(session.cancelsOnDisconnect ? Flag.YES : Flag.NO)
+            .connectTimeNs(marketClock.getTimeNs() - (clock.nanoTime() - session.connectTimeNs))
             .handoverCause(selectHandoverCause(session))
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
@@ -297,11 +302,11 @@ final class LeaderLink {
 
   private void onSourceAccepted(SourceAcceptedDecoder message) {
     if (message.term() == leaderTerm) {
-      var sessionIds = new LongHashSet();
-      message.sessions().forEach(session -> sessionIds.add(session.sessionId()));
+      var gatewayIdsBySession = new LinkedHashMap<Long, Integer>();
+      message.sessions().forEach(it -> gatewayIdsBySession.put(it.sessionId(), it.gatewayId()));
       isAccepted = true;
       mustEvacuate = false;
-      listener.onSourceAccepted(sessionIds);
+      listener.onSourceAccepted(gatewayIdsBySession);
     }
   }
 

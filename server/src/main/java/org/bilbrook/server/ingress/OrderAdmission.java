@@ -129,12 +129,9 @@ final class OrderAdmission {
     fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addHandoverEnd();
   }
 
-  /** Tells the leader that a session whose end is published has started or lost its connection. */
-  void reportConnection(GatewaySession session, boolean isConnected, long timeNs) {
-    fragments
-        .prepareWriter(timeNs)
-        .startRun(session.gatewayId, session.sessionId, 0, 0)
-        .addConnectionChange(isConnected);
+  /** Tells the leader that a session, which the log may have, has no connection any more. */
+  void reportDisconnect(int gatewayId, long sessionId, long timeNs) {
+    fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addDisconnect();
   }
 
   /** Appends the refusals for overload that were only counted so far. */

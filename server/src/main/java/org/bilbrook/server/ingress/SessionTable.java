@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.WorkerClocks;
@@ -95,6 +95,7 @@ final class SessionTable {
       Firm firm,
       GatewayLimits limits,
       Handover.State requestedState,
+      long connectTimeNs,
       long nowNs) {
     var session =
         new GatewaySession(
@@ -106,6 +107,7 @@ final class SessionTable {
             clocks.createEstimator(logon.gatewayId(), firm.id()),
             closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)),
             requestedState);
+    session.connectTimeNs = connectTimeNs;
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
 
@@ -178,7 +180,11 @@ final class SessionTable {
     if (session == null && message.isHandover() == Flag.YES) {
       admission.releaseHorizon(message.gatewayId(), message.sessionId(), nowNs);
     }
-    if (session == null || session.isEstablished) {
+    if (session == null) {
+      admission.reportDisconnect(message.gatewayId(), message.sessionId(), nowNs);
+      return;
+    }
+    if (session.isEstablished) {
       return;
     }
     GatewaySession previous = establishedByGatewayId[session.gatewayId];
@@ -188,9 +194,6 @@ final class SessionTable {
     }
     establishedByGatewayId[session.gatewayId] = session;
     session.isEstablished = true;
-    if (session.firm.limits().cancelsOnDisconnect()) {
-      admission.reportConnection(session, true, nowNs);
-    }
     session.nextGatewaySequence = message.nextGatewaySequence();
     session.logonGatewaySequence = session.nextGatewaySequence;
     session.limits.startSession(session.nextGatewaySequence, nowNs);
@@ -223,12 +226,21 @@ final class SessionTable {
     replies.sendLogonAccepted(session, leader.getEpoch());
   }
 
-  /** Closes the sessions that a new leader does not have, and repeats the pending logons. */
-  void resumeSessions(LongHashSet loggedSessionIds, long nowNs) {
+  /**
+   * Closes the sessions that a new leader does not have, reports those that only the leader has,
+   * and repeats the pending logons.
+   */
+  void resumeSessions(Map<Long, Integer> loggedGatewayIdsBySession, long nowNs) {
+    loggedGatewayIdsBySession.forEach(
+        (sessionId, gatewayId) -> {
+          if (!sessionsById.containsKey(sessionId)) {
+            admission.reportDisconnect(gatewayId, sessionId, nowNs);
+          }
+        });
     for (GatewaySession session : List.copyOf(sessions)) {
       if (!session.isEstablished) {
         requestLogon(session, nowNs);
-      } else if (!loggedSessionIds.contains(session.sessionId)) {
+      } else if (!loggedGatewayIdsBySession.containsKey(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
       } else {
         session.handover.markSettled();
@@ -326,8 +338,8 @@ final class SessionTable {
       establishedByGatewayId[session.gatewayId] = null;
       session.limits.endSession(session.nextGatewaySequence);
     }
-    if (session.isEstablished && session.firm.limits().cancelsOnDisconnect()) {
-      admission.reportConnection(session, false, leader.getNowNs());
+    if (session.cancelsOnDisconnect) {
+      admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());
     }
     return true;
   }

@@ -124,6 +124,8 @@ final class LeaderWarmUp {
             .clientInstanceId(1)
             .attempt(attempt)
             .isReconnect(Flag.NO)
+            .cancelsOnDisconnect(Flag.NO)
+            .connectTimeNs(0)
             .handoverCause(HandoverCause.MOVE_REQUEST)
             .limit());
   }

@@ -8,6 +8,8 @@ import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
  * A source's request to log a gateway on.
  *
  * @param sourceTimeNs the time through which the requesting source had closed
+ * @param connectTimeNs the market time at which the source accepted the connection
+ * @param receiveTimeNs the market time at which the leader received the request
  */
 record LogonRequest(
     SourceLink link,
@@ -17,9 +19,13 @@ record LogonRequest(
     long attempt,
     boolean isReconnect,
     HandoverCause handoverCause,
-    long sourceTimeNs) {
+    long sourceTimeNs,
+    boolean cancelsOnDisconnect,
+    long connectTimeNs,
+    long receiveTimeNs) {
 
-  static LogonRequest decode(SourceLink link, LogonRequestDecoder decoder, long sourceTimeNs) {
+  static LogonRequest decode(
+      SourceLink link, LogonRequestDecoder decoder, long sourceTimeNs, long receiveTimeNs) {
     return new LogonRequest(
         link,
         decoder.gatewayId(),
@@ -28,6 +34,17 @@ record LogonRequest(
         decoder.attempt(),
         decoder.isReconnect() == Flag.YES,
         decoder.handoverCause(),
-        sourceTimeNs);
+        sourceTimeNs,
+        decoder.cancelsOnDisconnect() == Flag.YES,
+        Math.min(decoder.connectTimeNs(), receiveTimeNs),
+        receiveTimeNs);
+  }
+
+  /**
+   * Returns whether this request's connection is older than one from {@code otherConnectTimeNs}. A
+   * time in the future, which a restart with earlier clocks can leave in the log, is not compared.
+   */
+  boolean hasConnectedBefore(long otherConnectTimeNs) {
+    return connectTimeNs < otherConnectTimeNs && otherConnectTimeNs <= receiveTimeNs;
   }
 }

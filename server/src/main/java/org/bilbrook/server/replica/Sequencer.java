@@ -346,7 +346,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         }
         case LogonRequestDecoder.TEMPLATE_ID ->
             sources.onLogonRequest(
-                link, new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header));
+                link,
+                new LogonRequestDecoder().wrapAndApplyHeader(buffer, offset, header),
+                services.marketClock().getTimeNs());
         case SourceReportDecoder.TEMPLATE_ID ->
             link.onReport(
                 new SourceReportDecoder().wrapAndApplyHeader(buffer, offset, header), getNowNs());

@@ -6,12 +6,16 @@ import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 /**
  * A gateway's latest logon. A closed session has {@code sessionId} 0 and keeps the client instance,
  * which decides whether a reconnection is accepted.
+ *
+ * @param firstConnectTimeNs the market time at which the client instance connected for its first
+ *     logged logon, or 0 if the record is older than version 3
  */
 record Session(
     int sourceId,
     long incarnation,
     long sessionId,
     long clientInstanceId,
+    long firstConnectTimeNs,
     long attempt,
     EndState endState) {
   /** Whether the feed must still get the end of this client's session. The ordinals are stored. */
@@ -21,7 +25,7 @@ record Session(
     DISCONNECTED
   }
 
-  static final Session NONE = new Session(0, 0, 0, 0, 0, EndState.NONE);
+  static final Session NONE = new Session(0, 0, 0, 0, 0, 0, EndState.NONE);
 
   static Session decode(SessionRecordDecoder decoder) {
     return new Session(
@@ -29,6 +33,9 @@ record Session(
         decoder.incarnation(),
         decoder.sessionId(),
         decoder.clientInstanceId(),
+        decoder.actingVersion() < SessionRecordDecoder.firstConnectTimeNsSinceVersion()
+            ? 0
+            : decoder.firstConnectTimeNs(),
         decoder.attempt(),
         decoder.actingVersion() == 1 ? EndState.NONE : EndState.values()[decoder.endState()]);
   }
@@ -41,6 +48,7 @@ record Session(
         .incarnation(incarnation)
         .sessionId(sessionId)
         .clientInstanceId(clientInstanceId)
+        .firstConnectTimeNs(firstConnectTimeNs)
         .attempt(attempt)
         .endState((short) endState.ordinal());
   }
@@ -54,7 +62,8 @@ record Session(
   }
 
   Session toClosed() {
-    return new Session(sourceId, incarnation, 0, clientInstanceId, attempt, endState)
+    return new Session(
+            sourceId, incarnation, 0, clientInstanceId, firstConnectTimeNs, attempt, endState)
         .toDisconnected();
   }
 
@@ -64,6 +73,7 @@ record Session(
   }
 
   Session withEndState(EndState newState) {
-    return new Session(sourceId, incarnation, sessionId, clientInstanceId, attempt, newState);
+    return new Session(
+        sourceId, incarnation, sessionId, clientInstanceId, firstConnectTimeNs, attempt, newState);
   }
 }

@@ -110,9 +110,9 @@ final class SourceManager {
     link.sendSourceAccepted(resume.term(), sessions.findGatewayIds(source), sessions);
   }
 
-  void onLogonRequest(SourceLink link, LogonRequestDecoder message) {
+  void onLogonRequest(SourceLink link, LogonRequestDecoder message, long marketTimeNs) {
     long sourceTimeNs = sessions.getSource(link.getSourceId()).closedThroughNs;
-    processLogon(LogonRequest.decode(link, message, sourceTimeNs));
+    processLogon(LogonRequest.decode(link, message, sourceTimeNs, marketTimeNs));
   }
 
   private void processLogon(LogonRequest request) {
@@ -129,16 +129,24 @@ final class SourceManager {
       rejectLogon(request, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
       return;
     }
+    if (!isSameInstance && request.hasConnectedBefore(previous.firstConnectTimeNs())) {
+      // The logon was delayed. If its client still runs, it repeats the logon on a new connection.
+      rejectLogon(request, CloseReason.STALE);
+      return;
+    }
+    if (!trySupersedeDeferredLogon(request, isSameInstance)) {
+      return;
+    }
     if (!isSameInstance && previous.endState() != Session.EndState.NONE) {
       // The end of the previous client's session must precede the new client's orders.
       closeSession(gatewayId, CloseReason.REPLACED);
       sessions.getEnds().expireTimeout(gatewayId);
-      deferLogon(request);
+      deferredLogonsByGateway.put(gatewayId, request);
       return;
     }
     Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
     if (previousSource != null && isCauseUnknown(request, previousSource)) {
-      deferLogon(request);
+      deferredLogonsByGateway.put(gatewayId, request);
       return;
     }
     if (source.isExcluded && !isLastResort(previousSource)) {
@@ -160,8 +168,9 @@ final class SourceManager {
             source.incarnation,
             sessionId,
             request.clientInstanceId(),
+            isSameInstance ? previous.firstConnectTimeNs() : request.connectTimeNs(),
             request.attempt(),
-            previous.endState()));
+            request.cancelsOnDisconnect() ? Session.EndState.CONNECTED : Session.EndState.NONE));
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = merger.getMinOpenTimeNs();
@@ -190,17 +199,31 @@ final class SourceManager {
         || sessions.getSources().stream().allMatch(it -> it.link == null || it.isLeaving());
   }
 
-  /** Keeps only a gateway's latest attempt. */
-  private void deferLogon(LogonRequest request) {
+  /**
+   * Rejects the earlier of {@code request} and its gateway's deferred logon, and returns whether
+   * {@code request} remains.
+   */
+  private boolean trySupersedeDeferredLogon(LogonRequest request, boolean isLoggedInstance) {
     LogonRequest other = deferredLogonsByGateway.get(request.gatewayId());
-    if (other != null && other.attempt() > request.attempt()) {
+    if (other == null) {
+      return true;
+    }
+    boolean isSameInstance = other.clientInstanceId() == request.clientInstanceId();
+    if (!isSameInstance && isLoggedInstance) {
+      rejectLogon(request, CloseReason.REPLACED);
+      return false;
+    }
+    if (isSameInstance
+        ? request.attempt() < other.attempt()
+        : !other.isReconnect() && request.hasConnectedBefore(other.connectTimeNs())) {
       rejectLogon(request, CloseReason.STALE);
-      return;
+      return false;
     }
-    deferredLogonsByGateway.put(request.gatewayId(), request);
-    if (other != null && other.sessionId() != request.sessionId()) {
-      rejectLogon(other, CloseReason.STALE);
+    deferredLogonsByGateway.remove(request.gatewayId());
+    if (other.sessionId() != request.sessionId()) {
+      rejectLogon(other, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
     }
+    return true;
   }
 
   private void rejectLogon(LogonRequest request, CloseReason reason) {
@@ -235,12 +258,11 @@ final class SourceManager {
       boolean isCurrent = sessions.isCurrent(run.gatewayId(), source, run.sessionId());
       if (isCurrent && run.kind() == RunKind.HANDOVER_END) {
         handovers.remove(run.gatewayId());
-      } else if (isCurrent && run.kind() == RunKind.SESSION_START) {
-        Session session = sessions.getSession(run.gatewayId());
-        sessions.setSession(run.gatewayId(), session.withEndState(Session.EndState.CONNECTED));
       } else if (isCurrent && run.kind() == RunKind.DISCONNECT) {
         Session session = sessions.getSession(run.gatewayId());
-        sessions.setSession(run.gatewayId(), session.toDisconnected());
+        if (session.endState() == Session.EndState.CONNECTED) {
+          sessions.setSession(run.gatewayId(), session.toDisconnected());
+        }
       } else if (isCurrent
           && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
         LOG.warn(

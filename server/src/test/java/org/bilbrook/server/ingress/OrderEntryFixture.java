@@ -128,7 +128,11 @@ final class OrderEntryFixture {
   }
 
   void enableCancelOnDisconnect(int id) {
-    firms.set(id, firms.get(id).withLimits(FirmLimits.NONE.withCancelsOnDisconnect(true)));
+    setCancelOnDisconnect(id, true);
+  }
+
+  void setCancelOnDisconnect(int id, boolean isEnabled) {
+    firms.set(id, firms.get(id).withLimits(FirmLimits.NONE.withCancelsOnDisconnect(isEnabled)));
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 

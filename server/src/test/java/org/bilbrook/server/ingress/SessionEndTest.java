@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateway 0 has cancel on disconnect, and gateway 1 does not. All durations are virtual. */
 class SessionEndTest {
   private static final int AFTER_TIMEOUT_MS = 1500;
+  private static final int STANDBY_DELAY_MS = 1100;
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
 
@@ -68,6 +71,73 @@ class SessionEndTest {
 
       assertEquals("orders end", describeFeed(0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 12, 20, 40, 80, 160})
+  void publishesOneEndWhereverClientDiesInMove(int tickCount) {
+    fixture.runMilliseconds(STANDBY_DELAY_MS);
+    fixture.workerNetworks[0].close();
+    fixture.simulation.runFor(tickCount * 100_000L);
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+    assertEquals("orders end", describeFeed(0));
+
+    fixture.logOn(0).setOrderRate(1000);
+    fixture.runMilliseconds(50);
+    assertEquals("orders end orders", describeFeed(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesEndOfClientThatDiesWhileLeaderDefersItsLogon(boolean isAcceptanceLost) {
+    fixture.runMilliseconds(STANDBY_DELAY_MS);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.resetConnections("gateway0", "ingress0");
+    fixture.runMilliseconds(10);
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(10);
+    if (isAcceptanceLost) {
+      fixture.workerNetworks[1].setPaused(true);
+    }
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(30);
+    if (isAcceptanceLost) {
+      fixture.simulation.resetConnections("ingress1", "replica0");
+      fixture.leader.crash();
+      fixture.startNextLeader();
+      fixture.workerNetworks[1].setPaused(false);
+    }
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders end", describeFeed(0));
+  }
+
+  @Test
+  void keepsSettingOfLogonUntilSessionEnds() {
+    fixture.setCancelOnDisconnect(0, false);
+    fixture.runMilliseconds(50);
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(AFTER_TIMEOUT_MS);
+    assertEquals("orders end", describeFeed(0));
+
+    for (int clientIndex = 0; clientIndex < 2; clientIndex++) {
+      fixture.logOn(0).setOrderRate(1000);
+      fixture.runMilliseconds(50);
+    }
+    assertEquals("orders end orders", describeFeed(0));
+  }
+
+  @Test
+  void publishesNoEndForClientThatReconnectsAfterSettingIsDisabled() {
+    fixture.setCancelOnDisconnect(0, false);
+    fixture.workerNetworks[0].close();
+    fixture.workerNetworks[1].close();
+    fixture.runMilliseconds(100);
+    fixture.startWorker(0);
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
   }
 
   /** Returns the gateway's records, with one word for each run of orders. */

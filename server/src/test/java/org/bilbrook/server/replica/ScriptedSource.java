@@ -44,6 +44,7 @@ final class ScriptedSource implements ConnectionHandler {
   final Map<Long, CloseReason> closeReasonsBySession = new HashMap<>();
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
   HandoverCause handoverCause = HandoverCause.NONE;
+  boolean cancelsOnDisconnect;
   int maxLatenessNs = 500_000;
   long lastHandoverFragmentNumber;
   private final Map<Integer, Long> sessionIds = new HashMap<>();
@@ -90,6 +91,8 @@ final class ScriptedSource implements ConnectionHandler {
             .clientInstanceId(instanceId)
             .attempt(attempt)
             .handoverCause(handoverCause)
+            .cancelsOnDisconnect(cancelsOnDisconnect ? Flag.YES : Flag.NO)
+            .connectTimeNs(0)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);
     connection.send(message, 0, request.limit());
   }
