@@ -50,6 +50,10 @@ final class GatewayQueue {
     return maxPayloadLength;
   }
 
+  @Nullable Run getFirstRun() {
+    return firstRun;
+  }
+
   boolean isEmpty() {
     return firstRun == null;
   }

@@ -45,12 +45,12 @@ final class OrderMerger {
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
   private final RunBuffer runs = new RunBuffer();
+  private final PayloadLengthReader payloadLengths = new PayloadLengthReader(queues, runs);
   private final RunScanner scanner = new RunScanner();
   private final ConcurrentOrderer orderer;
   private final BatchAssembler assembler = new BatchAssembler();
   private final BatchWriter batch = new BatchWriter();
   private final PendingTimes times;
-  private final RandomGenerator seedSource;
   private PreparedModel model;
   private byte[] unpublishedModel = NO_MODEL;
   private long modelVersion;
@@ -74,10 +74,9 @@ final class OrderMerger {
       RandomGenerator seedSource,
       Executor orderingExecutor) {
     orderer = new ConcurrentOrderer(orderingExecutor);
-    this.times = new PendingTimes(horizonNs);
+    this.times = new PendingTimes(horizonNs, payloadLengths, seedSource);
     // Created together, so that they are neighbours in memory.
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
-    this.seedSource = seedSource;
     this.model = model.prepared();
     setModel(model);
   }
@@ -223,10 +222,7 @@ final class OrderMerger {
       long closedThroughNs,
       long batchNumber,
       long firstSequence) {
-    times.selectKeys(
-        closedThroughNs - model.getMaxEarlyShiftNs(),
-        maxPayloadLength,
-        id -> queues[id].getMaxPayloadLength());
+    times.selectKeys(closedThroughNs - model.getMaxEarlyShiftNs(), maxPayloadLength);
     orderCount = times.getSelectedCount();
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;
@@ -238,7 +234,7 @@ final class OrderMerger {
       modelVersion = batchNumber;
     }
     long baseTimeNs = times.getBaseTimeNs();
-    long tieSeed = seedSource.nextLong();
+    long tieSeed = times.drawTieSeed();
     batch.startBatch(
         buffer,
         offset,
@@ -358,8 +354,9 @@ final class OrderMerger {
   private int countFittingResults() {
     int resultCount = 0;
     int byteCount = 0;
+    payloadLengths.startPass();
     for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
-      byteCount += queues[iterator.nextValue()].getMaxPayloadLength();
+      byteCount += payloadLengths.readLength(iterator.nextValue());
       if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
           || byteCount > MAX_RESULT_BYTES) {
         break;

@@ -1,18 +1,21 @@
 package org.bilbrook.server.replica;
 
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
+import java.util.random.RandomGenerator;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.Limits;
 
 /**
- * The unsorted times of the accepted orders that are in no batch yet. A time's key is the time less
- * its gateway's shape offset, plus its penalty; each batch takes the keys below a new horizon.
+ * The times of the accepted orders that are in no batch yet. A time's key is the time less its
+ * gateway's shape offset, plus its penalty; each batch takes the keys below a new horizon.
  *
  * <p>A model change or a failover can leave a key below the previous horizon. It is clamped to that
  * horizon, and the distance widens its gateway's declared bound. {@link RunScanner} limits that
  * distance.
+ *
+ * <p>The times are normally unsorted, and a few passes select a batch. If they are too many, or the
+ * passes cannot fill a batch, they move to {@link SortedTimes} until few remain.
  */
 final class PendingTimes {
   /**
@@ -23,10 +26,19 @@ final class PendingTimes {
   static final int MAX_SELECTED_BYTES = 1024 * 1024;
 
   private static final long MAX_SPAN_NS = 1L << 30;
+  private static final int MAX_UNSORTED_COUNT = 8 * MAX_SELECTED_COUNT;
+  private static final int MAX_SPAN_ESTIMATE_COUNT = 3;
+
+  /** An estimated span with fewer keys does not justify its passes over all times. */
+  private static final int MIN_ESTIMATED_KEY_COUNT = MAX_SELECTED_COUNT / 4;
 
   private final long[] selectedKeys = new long[MAX_SELECTED_COUNT + 1];
   private final int[] shiftsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final long[] clampsNs = new long[Limits.MAX_GATEWAY_COUNT];
+  private final SortedTimes sorted = new SortedTimes(shiftsNs);
+  private final long[] selectedTimesNs = new long[MAX_SELECTED_COUNT];
+  private final PayloadLengthReader payloadLengths;
+  private final RandomGenerator seedSource;
   private long[] timesNs = new long[1024];
   private short[] gatewayIds = new short[1024];
   private int count;
@@ -35,7 +47,13 @@ final class PendingTimes {
   private long horizonNs;
   private boolean hasClamps;
 
-  PendingTimes(long horizonNs) {
+  // The last key whose orders exceeded one batch, and the seed that all of their batches share.
+  private long splitKeyNs = Long.MIN_VALUE;
+  private long splitTieSeed;
+
+  PendingTimes(long horizonNs, PayloadLengthReader payloadLengths, RandomGenerator seedSource) {
+    this.payloadLengths = payloadLengths;
+    this.seedSource = seedSource;
     this.baseTimeNs = horizonNs;
     this.horizonNs = horizonNs;
   }
@@ -47,7 +65,7 @@ final class PendingTimes {
   }
 
   int getCount() {
-    return count;
+    return count + sorted.getCount();
   }
 
   /** Reserves space for {@code extraCount} calls of {@link #addTime}. */
@@ -64,6 +82,7 @@ final class PendingTimes {
   }
 
   void removeGateway(int gatewayId) {
+    sorted.removeGateway(gatewayId);
     int keptCount = 0;
     for (int i = 0; i < count; i++) {
       if (gatewayIds[i] != gatewayId) {
@@ -79,9 +98,8 @@ final class PendingTimes {
    * keys that it passes.
    *
    * @param maxPayloadLength the longest pending payload
-   * @param maxPayloadLengths each gateway's longest pending payload
    */
-  void selectKeys(long targetNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
+  void selectKeys(long targetNs, int maxPayloadLength) {
     // Equal keys that were split over batches keep their clamps until the horizon passes them.
     if (hasClamps && horizonNs > baseTimeNs) {
       Arrays.fill(clampsNs, 0);
@@ -89,25 +107,35 @@ final class PendingTimes {
     }
     baseTimeNs = horizonNs;
     selectedCount = 0;
-    if (count == 0 || targetNs <= baseTimeNs) {
+    if (getCount() == 0 || targetNs <= baseTimeNs) {
       horizonNs = Math.max(horizonNs, targetNs);
       baseTimeNs = horizonNs;
       return;
     }
     long spanNs = Math.min(targetNs - baseTimeNs, MAX_SPAN_NS);
-    if (count > MAX_SELECTED_COUNT || (long) count * maxPayloadLength > MAX_SELECTED_BYTES) {
-      for (double load = measureLoad(spanNs, maxPayloadLength, maxPayloadLengths);
-          load > 1;
-          load = measureLoad(spanNs, maxPayloadLength, maxPayloadLengths)) {
-        if (spanNs == 1) {
-          selectEqualKeys();
-          return;
-        }
-        spanNs = Math.max(1, (long) (0.9 * spanNs / load));
-      }
+    boolean mustSort = sorted.getCount() > 0 || count > MAX_UNSORTED_COUNT || isTieSplit();
+    long estimatedSpanNs = mustSort ? 0 : estimateSpanNs(spanNs, maxPayloadLength);
+    if (estimatedSpanNs > 0) {
+      horizonNs = baseTimeNs + estimatedSpanNs;
+      selectSpan(estimatedSpanNs);
+      return;
     }
-    horizonNs = baseTimeNs + spanNs;
-    selectSpan(spanNs);
+    for (int i = 0; i < count; i++) {
+      sorted.addTime(gatewayIds[i], timesNs[i]);
+    }
+    count = 0;
+    if (isTieSplit() || !trySelectSortedSpan(spanNs)) {
+      selectEqualKeys();
+    }
+    if (sorted.getCount() <= MAX_SELECTED_COUNT) {
+      ensureCapacity(sorted.getCount());
+      sorted.drainTimes(this::addTime);
+    }
+  }
+
+  /** Returns the tie seed for the last selection: a new one, unless it is part of a split tie. */
+  long drawTieSeed() {
+    return selectedCount > 0 && isTieSplit() ? splitTieSeed : seedSource.nextLong();
   }
 
   /** Returns the selected keys, packed for {@link BatchOrderer}. */
@@ -134,24 +162,46 @@ final class PendingTimes {
 
   /** Returns a time below which {@code gatewayId} has nothing pending. */
   long getMinPendingTimeNs(int gatewayId) {
-    if (count == 0) {
+    if (getCount() == 0) {
       return Long.MAX_VALUE;
     }
     return horizonNs > baseTimeNs ? horizonNs - shiftsNs[gatewayId] : Long.MIN_VALUE;
   }
 
-  /** Returns the share of a batch's capacity that the keys within {@code spanNs} may need. */
-  private double measureLoad(
-      long spanNs, int maxPayloadLength, IntUnaryOperator maxPayloadLengths) {
-    long keyCount = 0;
-    for (int i = 0; i < count; i++) {
-      keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;
+  private boolean isTieSplit() {
+    return splitKeyNs == baseTimeNs;
+  }
+
+  /**
+   * Returns {@code maxSpanNs} if its keys certainly fit a batch, else a shorter span whose keys
+   * certainly fit and are not too few, else 0.
+   */
+  private long estimateSpanNs(long maxSpanNs, int maxPayloadLength) {
+    if (count <= MAX_SELECTED_COUNT && (long) count * maxPayloadLength <= MAX_SELECTED_BYTES) {
+      return maxSpanNs;
     }
+    long spanNs = maxSpanNs;
+    for (int attempt = 0; attempt < MAX_SPAN_ESTIMATE_COUNT && spanNs > 0; attempt++) {
+      long keyCount = 0;
+      for (int i = 0; i < count; i++) {
+        keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;
+      }
+      double load = measureLoad(spanNs, keyCount, maxPayloadLength);
+      if (load <= 1) {
+        return attempt == 0 || keyCount >= MIN_ESTIMATED_KEY_COUNT ? spanNs : 0;
+      }
+      spanNs = (long) (0.9 * spanNs / load);
+    }
+    return 0;
+  }
+
+  /** Returns the share of a batch's capacity that the keys within {@code spanNs} may need. */
+  private double measureLoad(long spanNs, long keyCount, int maxPayloadLength) {
     long byteCount = keyCount * maxPayloadLength;
     if (maxPayloadLength > MAX_SELECTED_BYTES / MAX_SELECTED_COUNT) {
       byteCount = 0;
       for (int i = 0; i < count; i++) {
-        byteCount += getKeyOffsetNs(i) < spanNs ? maxPayloadLengths.applyAsInt(gatewayIds[i]) : 0;
+        byteCount += getKeyOffsetNs(i) < spanNs ? payloadLengths.getMaxLength(gatewayIds[i]) : 0;
       }
     }
     return Math.max(
@@ -181,22 +231,62 @@ final class PendingTimes {
     selectedCount = selected;
   }
 
-  /** Selects as many keys at the horizon as always fit, and leaves the horizon where it is. */
-  private void selectEqualKeys() {
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      long offsetNs = getKeyOffsetNs(i);
-      if (offsetNs < 0) {
-        recordClamp(gatewayIds[i], -offsetNs);
-      }
-      if (offsetNs <= 0 && selectedCount < MAX_SELECTED_BYTES / Limits.MAX_PAYLOAD_LENGTH) {
-        selectedKeys[selectedCount++] = BatchOrderer.packEntry(0, gatewayIds[i]);
-      } else {
-        timesNs[keptCount] = timesNs[i];
-        gatewayIds[keptCount++] = gatewayIds[i];
-      }
+  /**
+   * Selects the lowest keys within {@code spanNs} that fit, without splitting a tie. Returns false,
+   * with the base time at the lowest key, if the orders with that key alone exceed a batch.
+   */
+  private boolean trySelectSortedSpan(long spanNs) {
+    sorted.startMerge(baseTimeNs, spanNs);
+    selectMergedKeys();
+    if (!sorted.hasNextKey()) {
+      horizonNs = baseTimeNs + spanNs;
+      return true;
     }
-    count = keptCount;
+    long endOffsetNs = BatchOrderer.getKeyOffsetNs(sorted.getNextKey());
+    horizonNs = baseTimeNs + endOffsetNs;
+    for (; selectedCount > 0; selectedCount--) {
+      long key = selectedKeys[selectedCount - 1];
+      if (BatchOrderer.getKeyOffsetNs(key) < endOffsetNs) {
+        return true;
+      }
+      sorted.addTime(BatchOrderer.getGatewayId(key), selectedTimesNs[selectedCount - 1]);
+    }
+    baseTimeNs = horizonNs;
+    return false;
+  }
+
+  /**
+   * Selects the keys at the horizon that fit, in the order in which one large batch would have
+   * them. The horizon passes them with the last.
+   */
+  private void selectEqualKeys() {
+    if (!isTieSplit()) {
+      splitKeyNs = baseTimeNs;
+      splitTieSeed = seedSource.nextLong();
+    }
+    sorted.startTieMerge(splitKeyNs, splitTieSeed);
+    selectMergedKeys();
+    horizonNs = sorted.hasNextKey() ? splitKeyNs : splitKeyNs + 1;
+  }
+
+  /** Selects keys from the started merge until it ends or the batch is full. */
+  private void selectMergedKeys() {
+    payloadLengths.startPass();
+    for (int byteCount = 0; selectedCount < MAX_SELECTED_COUNT && sorted.hasNextKey(); ) {
+      long key = sorted.getNextKey();
+      int gatewayId = BatchOrderer.getGatewayId(key);
+      byteCount += payloadLengths.readLength(gatewayId);
+      if (byteCount > MAX_SELECTED_BYTES) {
+        return;
+      }
+      long timeNs = sorted.removeNextTime();
+      long clampNs = baseTimeNs - timeNs - shiftsNs[gatewayId];
+      if (clampNs > 0) {
+        recordClamp(gatewayId, clampNs);
+      }
+      selectedTimesNs[selectedCount] = timeNs;
+      selectedKeys[selectedCount++] = key;
+    }
   }
 
   private long getKeyOffsetNs(int index) {
