@@ -32,6 +32,7 @@ final class FragmentQueue {
     long number;
     long sealTimeNs;
     int length;
+    int resultLength;
 
     /** A buffer that a surge has grown would make each later fragment count as that large. */
     boolean isOversized() {
@@ -57,6 +58,7 @@ final class FragmentQueue {
   private long retainedBytes;
   private long sealedLength;
   private long resolvedLength;
+  private long unresolvedResultLength;
   private long lastSealedClosedThroughNs;
 
   FragmentQueue() {
@@ -86,17 +88,28 @@ final class FragmentQueue {
     return lastHandoverNumber;
   }
 
+  /** Notes that the last run, of {@code length} bytes with its header, holds results. */
+  void markResults(int length) {
+    open.resultLength += length;
+    unresolvedResultLength += length;
+  }
+
+  /** Returns the length of the results in the open fragment and the unresolved ones. */
+  long getUnresolvedResultLength() {
+    return unresolvedResultLength;
+  }
+
   /** Returns the memory of the sealed, unresolved fragments. */
   long getRetainedBytes() {
     return retainedBytes;
   }
 
-  /** Returns the total length of the sealed, unresolved fragments. */
+  /** Returns the total length of the sealed, unresolved fragments, without their results. */
   long getBacklogLength() {
     return sealedLength - resolvedLength;
   }
 
-  /** Returns the total length of all fragments that have been resolved. */
+  /** Returns the total length of all fragments that have been resolved, without their results. */
   long getResolvedLength() {
     return resolvedLength;
   }
@@ -153,6 +166,8 @@ final class FragmentQueue {
   /** Discards every fragment, including the open one. */
   void discardFragments() {
     resolveThrough(Long.MAX_VALUE);
+    open.resultLength = 0;
+    unresolvedResultLength = 0;
     writer.startFragment(open.buffer, 0);
   }
 
@@ -168,7 +183,9 @@ final class FragmentQueue {
     while (!fragments.isEmpty() && fragments.getFirst().number <= lastNumber) {
       Fragment fragment = fragments.removeFirst();
       retainedBytes -= fragment.getRetainedBytes();
-      resolvedLength += fragment.length;
+      resolvedLength += fragment.length - fragment.resultLength;
+      unresolvedResultLength -= fragment.resultLength;
+      fragment.resultLength = 0;
       if (free.size() < MAX_FREE_COUNT && !fragment.isOversized()) {
         free.addLast(fragment);
       }
@@ -182,7 +199,7 @@ final class FragmentQueue {
     open.sealTimeNs = nowNs;
     moveOpenSummaries();
     retainedBytes += open.getRetainedBytes();
-    sealedLength += open.length;
+    sealedLength += open.length - open.resultLength;
     unsent.addLast(open);
     // The most recently released buffer is the most likely to be in the processor's cache.
     open = free.isEmpty() ? new Fragment() : free.removeLast();

@@ -207,8 +207,9 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       frames.onStreamMessage(session, buffer, offset, length, receiveTimeNs);
       // Results are never refused, so a publisher gets backpressure instead.
-      if (session.isPublisher() && shedder.isFull()) {
+      if (session.isPublisher() && shedder.shouldPausePublisher(session)) {
         session.isReadPaused = true;
+        session.resultBytesSincePause = 0;
         connection.setReadEnabled(false);
       }
     }

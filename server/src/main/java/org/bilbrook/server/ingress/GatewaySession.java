@@ -51,6 +51,11 @@ final class GatewaySession {
   /** Length admitted in that period, plus the excess over the limits of earlier periods. */
   long chargedBytes;
 
+  /** Estimated length of the admitted orders from {@link #backlogStartSequence} on. */
+  double backlogBytes;
+
+  long backlogStartSequence;
+  long resultBytesSincePause;
   boolean isReadPaused;
 
   /** The floor that the orders of frames without a watermark set for later orders. */

@@ -284,7 +284,7 @@ public final class IngressWorker implements Agent {
   private void maintainSession(GatewaySession session, long nowNs) {
     if (!shedder.isFull()) {
       admission.flushDeferredRefusals(session, nowNs);
-      if (session.isReadPaused) {
+      if (session.isReadPaused && shedder.hasResultCapacity()) {
         session.isReadPaused = false;
         session.connection.setReadEnabled(true);
       }

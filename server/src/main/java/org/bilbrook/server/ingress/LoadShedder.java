@@ -13,6 +13,8 @@ import java.util.List;
  * exceeds the target delay. That part is what was admitted above the highest rate that the leader
  * has recently resolved. The rest is a fault's, and is a reason to refuse only if it is far more
  * than one fault causes. See journal/overload.md.
+ *
+ * <p>Results cannot be refused. They have their own, small limit, at which publishers are not read.
  */
 final class LoadShedder {
   private static final long MIN_TARGET_DELAY_NS = MILLISECONDS.toNanos(250);
@@ -32,10 +34,25 @@ final class LoadShedder {
    */
   private static final long PEAK_TIME_CONSTANT_NS = MILLISECONDS.toNanos(20_000);
 
+  private static final long DEMAND_TIME_CONSTANT_NS = MILLISECONDS.toNanos(1000);
+
+  /** Orders and slot closures wait behind at most about this length of results. */
+  private static final long MAX_RESULT_LENGTH = 2 << 20;
+
+  /** A publisher may send this much between two pauses, so that a heavy one starves no other. */
+  private static final long RESULT_QUANTUM_LENGTH = 32 * 1024;
+
   private final FragmentQueue fragments;
   private final long maxRetainedBytes;
   private final long targetDelayNs;
   private long byteLimit = Long.MAX_VALUE;
+
+  /**
+   * A session with a shorter backlog is no cause of overload, so the limit does not apply to it.
+   */
+  private long exemptBacklogBytes;
+
+  private double peakOfferedBytes;
   private boolean isOverloaded;
   private double resolvedBytesPerNs;
   private double peakBytesPerNs;
@@ -61,10 +78,22 @@ final class LoadShedder {
     return fragments.getRetainedBytes() >= maxRetainedBytes;
   }
 
+  boolean hasResultCapacity() {
+    return fragments.getUnresolvedResultLength()
+        < Math.min(MAX_RESULT_LENGTH, maxRetainedBytes / 8);
+  }
+
+  boolean shouldPausePublisher(GatewaySession session) {
+    return isFull()
+        || (!hasResultCapacity() && session.resultBytesSincePause >= RESULT_QUANTUM_LENGTH);
+  }
+
   /** Counts {@code length} bytes that {@code session} offers, and returns whether they fit. */
   boolean admitBytes(GatewaySession session, int length) {
     // A frame can hold a whole period's orders, so its excess is charged to the following periods.
-    boolean isAdmitted = session.chargedBytes < byteLimit;
+    boolean isAdmitted =
+        session.chargedBytes < byteLimit || session.backlogBytes + length <= exemptBacklogBytes;
+    session.backlogBytes += isAdmitted ? length : 0;
     session.chargedBytes += isAdmitted ? length : 0;
     session.offeredBytes += length;
     return isAdmitted;
@@ -75,25 +104,44 @@ final class LoadShedder {
     long elapsedNs = nowNs - periodStartNs;
     periodStartNs = nowNs;
     detectOverload(elapsedNs, nowNs);
-    double admittedShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+    long offeredBytes = 0;
+    for (int index = 0; index < sessions.size(); index++) {
+      offeredBytes += sessions.get(index).offeredBytes;
+    }
+    // A share of the last period alone would refuse the light senders whenever a heavy one pauses.
+    peakOfferedBytes =
+        Math.max(
+            (double) offeredBytes,
+            peakOfferedBytes * DEMAND_TIME_CONSTANT_NS / (DEMAND_TIME_CONSTANT_NS + elapsedNs));
+    double memoryShare = 2 - 2.0 * fragments.getRetainedBytes() / maxRetainedBytes;
+    long budgetBytes =
+        memoryShare >= 1 ? Long.MAX_VALUE : (long) (Math.max(0, memoryShare) * peakOfferedBytes);
     if (isOverloaded) {
-      long offeredBytes = sessions.stream().mapToLong(session -> session.offeredBytes).sum();
-      admittedShare =
-          Math.min(
-              admittedShare, computeAdmittedBytesPerNs() * elapsedNs / Math.max(1, offeredBytes));
+      budgetBytes = Math.min(budgetBytes, (long) (computeAdmittedBytesPerNs() * elapsedNs));
     }
     long previousLimit = byteLimit;
     byteLimit =
-        admittedShare >= 1
-            ? Long.MAX_VALUE
+        budgetBytes >= offeredBytes
+            ? budgetBytes
             : computeFairLimit(
                 sessions.stream().mapToLong(session -> session.offeredBytes).toArray(),
-                admittedShare);
+                (double) budgetBytes / offeredBytes);
+    exemptBacklogBytes =
+        Math.min(BURST_LENGTH / 2, maxRetainedBytes / 8) / Math.max(1, sessions.size());
     for (int index = 0; index < sessions.size(); index++) {
       GatewaySession session = sessions.get(index);
       session.offeredBytes = 0;
       session.chargedBytes = Math.max(0, session.chargedBytes - previousLimit);
+      updateBacklog(session);
     }
+  }
+
+  /** Reduces the session's backlog by the share of its orders that have got an outcome. */
+  private static void updateBacklog(GatewaySession session) {
+    long previousCount = session.nextGatewaySequence - session.backlogStartSequence;
+    long remainingCount = session.nextGatewaySequence - session.nextOutcomeSequence;
+    session.backlogBytes *= (double) remainingCount / Math.max(1, previousCount);
+    session.backlogStartSequence = session.nextOutcomeSequence;
   }
 
   /** Returns the limit under which the sum of the limited demands is {@code share} of the total. */

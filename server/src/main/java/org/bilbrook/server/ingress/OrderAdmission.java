@@ -56,6 +56,9 @@ final class OrderAdmission {
     nowNs = receiveTimeNs;
     startRun(session, frame.orderCount)
         .addResults(frame.orderCount, frame.buffer, frame.recordsOffset, frame.recordsLength);
+    int length = frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH;
+    fragments.markResults(length);
+    session.resultBytesSincePause += length;
     monitor.recordAccepted(frame.orderCount);
   }
 
