@@ -100,6 +100,10 @@ final class PendingTimes {
    * @param maxPayloadLength the longest pending payload
    */
   void selectKeys(long targetNs, int maxPayloadLength) {
+    if (targetNs - horizonNs > MAX_SPAN_NS) {
+      // After a long stop, steps of one span would take long to reach the first key.
+      horizonNs = Math.clamp(findMinKeyNs(), horizonNs, targetNs);
+    }
     // Equal keys that were split over batches keep their clamps until the horizon passes them.
     if (hasClamps && horizonNs > baseTimeNs) {
       Arrays.fill(clampsNs, 0);
@@ -166,6 +170,14 @@ final class PendingTimes {
       return Long.MAX_VALUE;
     }
     return horizonNs > baseTimeNs ? horizonNs - shiftsNs[gatewayId] : Long.MIN_VALUE;
+  }
+
+  private long findMinKeyNs() {
+    long minKeyNs = sorted.findMinKeyNs();
+    for (int i = 0; i < count; i++) {
+      minKeyNs = Math.min(minKeyNs, timesNs[i] + shiftsNs[gatewayIds[i]]);
+    }
+    return minKeyNs;
   }
 
   private boolean isTieSplit() {

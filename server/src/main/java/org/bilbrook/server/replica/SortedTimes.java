@@ -37,6 +37,15 @@ final class SortedTimes {
     return count;
   }
 
+  /** Returns the lowest key, or {@link Long#MAX_VALUE}. */
+  long findMinKeyNs() {
+    long minKeyNs = Long.MAX_VALUE;
+    for (int id = gatewayIds.nextSetBit(0); id >= 0; id = gatewayIds.nextSetBit(id + 1)) {
+      minKeyNs = Math.min(minKeyNs, heaps[id].getValue(0) + shiftsNs[id]);
+    }
+    return minKeyNs;
+  }
+
   /** Adds a time, which invalidates the current merge. */
   void addTime(int gatewayId, long timeNs) {
     heaps[gatewayId].addValue(timeNs);

@@ -207,8 +207,9 @@ final class ScriptedSource implements ConnectionHandler {
     var payload = new UnsafeBuffer(new byte[payloadLength]);
     int length = 0;
     for (int i = 0; i < count; i++) {
-      payload.putLong(0, first.gatewaySequence() + i);
       length += OrderRecord.writeRecord(records, length, 0, payload, 0, payloadLength);
+      // Not stored in payload: once JDK 25.0.3 compiles this loop, the copy can miss that store.
+      records.putLong(length - payloadLength, first.gatewaySequence() + i);
     }
     return length;
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
@@ -234,6 +235,18 @@ class SequencerTest {
     }
 
     assertEquals(1, first.outcomes.get(order).sequence());
+  }
+
+  @Test
+  void sequencesFirstOrderAtOnceAfterStopOfThreeDays() {
+    fixture.closeAllSlots();
+    fixture.simulation.advanceTime(TimeUnit.DAYS.toNanos(3));
+    fixture.replaceLeader(false);
+    fixture.awaitResumption();
+    OrderId order = first.addOrder(0, fixture.getTimeNs());
+    fixture.closeAllSlots();
+
+    assertEquals(List.of(order), fixture.readOrderIds());
   }
 
   @Test
