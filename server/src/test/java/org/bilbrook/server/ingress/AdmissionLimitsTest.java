@@ -14,6 +14,7 @@ import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Credentials, rate limits and overload. All durations are virtual. */
@@ -69,6 +70,22 @@ class AdmissionLimitsTest {
 
     // Ten seconds at the limit, and one burst at each worker.
     assertEquals(12_000, gateway.sequencesByGatewaySequence.size(), 200);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-burst-at-each-worker.md")
+  void grantsNoSecondBurstAtAnotherWorker() {
+    var twoWorkers = new OrderEntryFixture(2);
+    twoWorkers.updateFirm(0, 1000, false);
+    twoWorkers.startTrading(1, 10_000);
+    twoWorkers.runMilliseconds(950);
+    twoWorkers.workerNetworks[0].close();
+    twoWorkers.runMilliseconds(1000);
+    twoWorkers.drainAndVerify();
+
+    // Two seconds at the limit, and one burst.
+    int acknowledgedCount = twoWorkers.gateways.getFirst().sequencesByGatewaySequence.size();
+    assertTrue(acknowledgedCount <= 3020, "acknowledgedCount is " + acknowledgedCount);
   }
 
   @Test
