@@ -17,12 +17,14 @@
       <validValue name="RESULTS">2</validValue>
       <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
       <validValue name="DISCONNECT" description="No orders. The session has no connection any more, whether or not it was established">4</validValue>
+      <validValue name="RESENT_ORDERS" description="Orders that were accepted in a handover, and so rely on the leader's hold">5</validValue>
     </enum>
     <enum name="CloseReason" encodingType="uint8">
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
       <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
+      <validValue name="UNCONFIRMED" description="The firm has too many unconfirmed outcomes; the client logs on again and confirms them">4</validValue>
     </enum>
     <enum name="HandoverCause" encodingType="uint8">
       <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>
@@ -77,7 +79,7 @@
     <field name="correctionNs" id="9" type="int64"/>
     <field name="boundNs" id="10" type="int32"/>
     <field name="recordsLength" id="11" type="int32"/>
-    <field name="maxLatenessNs" id="12" type="int32" description="For ORDERS: how far below the horizon a time can be although its window is open. The leader refuses a run with an earlier time"/>
+    <field name="maxLatenessNs" id="12" type="int32" description="How far below the horizon a time can be although its window is open; for ORDERS the leader adds the model's shift. The leader refuses a run with an earlier time"/>
   </sbe:message>
   <sbe:message name="Confirmations" id="7" description="While fragments are backlogged. The confirmations in their runs are then as old as the backlog, and every replica would hold, and copy into each snapshot, all outcomes since">
     <group name="gateways" id="1">
@@ -121,6 +123,7 @@
     <field name="firstUnconfirmedGatewaySequence" id="4" type="int64"/>
     <field name="closedThroughNs" id="5" type="int64" description="The session's orders with a time below it must be refused"/>
     <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, and closes the session if that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
+    <field name="timelySequenceLimit" id="8" type="int64" description="The leader had accepted the orders below this gateway sequence before the logon discarded them. In a handover, only they may lie below closedThroughNs"/>
     <data name="summary" id="6" type="bytes" description="The gateway's last clock summary, or empty"/>
   </sbe:message>
   <sbe:message name="SessionClosed" id="23" description="Ends a session or rejects a logon">

@@ -87,6 +87,11 @@ public final class FragmentWriter {
     finishRun(RunKind.HANDOVER_END, 0, 0, 0);
   }
 
+  /** Marks the run that {@link #addOrders} has just completed as resent in a handover. */
+  public void markOrdersResent() {
+    run.kind(RunKind.RESENT_ORDERS);
+  }
+
   /** Completes the started run as the report that its session has no connection any more. */
   public void addDisconnect() {
     finishRun(RunKind.DISCONNECT, 0, 0, 0);

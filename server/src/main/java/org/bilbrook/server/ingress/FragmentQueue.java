@@ -80,6 +80,7 @@ final class FragmentQueue {
 
   /** Notes that the last run is part of a handover, so its times can be in closed slots. */
   void markHandoverOrders() {
+    writer.markOrdersResent();
     lastHandoverNumber = nextNumber;
   }
 

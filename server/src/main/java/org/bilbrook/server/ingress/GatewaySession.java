@@ -3,6 +3,7 @@ package org.bilbrook.server.ingress;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.GatewayClockEstimator;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ final class GatewaySession {
 
   /** Market time below which the leader requires this session's orders to be refused. */
   long closedThroughNs;
+
+  /** The orders below this sequence number arrived in their windows in an earlier session. */
+  long timelySequenceLimit;
+
+  /** By reason, the refusals that the worker has counted and whose outcomes have not returned. */
+  final long[] pendingRefusalCounts = new long[RefusalReason.values().length];
 
   /**
    * Orders refused for overload that are in no run yet; they end at {@link #nextGatewaySequence}.

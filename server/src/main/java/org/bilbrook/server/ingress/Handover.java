@@ -6,8 +6,7 @@ package org.bilbrook.server.ingress;
  * <pre>
  * UNREQUESTED, RETURNING, EVACUATING --the leader holds its horizon--> RESENDING
  * UNREQUESTED, RETURNING, EVACUATING --it does not-------------------> SETTLED
- * RESENDING --an order was late before the move--------------------> RESENDING_LATE
- * RESENDING, RESENDING_LATE --watermark, timeout or new leader-----> SETTLED
+ * RESENDING --watermark, timeout or new leader----------------------> SETTLED
  * SETTLED --this worker is stopping or excluded--------------------> LEAVING
  * </pre>
  */
@@ -20,7 +19,6 @@ final class Handover {
     /** Requested to leave a slow, failing or stopping worker. */
     EVACUATING,
     RESENDING,
-    RESENDING_LATE,
     SETTLED,
     LEAVING
   }
@@ -38,16 +36,12 @@ final class Handover {
 
   /** Returns whether the leader holds its horizon for the session's resent orders. */
   boolean isResending() {
-    return state == State.RESENDING || state == State.RESENDING_LATE;
+    return state == State.RESENDING;
   }
 
   void startResending(long timeoutNs) {
     state = State.RESENDING;
     remainingNs = timeoutNs;
-  }
-
-  void recordLateOrder() {
-    state = State.RESENDING_LATE;
   }
 
   /** Counts {@code elapsedNs}, and returns whether the time to resend has run out. */

@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +70,24 @@ final class IngressMonitor {
     replyCount++;
   }
 
-  void recordAccepted(int count) {
-    acceptedCount += count;
+  /**
+   * Counts the acknowledgements of {@code block}, or those of its refusals that the leader made.
+   */
+  @SuppressWarnings("EnumOrdinal") // Only this class uses the index.
+  void recordOutcomes(GatewaySession session, OutcomeBlock block, long nowNs) {
+    if (block.getFirstGatewaySequence() < session.logonGatewaySequence) {
+      return;
+    }
+    if (!block.isRefusal()) {
+      acceptedCount += block.getCount();
+      return;
+    }
+    RefusalReason reason = block.getRefusalReason();
+    long leaderCount = block.getCount() - session.pendingRefusalCounts[reason.ordinal()];
+    if (leaderCount > 0) {
+      recordRefused(session, (int) leaderCount, reason, nowNs);
+    }
+    session.pendingRefusalCounts[reason.ordinal()] -= block.getCount();
   }
 
   void recordFlooredRun() {
@@ -87,6 +104,7 @@ final class IngressMonitor {
   @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
   void recordRefused(GatewaySession session, int count, RefusalReason reason, long nowNs) {
     refusedCounts[reason.ordinal()] += count;
+    session.pendingRefusalCounts[reason.ordinal()] += count;
     if (session.limits.refusalLogLines.tryTakeToken(nowNs) && tryLog(nowNs)) {
       LOG.info("Refusing {} orders of {}: {}", count, session, reason);
     }

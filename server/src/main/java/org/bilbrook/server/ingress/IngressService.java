@@ -66,7 +66,7 @@ public final class IngressService {
     metrics.addCounter(
         "stream_requests", "Lost or overdue datagrams", IngressStatus::streamRequestCount);
     metrics.addCounter("replies", "Replies sent to gateways", IngressStatus::replyCount);
-    metrics.addCounter("orders", "Orders and results accepted", IngressStatus::acceptedCount);
+    metrics.addCounter("orders", "Orders and results acknowledged", IngressStatus::acceptedCount);
     metrics.addCounter(
         "floored_runs", "Runs raised to a gateway's watermark", IngressStatus::flooredRunCount);
     metrics.addCounter(
@@ -92,7 +92,7 @@ public final class IngressService {
     for (RefusalReason reason : RefusalReason.values()) {
       registry.addCounter(
           "ingress_refusals",
-          "Orders refused by the ingress",
+          "Orders refused by the ingress or the leader",
           () -> worker.getStatus().refusedCounts().getOrDefault(reason, 0L),
           "worker",
           workerLabel,

@@ -382,6 +382,7 @@ public final class IngressWorker implements Agent {
           && (session.isPublisher() || pacer.tryReplyImmediately(nowNs))) {
         dueSessions.add(session);
       }
+      monitor.recordOutcomes(session, block, nowNs);
       session.nextOutcomeSequence = block.getNextGatewaySequence();
       replies.appendOutcomes(session, buffer, offset, block.getLength());
       if (session.unsentOutcomesLength > MAX_UNSENT_OUTCOMES_LENGTH) {

@@ -37,6 +37,11 @@ final class OrderAdmission {
   private long earliestTimeNs;
   private long latestTimeNs;
   private long handoverBoundNs;
+  private long frameFloorNs;
+
+  // The leading orders that the leader had accepted before a handover, and their earliest time.
+  private int timelyCount;
+  private long earliestTimelyTimeNs;
 
   OrderAdmission(
       FragmentQueue fragments,
@@ -59,7 +64,6 @@ final class OrderAdmission {
     int length = frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH;
     fragments.markResults(length);
     session.resultBytesSincePause += length;
-    monitor.recordAccepted(frame.orderCount);
   }
 
   /** Decides the orders of {@code frame}, whose probe the session's estimator already has. */
@@ -84,14 +88,23 @@ final class OrderAdmission {
 
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    frameFloorNs = 0;
+    timelyCount = 0;
     if (session.handover.isResending()) {
-      long floorNs = Math.max(updateResendFloor(session, frame), marketTimeNs - MAX_RESENT_AGE_NS);
-      earliestTimeNs = Math.min(earliestTimeNs, floorNs);
+      long oldestTimeNs = marketTimeNs - MAX_RESENT_AGE_NS;
+      earliestTimeNs = Math.min(earliestTimeNs, Math.max(session.closedThroughNs, oldestTimeNs));
+      // An order that was waiting at the leader can be a little below the horizon, and the leader
+      // clamps it. Any other order below the horizon is late.
+      timelyCount =
+          Math.clamp(
+              session.timelySequenceLimit - session.nextGatewaySequence, 0, frame.orderCount);
+      long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
+      earliestTimelyTimeNs = Math.min(earliestTimeNs, Math.max(floorNs, oldestTimeNs));
     }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
     handoverBoundNs =
-        session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
+        session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimelyTimeNs) : 0;
     if (session.hasWatermark && session.window.watermarkNs >= earliestTimeNs) {
       // A correction that has grown since the watermark does not make the orders after it late.
       // They are raised to the watermark, which is still open. See journal/window-closing.md.
@@ -101,8 +114,8 @@ final class OrderAdmission {
     latestTimeNs = marketTimeNs + maxWindowNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount
-        && findRefusalReason(frame.minTimeOffsetNs) == null
-        && findRefusalReason(frame.maxTimeOffsetNs) == null) {
+        && findRefusalReason(frame.orderCount - 1, frame.minTimeOffsetNs) == null
+        && findRefusalReason(frame.orderCount - 1, frame.maxTimeOffsetNs) == null) {
       acceptOrders(
           session,
           frame,
@@ -148,24 +161,9 @@ final class OrderAdmission {
     }
   }
 
-  /**
-   * Returns the earliest time of a resent order. One that was waiting for its outcome can be a
-   * little below the horizon, and the leader clamps it. An order that is further below shows that
-   * the gateway was late, and the clamp would then move its orders past later ones.
-   */
-  private long updateResendFloor(GatewaySession session, Frame frame) {
-    long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
-    if (baseTimeNs + frame.minTimeOffsetNs < floorNs) {
-      session.handover.recordLateOrder();
-    }
-    return session.handover.getState() == Handover.State.RESENDING_LATE
-        ? session.closedThroughNs
-        : floorNs;
-  }
-
-  private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
+  private @Nullable RefusalReason findRefusalReason(int orderIndex, int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
-    if (timeNs < earliestTimeNs) {
+    if (timeNs < earliestTimeNs && (orderIndex >= timelyCount || timeNs < earliestTimelyTimeNs)) {
       return RefusalReason.WINDOW_CLOSED;
     }
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
@@ -181,10 +179,10 @@ final class OrderAdmission {
       int firstIndex = index;
       int minOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
       int maxOffsetNs = minOffsetNs;
-      RefusalReason reason = findRefusalReason(minOffsetNs);
+      RefusalReason reason = findRefusalReason(index, minOffsetNs);
       for (; index < orderCount; index++) {
         int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-        if (findRefusalReason(timeOffsetNs) != reason) {
+        if (findRefusalReason(index, timeOffsetNs) != reason) {
           break;
         }
         minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
@@ -220,7 +218,8 @@ final class OrderAdmission {
           frame.baseStampNs + minOffsetNs,
           frame.baseStampNs + maxOffsetNs);
     }
-    floorOffsetNs = Math.max(floorOffsetNs, session.orderFloorNs - baseTimeNs);
+    floorOffsetNs =
+        Math.max(floorOffsetNs, Math.max(session.orderFloorNs, frameFloorNs) - baseTimeNs);
     long jitterExtentNs = session.estimator.getJitterExtentNs();
     boolean isRaised =
         !isLogonBacklog && (minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs);
@@ -236,8 +235,11 @@ final class OrderAdmission {
       refuseOrders(session, count, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
+    long minTimeNs = baseTimeNs + (isRaised ? Math.max(minOffsetNs, baseOffsetNs) : minOffsetNs);
     long maxLatenessNs =
-        session.handover.isResending() ? session.estimator.getResendToleranceNs() : maxWindowNs;
+        session.handover.isResending()
+            ? Math.max(0, session.closedThroughNs - minTimeNs)
+            : maxWindowNs;
     startRun(session, count)
         .addOrders(
             count,
@@ -251,14 +253,14 @@ final class OrderAdmission {
     if (session.handover.isResending()) {
       fragments.markHandoverOrders();
     }
+    long floorNs = baseTimeNs + maxOffsetNs - jitterExtentNs - FrameProcessor.WATERMARK_MARGIN_NS;
+    frameFloorNs = Math.max(frameFloorNs, floorNs);
     if (!frame.isWatermark) {
-      long floorNs = baseTimeNs + maxOffsetNs - jitterExtentNs - FrameProcessor.WATERMARK_MARGIN_NS;
       session.orderFloorNs = Math.max(session.orderFloorNs, floorNs);
     }
     if (isRaised) {
       monitor.recordFlooredRun();
     }
-    monitor.recordAccepted(count);
   }
 
   /**

@@ -200,6 +200,7 @@ final class SessionTable {
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
+    session.timelySequenceLimit = message.timelySequenceLimit();
     if (message.isHandover() == Flag.YES) {
       startHandover(session, nowNs);
     } else {
@@ -404,6 +405,12 @@ final class SessionTable {
       case EXCLUDED ->
           disconnect(
               session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others", nowNs);
+      case UNCONFIRMED ->
+          disconnect(
+              session,
+              DisconnectCode.THROTTLED,
+              "firm " + session.firm.name() + " has too many unconfirmed outcomes",
+              nowNs);
       case STALE -> {
         // The normal end of a move, so it is neither logged nor counted as an error.
         removeSession(session);

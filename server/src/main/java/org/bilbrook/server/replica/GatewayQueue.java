@@ -21,6 +21,7 @@ final class GatewayQueue {
   private long nextInputSequence;
   private long nextOutcomeSequence;
   private long confirmedSequence;
+  private long timelySequenceLimit;
   private long maximaScanNumber;
   private int maxBoundNs;
   private int maxPayloadLength;
@@ -44,6 +45,21 @@ final class GatewayQueue {
   /** Returns the gateway sequence number of the first order that has not been queued. */
   long getNextInputSequence() {
     return nextInputSequence;
+  }
+
+  /** Returns the number of orders, with or without an outcome, after the last confirmed one. */
+  long getUnconfirmedCount() {
+    return nextInputSequence - 1 - confirmedSequence;
+  }
+
+  /** Returns the sequence number below which the discarded orders had arrived in their windows. */
+  long getTimelySequenceLimit() {
+    return timelySequenceLimit;
+  }
+
+  /** Call it when another client logs on, whose orders reuse the discarded sequence numbers. */
+  void clearTimelySequenceLimit() {
+    timelySequenceLimit = 0;
   }
 
   int getMaxPayloadLength() {
@@ -99,6 +115,15 @@ final class GatewayQueue {
 
   /** Discards every order without an outcome. */
   void clear() {
+    long sequenceLimit = nextOutcomeSequence;
+    for (Run run = firstRun;
+        run != null && run.refusalReason != RefusalReason.WINDOW_CLOSED;
+        run = run.next) {
+      sequenceLimit += run.undecidedCount;
+      if (run.refusalReason == null) {
+        timelySequenceLimit = Math.max(timelySequenceLimit, sequenceLimit);
+      }
+    }
     for (; firstRun != null; firstRun = firstRun.next) {
       firstRun.isFinished = true;
     }

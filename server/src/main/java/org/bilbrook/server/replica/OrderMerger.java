@@ -152,6 +152,18 @@ final class OrderMerger {
     queues[gatewayId].confirmOutcomes(gatewaySequence);
   }
 
+  long getUnconfirmedCount(int gatewayId) {
+    return queues[gatewayId].getUnconfirmedCount();
+  }
+
+  long getTimelySequenceLimit(int gatewayId) {
+    return queues[gatewayId].getTimelySequenceLimit();
+  }
+
+  void clearTimelySequenceLimit(int gatewayId) {
+    queues[gatewayId].clearTimelySequenceLimit();
+  }
+
   long getNextInputSequence(int gatewayId) {
     return queues[gatewayId].getNextInputSequence();
   }
@@ -179,18 +191,16 @@ final class OrderMerger {
     }
     int newCount = header.count() - (int) knownCount;
     RunKind kind = header.kind();
+    boolean hasOrders = kind == RunKind.ORDERS || kind == RunKind.RESENT_ORDERS;
     RefusalReason reason;
-    if (kind == RunKind.RESULTS || (kind == RunKind.ORDERS && !isHalted)) {
+    if (kind == RunKind.RESULTS || (hasOrders && !isHalted)) {
       scanner.scanRecords(header, recordsOffset, (int) knownCount);
       reason =
-          kind == RunKind.ORDERS
+          hasOrders
               ? scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()])
               : null;
     } else {
-      reason =
-          kind == RunKind.ORDERS
-              ? RefusalReason.HALTED
-              : RefusalReason.fromCode(header.refusalReason());
+      reason = hasOrders ? RefusalReason.HALTED : RefusalReason.fromCode(header.refusalReason());
     }
     Run run;
     if (reason == null) {

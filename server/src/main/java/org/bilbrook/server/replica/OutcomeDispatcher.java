@@ -28,6 +28,10 @@ final class OutcomeDispatcher {
     inheritedBatchNumber = state.getNextBatchNumber() - 1;
   }
 
+  OutcomeQuota getQuota() {
+    return store.getQuota();
+  }
+
   void onEntryApplied(EntryView entry) {
     unsent.appendSection(
         entry.getNextBatchNumber() - 1,

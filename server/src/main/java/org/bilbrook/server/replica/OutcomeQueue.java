@@ -8,7 +8,7 @@ import org.bilbrook.protocol.OutcomeBlock;
  * must be released before they are sent.
  */
 final class OutcomeQueue {
-  private static final int SECTION_HEADER_LENGTH = 2 * Long.BYTES;
+  static final int SECTION_HEADER_LENGTH = 2 * Long.BYTES;
 
   /** Receives blocks; it must not append to the queue that calls it. */
   @FunctionalInterface

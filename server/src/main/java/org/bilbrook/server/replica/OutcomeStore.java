@@ -18,7 +18,7 @@ final class OutcomeStore {
   /** Confirmations wait behind a backlog, during which filing would slow the leader further. */
   private static final int MAX_RECENT_LENGTH = 16 * 1024 * 1024;
 
-  /** A snapshot's outcomes are added in sections, so that the limits apply while it is read. */
+  /** A snapshot's outcomes are added in sections, so that the shared queue stays short. */
   private static final int MAX_SECTION_LENGTH = 1024 * 1024;
 
   /** A section leaves the shared queue once it has this many confirmed blocks for each other. */
@@ -26,6 +26,7 @@ final class OutcomeStore {
 
   private final OutcomeQueue recent = new OutcomeQueue();
   private final OutcomeArchive archive = new OutcomeArchive(this::isConfirmed);
+  private final OutcomeQuota quota = new OutcomeQuota();
   private final long[] nextSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeBlock block = new OutcomeBlock();
@@ -47,6 +48,7 @@ final class OutcomeStore {
         sectionOffset = next;
       }
       int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
+      quota.addBlock(block);
       nextSequences[gatewayId] = block.getNextGatewaySequence();
       confirmedSequences[gatewayId] =
           Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());
@@ -54,12 +56,13 @@ final class OutcomeStore {
     addSection(gateBatchNumber, buffer, sectionOffset, offset + length - sectionOffset);
   }
 
-  /** Charges each gateway's outcomes to its firm, and frees those of revoked firms. */
+  /** Charges each gateway's outcomes to its firm. */
   void applyRegistry(FirmRegistry registry) {
-    archive.applyRegistry(registry);
-    while (recent.getLength() > 0) {
-      recent.removeFirstSection(archiver);
-    }
+    quota.applyRegistry(registry);
+  }
+
+  OutcomeQuota getQuota() {
+    return quota;
   }
 
   private void addSection(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {

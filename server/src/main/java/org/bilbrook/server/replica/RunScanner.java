@@ -7,6 +7,7 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the records of a run before the leader queues them. Mutable and reused. */
@@ -58,7 +59,9 @@ final class RunScanner {
       return RefusalReason.CLOCK_OUT_OF_RANGE;
     }
     long minTimeNs = header.baseStampNs() - header.correctionNs() + minNewTimeOffsetNs;
-    long maxLatenessNs = Math.min(header.maxLatenessNs() + movementNs, BoundLimits.MAX_LATENESS_NS);
+    // A resent run states its exact distance from the held horizon, so it fails if that has moved.
+    long shiftNs = header.kind() == RunKind.RESENT_ORDERS ? 0 : movementNs;
+    long maxLatenessNs = Math.min(header.maxLatenessNs() + shiftNs, BoundLimits.MAX_LATENESS_NS);
     return minTimeNs < horizonNs - maxLatenessNs ? RefusalReason.WINDOW_CLOSED : null;
   }
 

@@ -130,6 +130,7 @@ final class SourceLink {
       long nextGatewaySequence,
       long firstUnconfirmedSequence,
       long closedThroughNs,
+      long timelySequenceLimit,
       boolean isHandover,
       byte[] summary) {
     flushOutcomes();
@@ -141,6 +142,7 @@ final class SourceLink {
             .nextGatewaySequence(nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
             .closedThroughNs(closedThroughNs)
+            .timelySequenceLimit(timelySequenceLimit)
             .isHandover(isHandover ? Flag.YES : Flag.NO)
             .putSummary(summary, 0, summary.length);
     sendMessage(message, encoder.limit());

@@ -171,6 +171,10 @@ final class SourceManager {
             isSameInstance ? previous.firstConnectTimeNs() : request.connectTimeNs(),
             request.attempt(),
             request.cancelsOnDisconnect() ? Session.EndState.CONNECTED : Session.EndState.NONE));
+    if (!isSameInstance) {
+      merger.clearTimelySequenceLimit(gatewayId);
+    }
+    long timelySequenceLimit = merger.getTimelySequenceLimit(gatewayId);
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = merger.getMinOpenTimeNs();
@@ -185,6 +189,7 @@ final class SourceManager {
                 nextSequence,
                 Math.min(firstResentSequence, nextSequence),
                 floorNs,
+                timelySequenceLimit,
                 isHandover,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
@@ -263,6 +268,9 @@ final class SourceManager {
         if (session.endState() == Session.EndState.CONNECTED) {
           sessions.setSession(run.gatewayId(), session.toDisconnected());
         }
+      } else if (isCurrent && !admitRun()) {
+        // A refusal would be one more outcome to keep. The client resends the orders instead.
+        closeSession(run.gatewayId(), CloseReason.UNCONFIRMED);
       } else if (isCurrent
           && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
         LOG.warn(
@@ -284,6 +292,13 @@ final class SourceManager {
       source.recordProgress();
     }
     updateFlowControl(source);
+  }
+
+  /** Applies the current run's confirmation, and returns whether its outcomes can be kept. */
+  private boolean admitRun() {
+    int gatewayId = run.gatewayId();
+    merger.confirmOutcomes(gatewayId, run.confirmedGatewaySequence());
+    return dispatcher.getQuota().admitsRun(gatewayId, merger.getUnconfirmedCount(gatewayId));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -27,26 +28,63 @@ class OutcomeStoreTest {
 
   @Test
   void limitsAllFirmsTogether() {
-    addUnconfirmedOutcomes();
+    addOutcomesWhileAdmitted();
 
-    assertTrue(sumLengths(_ -> true) <= 48 << 20);
-    assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
+    assertTrue(sumLengths(_ -> true) <= 40 << 20);
+    assertTrue(store.getQuota().admitsRun(OTHER_GATEWAY_ID, Long.MAX_VALUE));
   }
 
   @Test
-  void limitsOneFirmAndFreesItsOutcomesOnRevocation() {
+  void limitsGatewaysOfOneFirmTogether() {
+    store.applyRegistry(createRegistry(false));
+    addOutcomesWhileAdmitted();
+
+    assertEquals(8 << 20, (double) sumLengths(_ -> true), 2.0 * GATEWAY_COUNT * BLOCK_LENGTH);
+    assertTrue(store.getQuota().admitsRun(0, OutcomeQuota.MAX_UNCONFIRMED_ORDER_COUNT));
+  }
+
+  @Test
+  void neverLimitsGatewayWhoseConfirmationsLag() {
+    var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
+    int lagCount = 10_000;
+    for (long sequence = 1; sequence < 500_000; sequence++) {
+      long confirmedSequence = Math.max(0, sequence - lagCount);
+      int length =
+          OutcomeBlock.writeRefusals(
+              buffer, 0, 0, sequence, 1, confirmedSequence, RefusalReason.HALTED);
+      store.addOutcomes(1, buffer, 0, length);
+      assertTrue(store.getQuota().admitsRun(0, lagCount));
+    }
+  }
+
+  @Test
+  void keepsEveryOutcomeOfOversizedSnapshotAndRevokedFirm() {
     store.applyRegistry(createRegistry(false));
     addUnconfirmedOutcomes();
-    assertTrue(sumLengths(id -> id < GATEWAY_COUNT) <= 24 << 20);
-
     store.applyRegistry(createRegistry(true));
-    assertTrue(sumLengths(id -> id < GATEWAY_COUNT) <= 128 * 1024);
+
+    assertEquals(64 << 20, sumLengths(id -> id < GATEWAY_COUNT));
     assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
     long[] nextSequences = new long[OTHER_GATEWAY_ID + 1];
     store.forEachUnconfirmed(
         (block, _) -> nextSequences[block.getGatewayId()] = block.getNextGatewaySequence());
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       assertEquals(BLOCKS_PER_GATEWAY * ORDERS_PER_BLOCK + 1, nextSequences[gatewayId]);
+    }
+  }
+
+  /** Offers 16 MiB for each gateway in turn. */
+  private void addOutcomesWhileAdmitted() {
+    int blockCount = 4 * BLOCKS_PER_GATEWAY;
+    var buffer = new UnsafeBuffer(new byte[blockCount * BLOCK_LENGTH]);
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      writeBlocks(buffer, 0, gatewayId, blockCount);
+      for (int index = 0;
+          index < blockCount
+              && store.getQuota().admitsRun(gatewayId, (long) index * ORDERS_PER_BLOCK);
+          index++) {
+        store.addOutcomes(1, buffer, index * BLOCK_LENGTH, BLOCK_LENGTH);
+      }
     }
   }
 

@@ -1,0 +1,46 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Map;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.junit.jupiter.api.Test;
+
+/** A late order is refused, and a stale stamp moves no other order. All durations are virtual. */
+class LateOrderTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(2);
+
+  @Test
+  void refusesOrderThatWasLateBeforeHandoverByLessThanItsBound() {
+    HandoverSupport.startTrading(fixture, 4);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    gateway.reportedBoundNs = 4 * MILLISECOND_NS;
+    gateway.setOrderRate(0);
+    fixture.runMilliseconds(20);
+    fixture.workerNetworks[0].close();
+    long order = gateway.submitOrder(-4 * MILLISECOND_NS);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(order, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+  }
+
+  @Test
+  void raisesStaleStampThatFollowsRefusedOrderInFrame() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.runMilliseconds(4000);
+    long leadNs = 3 * MILLISECOND_NS;
+    long stampNs = fixture.marketClock.getTimeNs() + leadNs;
+    gateway.submitOrder(leadNs);
+    long refusedOrder = gateway.submitOrder(-100 * MILLISECOND_NS);
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(refusedOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+    Committed first = fixture.leader.readFeed().getFirst();
+    long errorNs = Math.abs(first.correctedTimeNs() - stampNs);
+    assertTrue(errorNs < MILLISECOND_NS / 10, first + " has errorNs " + errorNs);
+  }
+}
