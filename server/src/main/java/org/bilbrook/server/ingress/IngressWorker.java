@@ -71,7 +71,6 @@ public final class IngressWorker implements Agent {
   private final Listener listener;
 
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
-  private boolean hasMarketTime;
   private long drainTimeNs;
   private long stallStartNs;
   private long repairEndNs;
@@ -79,6 +78,7 @@ public final class IngressWorker implements Agent {
   private long linkDueNs;
   private long fragmentDueNs;
   private long maintenanceDueNs;
+  private boolean hadMarketTime;
   private long statusDueNs;
 
   private volatile boolean isDrainRequested;
@@ -163,7 +163,9 @@ public final class IngressWorker implements Agent {
       workCount += leader.maintainLinks(nowNs);
       frames.repairOverdueFrames();
     }
-    if (nowNs - maintenanceDueNs >= 0) {
+    // Sessions must end before the next poll compares their stamps with an unusable market time.
+    if (nowNs - maintenanceDueNs >= 0 || hadMarketTime != marketClock.isSynchronized()) {
+      hadMarketTime = marketClock.isSynchronized();
       maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;
       maintainSessions(nowNs);
     }
@@ -178,7 +180,7 @@ public final class IngressWorker implements Agent {
 
   /** Closes slots and sends fragments; returns the number of fragments with runs that it sent. */
   private int closeSlots(long nowNs) {
-    if (!hasMarketTime) {
+    if (!marketClock.isSynchronized()) {
       return 0;
     }
     long marketTimeNs = marketClock.toMarketTimeNs(nowNs);
@@ -205,7 +207,6 @@ public final class IngressWorker implements Agent {
   }
 
   private void maintainSessions(long nowNs) {
-    hasMarketTime |= marketClock.isSynchronized();
     FirmRegistry latestRegistry = config.firmRegistry().get();
     if (latestRegistry != registry) {
       registry = latestRegistry;
@@ -295,8 +296,8 @@ public final class IngressWorker implements Agent {
   }
 
   private @Nullable String findUnavailableReason(long nowNs) {
-    if (!hasMarketTime) {
-      return "the ingress has no market time yet";
+    if (!marketClock.isSynchronized()) {
+      return "the ingress has no market time";
     }
     if (!registry.isLoaded()) {
       return "the ingress has not loaded the firm registry yet";

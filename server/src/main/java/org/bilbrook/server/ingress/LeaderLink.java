@@ -105,6 +105,7 @@ final class LeaderLink {
   private long incarnation;
   private boolean isAccepted;
   private boolean mustEvacuate;
+  private boolean hasHadMarketTime;
   private long marketFrameIntervalNs;
   private long requiredFrameIntervalNs;
   private long observedCommitIndex;
@@ -311,13 +312,14 @@ final class LeaderLink {
   }
 
   private void onSourceStatus(SourceStatusDecoder status, long nowNs) {
+    // An ingress that is only starting must not be excluded.
+    hasHadMarketTime |= marketClock.isSynchronized();
     SourceReportEncoder report =
         new SourceReportEncoder()
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .echoNs(status.leaderTimeNs())
             .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
-            .isClockDoubtful(
-                marketClock.isSynchronized() && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
+            .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
     mustEvacuate = status.mustEvacuate() == Flag.YES;
     marketFrameIntervalNs = status.frameIntervalNs();
