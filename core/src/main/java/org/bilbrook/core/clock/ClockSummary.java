@@ -2,6 +2,7 @@ package org.bilbrook.core.clock;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,6 +22,7 @@ import org.agrona.DirectBuffer;
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
  *     it
  * @param path the evidence for the leader's {@link MarketFit}
+ * @param history the faults from which the next session resumes
  */
 @SuppressWarnings("ArrayRecordComponent") // Read in numeric loops; summaries are never compared.
 public record ClockSummary(
@@ -32,11 +34,12 @@ public record ClockSummary(
     int outlierDeviationNs,
     double ordersPerSecond,
     int backdatingExcessNs,
-    PathEvidence path) {
+    PathEvidence path,
+    ClockHistory history) {
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
-      27 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH;
-  private static final byte VERSION = 4;
+      27 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH + ClockHistory.ENCODED_LENGTH;
+  private static final byte VERSION = 5;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -63,7 +66,29 @@ public record ClockSummary(
         0,
         ordersPerSecond,
         backdatingExcessNs,
-        path);
+        path,
+        ClockHistory.createForStatus(status, backdatingExcessNs));
+  }
+
+  /** Creates the summary of a gateway of which nothing is known. */
+  public static ClockSummary createCold(int gatewayId) {
+    int[] knotsNs = IntStream.range(0, KNOT_COUNT).map(index -> index - KNOT_COUNT / 2).toArray();
+    return new ClockSummary(gatewayId, ClockStatus.COLD, knotsNs, 0, 0, 0, PathEvidence.NONE);
+  }
+
+  /** Returns a copy that has {@code newHistory}. */
+  public ClockSummary replaceHistory(ClockHistory newHistory) {
+    return new ClockSummary(
+        gatewayId,
+        status,
+        underlyingStatus,
+        jitterKnotsNs,
+        offsetDeviationNs,
+        outlierDeviationNs,
+        ordersPerSecond,
+        backdatingExcessNs,
+        path,
+        newHistory);
   }
 
   /** Returns {@link #ENCODED_LENGTH} bytes. */
@@ -77,7 +102,7 @@ public record ClockSummary(
       output.putInt(knotNs);
     }
     path.encode(output);
-    return output.array();
+    return output.put(history.encode()).array();
   }
 
   /** Decodes the result of {@link #encode()}; throws FormatException for other input. */
@@ -104,6 +129,8 @@ public record ClockSummary(
         outlierDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
-        PathEvidence.decode(input));
+        PathEvidence.decode(input),
+        ClockHistory.decode(
+            buffer, offset + length - ClockHistory.ENCODED_LENGTH, ClockHistory.ENCODED_LENGTH));
   }
 }

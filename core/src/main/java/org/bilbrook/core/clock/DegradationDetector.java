@@ -44,7 +44,7 @@ final class DegradationDetector {
   /** Judges the probe that {@code estimator} has just received. */
   void addProbe(OffsetEstimator estimator, long nowNs, boolean isMarketOffsetKnown) {
     if (previousTimeNs == 0) {
-      lastExcessTimeNs = nowNs;
+      lastExcessTimeNs = isRefuted ? nowNs : lastExcessTimeNs;
       lastNoisyTimeNs = nowNs;
     }
     refutationScore =
@@ -66,12 +66,18 @@ final class DegradationDetector {
     }
   }
 
-  /** Resumes with a status from another ingress. Recovery times start at the next probe. */
-  void restoreState(ClockStatus status) {
-    isRefuted = status == ClockStatus.BOUND_REFUTED;
-    isNoisy = status == ClockStatus.HIGH_DEVIATION;
-    hasRecentRefutation |= status.isDegraded();
+  /** Resumes from an earlier session. The recovery time of a flag starts at the next probe. */
+  void restoreState(ClockHistory history) {
+    isRefuted = history.isRefuted();
+    isNoisy = history.isNoisy();
+    lastExcessTimeNs = history.refutationTimeNs();
+    hasRecentRefutation = isRefuted || lastExcessTimeNs != 0;
     previousTimeNs = 0;
+  }
+
+  /** Returns {@link ClockHistory#refutationTimeNs()}. */
+  long getRefutationTimeNs() {
+    return hasRecentRefutation ? lastExcessTimeNs : 0;
   }
 
   boolean isRefuted() {

@@ -24,6 +24,9 @@ final class ErrorModel {
   /** The probability that a clock's shift has repaired it, rather than broken it. */
   private static final double REPAIR_PROBABILITY = 0.02;
 
+  /** The odds that an inherited error still holds, given that its worker has seen no repair. */
+  private static final double INHERITED_ERROR_ODDS = 100;
+
   /** The probability that a path is far more uneven than its group, at a large excess delay. */
   private static final double UNEVEN_PROBABILITY = 0.1;
 
@@ -76,7 +79,7 @@ final class ErrorModel {
       addClock(REPAIR_PROBABILITY, -path.shiftNs(), Math.min(maxDeviationNs, TYPICAL_ERROR_NS));
     }
     if (path.inheritedErrorNs() != 0) {
-      addClock(1, path.inheritedErrorNs(), TYPICAL_ERROR_NS);
+      addClock(INHERITED_ERROR_ODDS, path.inheritedErrorNs(), TYPICAL_ERROR_NS);
     }
   }
 

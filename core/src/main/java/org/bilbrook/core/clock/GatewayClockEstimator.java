@@ -81,16 +81,14 @@ public final class GatewayClockEstimator {
 
   /** Resumes from a summary that any ingress created. Call it before the first probe. */
   public void restoreState(ClockSummary summary) {
+    ClockHistory history = summary.history();
+    degradation.restoreState(history);
+    backdating.restoreState(history.backdatingExcessNs());
+    estimator.inheritError(summary.path().errorNs(), history.knownError());
     if (summary.status() == ClockStatus.COLD) {
       return;
     }
     estimator.jitter.restoreState(summary.jitterKnotsNs());
-    degradation.restoreState(summary.underlyingStatus());
-    backdating.restoreState(summary.backdatingExcessNs());
-    double previousErrorNs = summary.path().errorNs();
-    if (Math.abs(previousErrorNs) < (double) settings.maxWindowNs()) {
-      estimator.inheritError(previousErrorNs);
-    }
     decayedOrderCount = summary.ordersPerSecond() * ORDER_RATE_TIME_CONSTANT_NS / 1e9;
     status = summary.status();
   }
@@ -262,11 +260,23 @@ public final class GatewayClockEstimator {
         (int) Math.min(estimator.getOutlierDeviationNs(), (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
-        estimator.createEvidence(firmId));
+        estimator.createEvidence(firmId),
+        createHistory());
   }
 
   ShiftTracker getShiftTracker() {
     return estimator.shift;
+  }
+
+  private ClockHistory createHistory() {
+    return new ClockHistory(
+        degradation.isRefuted(),
+        degradation.isNoisy(),
+        degradation.getRefutationTimeNs(),
+        (int) backdating.getExcessNs(),
+        0,
+        0,
+        estimator.createKnownError());
   }
 
   /** A skewed shape makes the leader move times, which strict mode must not allow. */
@@ -398,7 +408,8 @@ public final class GatewayClockEstimator {
         Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
     isMarketOffsetConfirmed |=
         worker.getFit().isFitted() && bracketNs <= (double) settings.getMaxBracketNs();
-    boolean isReportComparable = hasReport && isMarketOffsetConfirmed;
+    boolean isReportComparable =
+        hasReport && isMarketOffsetConfirmed && worker.areReportsComparable();
     if (!isReportComparable || degradation.isReportUntrusted() || status.isFlagged()) {
       double jitterNs =
           1.5 * getExtentNs()

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarketFit {
   /** The state before any fit. */
-  public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, Map.of());
+  public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, 0, false, Map.of());
 
-  private static final byte VERSION = 3;
-  private static final int HEADER_LENGTH = 17;
+  private static final byte VERSION = 4;
+  private static final int HEADER_LENGTH = 26;
   private static final int ESTIMATE_LENGTH = 26;
 
   /**
@@ -29,9 +29,17 @@ public final class MarketFit {
   record Estimate(long baselineId, long errorNs, int deviationNs, int outlierDeviationNs) {}
 
   private final MarketOffset marketOffset;
+  private final long utcOffsetNs;
+  private final boolean isFitted;
   private final Int2ObjectHashMap<Estimate> estimatesByGateway = new Int2ObjectHashMap<>();
 
-  MarketFit(MarketOffset marketOffset, Map<Integer, Estimate> estimates) {
+  private MarketFit(
+      MarketOffset marketOffset,
+      long utcOffsetNs,
+      boolean isFitted,
+      Map<Integer, Estimate> estimates) {
+    this.utcOffsetNs = utcOffsetNs;
+    this.isFitted = isFitted;
     this.marketOffset = marketOffset;
     estimatesByGateway.putAll(estimates);
   }
@@ -44,7 +52,9 @@ public final class MarketFit {
    */
   public static MarketFit fitMarket(Collection<ClockSummary> summaries, long utcOffsetNs) {
     return new MarketFit(
-        MarketOffset.electOffset(summaries.stream().map(ClockSummary::path).toList(), utcOffsetNs),
+        MarketOffset.electOffset(summaries, utcOffsetNs),
+        utcOffsetNs,
+        true,
         ErrorFitter.estimateErrors(summaries));
   }
 
@@ -52,6 +62,7 @@ public final class MarketFit {
     int length = HEADER_LENGTH + ESTIMATE_LENGTH * estimatesByGateway.size();
     ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     output.put(VERSION).putLong(marketOffset.offsetNs()).putLong(marketOffset.uncertaintyNs());
+    output.put((byte) (marketOffset.isProven() ? 1 : 0)).putLong(utcOffsetNs);
     estimatesByGateway.forEachInt(
         (gatewayId, estimate) ->
             output
@@ -69,7 +80,12 @@ public final class MarketFit {
     int expectedLength = HEADER_LENGTH + ESTIMATE_LENGTH * count;
     ByteBuffer input =
         Encodings.readVersioned("market fit", buffer, offset, length, expectedLength, VERSION);
-    var fit = new MarketFit(new MarketOffset(input.getLong(), input.getLong()), Map.of());
+    var fit =
+        new MarketFit(
+            new MarketOffset(input.getLong(), input.getLong(), input.get() != 0),
+            input.getLong(),
+            true,
+            Map.of());
     for (int index = 0; index < count; index++) {
       int gatewayId = input.getChar();
       fit.estimatesByGateway.put(
@@ -88,8 +104,28 @@ public final class MarketFit {
     return marketOffset.uncertaintyNs();
   }
 
+  long getBoundMarginNs() {
+    return marketOffset.getBoundMarginNs();
+  }
+
+  boolean isUncertaintyProven() {
+    return marketOffset.isProven();
+  }
+
   boolean isFitted() {
-    return !equals(NONE);
+    return isFitted;
+  }
+
+  long getUtcOffsetNs() {
+    return utcOffsetNs;
+  }
+
+  /** Returns the state without a fit, at this market offset plus {@code offsetChangeNs}. */
+  MarketFit createUnfitted(long offsetChangeNs) {
+    var offset =
+        new MarketOffset(
+            getMarketOffsetNs() + offsetChangeNs, MarketOffset.INITIAL.uncertaintyNs(), false);
+    return new MarketFit(offset, 0, false, Map.of());
   }
 
   @Nullable Estimate findEstimate(int gatewayId) {

@@ -2,8 +2,10 @@ package org.bilbrook.core.clock;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.apache.commons.math3.stat.StatUtils;
 
@@ -11,9 +13,14 @@ import org.apache.commons.math3.stat.StatUtils;
  * The firms' consensus minus market time. See journal/market-offset.md.
  *
  * @param uncertaintyNs how far causality lets the true consensus be from {@code offsetNs}
+ * @param isProven whether reported bounds prove {@code uncertaintyNs}. Otherwise it is an estimate,
+ *     and a bound that rests on a report must also cover market time
  */
-record MarketOffset(long offsetNs, long uncertaintyNs) {
-  static final MarketOffset INITIAL = new MarketOffset(0, 100_000);
+record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
+  static final MarketOffset INITIAL = new MarketOffset(0, 100_000, false);
+
+  /** The most that the report or the path of one firm adds to the other firms' bounds. */
+  private static final long MAX_SINGLE_FIRM_UNCERTAINTY_NS = 250_000;
 
   /** In the vote, a clock without a report counts as one with this bound. */
   private static final double UNREPORTED_BOUND_NS = 50_000;
@@ -23,19 +30,37 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
    * which one of its clocks is right. The service hosts' wall clocks have one vote, and no offset
    * is elected that is beyond max_window from both them and market time.
    */
-  static MarketOffset electOffset(List<PathEvidence> all, long utcOffsetNs) {
-    List<PathEvidence> paths =
-        all.stream().filter(path -> path.minOffsetNs() <= path.maxOffsetNs()).toList();
+  static MarketOffset electOffset(Collection<ClockSummary> summaries, long utcOffsetNs) {
+    List<PathEvidence> paths = findPaths(summaries, summary -> true);
     if (paths.isEmpty()) {
       return INITIAL;
     }
     long[] offsetsInForceNs =
         paths.stream().mapToLong(PathEvidence::marketOffsetNs).sorted().toArray();
     long offsetNs = offsetsInForceNs[paths.size() / 2];
-    for (long anchorNs : new long[] {0, utcOffsetNs}) {
-      offsetNs = electAroundAnchor(paths, anchorNs, offsetNs, utcOffsetNs);
+    // OFFSET_BEYOND_WINDOW depends on the offset in force, so such a gateway keeps its vote.
+    List<PathEvidence> voters =
+        findPaths(summaries, summary -> summary.status() != ClockStatus.BOUND_BEYOND_WINDOW);
+    if (!voters.isEmpty()) {
+      for (long anchorNs : new long[] {0, utcOffsetNs}) {
+        offsetNs = electAroundAnchor(voters, anchorNs, offsetNs, utcOffsetNs);
+      }
     }
-    return new MarketOffset(offsetNs, computeUncertaintyNs(paths, offsetNs));
+    return createWithUncertainty(voters, offsetNs);
+  }
+
+  /** Returns what a bound that rests on the causal bracket adds for the uncertainty. */
+  long getBoundMarginNs() {
+    return isProven ? uncertaintyNs : Math.min(uncertaintyNs, MAX_SINGLE_FIRM_UNCERTAINTY_NS);
+  }
+
+  private static List<PathEvidence> findPaths(
+      Collection<ClockSummary> summaries, Predicate<ClockSummary> isIncluded) {
+    return summaries.stream()
+        .filter(isIncluded)
+        .map(ClockSummary::path)
+        .filter(path -> path.minOffsetNs() <= path.maxOffsetNs())
+        .toList();
   }
 
   /** Returns {@code offsetNs}, or a better offset within max_window of {@code anchorNs}. */
@@ -121,15 +146,28 @@ record MarketOffset(long offsetNs, long uncertaintyNs) {
   /**
    * Each right clock confines the consensus to its interval, and a true report does for certain.
    */
-  private static long computeUncertaintyNs(List<PathEvidence> paths, long offsetNs) {
+  private static MarketOffset createWithUncertainty(List<PathEvidence> paths, long offsetNs) {
     List<PathEvidence> agreeingPaths =
         paths.stream().filter(path -> supportsOffset(path, offsetNs)).toList();
     if (agreeingPaths.isEmpty()) {
-      return INITIAL.uncertaintyNs;
+      return new MarketOffset(offsetNs, INITIAL.uncertaintyNs, false);
     }
     List<PathEvidence> reporters =
         agreeingPaths.stream().filter(path -> Double.isFinite(path.reportedBoundNs())).toList();
-    List<PathEvidence> voters = reporters.isEmpty() ? agreeingPaths : reporters;
+    if (!reporters.isEmpty()) {
+      long uncertaintyNs = computeUncertaintyNs(reporters, offsetNs);
+      long limitNs =
+          countVotes(reporters, offsetNs) == 1
+              ? MAX_SINGLE_FIRM_UNCERTAINTY_NS
+              : ClockSettings.computeMaxBracketNs(paths.get(0).maxWindowNs());
+      if (uncertaintyNs <= limitNs) {
+        return new MarketOffset(offsetNs, uncertaintyNs, true);
+      }
+    }
+    return new MarketOffset(offsetNs, computeUncertaintyNs(agreeingPaths, offsetNs), false);
+  }
+
+  private static long computeUncertaintyNs(List<PathEvidence> voters, long offsetNs) {
     return Math.round(
         Math.max(
             offsetNs - computePercentile(voters, MarketOffset::getLowEndNs, 75),

@@ -46,7 +46,23 @@ final class OffsetEstimator {
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
   private double marketBoundNs;
+  private KnownError inherited = KnownError.NONE;
+
+  /** The error at the baseline that follows from {@link #inherited}, or 0. */
+  private double inferredErrorNs;
+
+  /**
+   * The error that the fit is given: the inherited one, unless the inferred one clearly differs.
+   */
   private double inheritedErrorNs;
+
+  /** The baseline to which {@link #inferredErrorNs} applies. */
+  private long inferredBaselineId = PathEvidence.NO_BASELINE;
+
+  /** The value of {@link #getCommonErrorNs()} when that baseline settled. */
+  private double baselineCommonErrorNs;
+
+  private long fittedBaselineId = PathEvidence.NO_BASELINE;
   private double baselineErrorNs;
   private double baselineDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
   private double outlierDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
@@ -57,13 +73,14 @@ final class OffsetEstimator {
   }
 
   /**
-   * Corrects for an earlier session's error until the first fit. A large one also enters the fit,
-   * so that reconnecting does not make it asymmetry.
+   * Corrects for an earlier session's error until the first fit. {@code knownError} also enters the
+   * fit, so that reconnecting does not make it asymmetry.
    */
-  void inheritError(double errorNs) {
-    boolean isLarge = Math.abs(errorNs) > (double) worker.settings.maxClockDeviationNs();
-    inheritedErrorNs = isLarge ? errorNs : 0;
-    baselineErrorNs = errorNs;
+  void inheritError(double previousErrorNs, KnownError knownError) {
+    inherited = knownError;
+    inheritedErrorNs = knownError.errorNs();
+    double errorNs = inheritedErrorNs == 0 ? previousErrorNs : inheritedErrorNs;
+    baselineErrorNs = Math.abs(errorNs) < (double) worker.settings.maxWindowNs() ? errorNs : 0;
   }
 
   /** Adds a probe that has an echo. */
@@ -95,6 +112,9 @@ final class OffsetEstimator {
     boundNs = reportedNs > 0 ? (double) reportedNs : Double.POSITIVE_INFINITY;
     if (!shift.isSettled() || (boundNs < baselineBoundNs && !shift.isShifted())) {
       baselineBoundNs = boundNs;
+    }
+    if (inherited.errorNs() != 0 && shift.isSettled() && fit.isFitted()) {
+      updateInheritedError();
     }
   }
 
@@ -160,7 +180,32 @@ final class OffsetEstimator {
   double getCausalRadiusNs(double errorNs) {
     return slewProofBracket.getRadiusNs(errorNs + fit.getMarketOffsetNs() - readings.getOffsetNs())
         + marketBoundNs
-        + fit.getMarketUncertaintyNs();
+        + worker.getBoundMarginNs();
+  }
+
+  /** Returns the error that the next session inherits, or {@link KnownError#NONE}. */
+  KnownError createKnownError() {
+    boolean isBaselineFitted = shift.isSettled() && fittedBaselineId == shift.getStartTimeNs();
+    if (!isBaselineFitted && inherited.errorNs() != 0) {
+      return inherited;
+    }
+    double errorNs = getErrorNs();
+    // A fit finds a small steady error again, but not the sum of small shifts.
+    boolean hasMoved = shift.isShiftConfirmed() || inheritedErrorNs != 0;
+    double minErrorNs =
+        hasMoved ? ErrorModel.TYPICAL_ERROR_NS : (double) worker.settings.maxClockDeviationNs();
+    if (!shift.isSettled() || !(Math.abs(errorNs) > minErrorNs)) {
+      return KnownError.NONE;
+    }
+    double offsetNs = shift.envelope.baseline.getOffsetNs() + getCommonErrorNs();
+    // While the fit confirms an inherited error, its small bias must not add up over sessions.
+    boolean isConfirmed =
+        inheritedErrorNs != 0
+            && Math.abs(baselineErrorNs - inheritedErrorNs) < ErrorModel.TYPICAL_ERROR_NS;
+    return new KnownError(
+        errorNs + (isConfirmed ? inheritedErrorNs - baselineErrorNs : 0),
+        offsetNs - (isConfirmed ? inferredErrorNs : baselineErrorNs),
+        getBaselineDelayNs());
   }
 
   PathEvidence createEvidence(int firmId) {
@@ -181,13 +226,42 @@ final class OffsetEstimator {
         boundNs,
         isSettled ? shift.envelope.baseline.getOffsetNs() : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? shift.envelope.baseline.getDelayNs() + worker.commonDelayNs : 0,
+        isSettled ? getBaselineDelayNs() : 0,
         limitNs,
         worker.commonEnvelope.getOffsetNs(),
         marketBoundNs,
         shift.isShifted() ? shift.getClockShiftNs() : 0,
         inheritedErrorNs,
         getErrorNs());
+  }
+
+  /** Compares the baseline with the previous session's, since the clock may have been set since. */
+  private void updateInheritedError() {
+    if (inferredBaselineId != shift.getStartTimeNs()) {
+      inferredBaselineId = shift.getStartTimeNs();
+      baselineCommonErrorNs = getCommonErrorNs();
+    }
+    inferredErrorNs =
+        inherited.inferErrorNs(
+            shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs,
+            getBaselineDelayNs(),
+            (double) (worker.settings.maxClockDeviationNs() + fit.getBoundMarginNs()));
+    if (inferredErrorNs == 0) {
+      inherited = KnownError.NONE;
+      baselineErrorNs = 0;
+    }
+    // A smaller change can be the difference between two ingresses' market times.
+    boolean hasChanged = Math.abs(inferredErrorNs - inherited.errorNs()) > 2 * marketBoundNs;
+    inheritedErrorNs = hasChanged ? inferredErrorNs : inherited.errorNs();
+  }
+
+  /** Returns what a baseline needs added to be an offset net of the market offset. */
+  private double getCommonErrorNs() {
+    return worker.commonEnvelope.getOffsetNs() - fit.getMarketOffsetNs();
+  }
+
+  private double getBaselineDelayNs() {
+    return shift.envelope.baseline.getDelayNs() + worker.commonDelayNs;
   }
 
   private double addTrackingError(double deviationNs) {
@@ -214,9 +288,13 @@ final class OffsetEstimator {
     if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs() && !worker.common.hasPeers()) {
       shift.reset(nowNs);
     }
+    if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
+      inferredBaselineId = PathEvidence.NO_BASELINE;
+    }
     fit = newFit;
     MarketFit.Estimate estimate = fit.findEstimate(gatewayId);
     if (estimate != null && estimate.baselineId() == shift.getStartTimeNs()) {
+      fittedBaselineId = estimate.baselineId();
       baselineErrorNs = (double) estimate.errorNs();
       baselineDeviationNs = estimate.deviationNs();
       outlierDeviationNs = Math.max(baselineDeviationNs, estimate.outlierDeviationNs());

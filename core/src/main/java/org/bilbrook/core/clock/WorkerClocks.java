@@ -15,6 +15,12 @@ public final class WorkerClocks {
   /** Longer than another source can still hold a fit that precedes this worker's first. */
   private static final long FIRST_FIT_TRANSITION_NS = 1_000_000_000;
 
+  /** A smaller movement of market time since a fit is within the fit's own uncertainty. */
+  private static final long MAX_STALE_FIT_ERROR_NS = 20_000;
+
+  /** The highest rate at which market time approaches the service hosts' wall clocks. */
+  private static final double MAX_MARKET_SLEW_RATE = 20e-6;
+
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
@@ -28,11 +34,17 @@ public final class WorkerClocks {
 
   private final BitSet votedFirmIds = new BitSet();
   private MarketFit fit = MarketFit.NONE;
+  private long fitTimeNs;
   private long blockStartNs;
   private long blockNumber;
   private long firstFitEndNs = Long.MAX_VALUE;
   private long offsetChangeNs;
   private long offsetChangeTimeNs;
+
+  // Until these times, another worker can still hold a fit whose uncertainty is unproven or proven.
+  private long unprovenFitEndNs = Long.MIN_VALUE;
+  private long provenFitEndNs = Long.MIN_VALUE;
+  private long provenMarginNs;
 
   /** Creates the state of the worker {@code workerId}, which is unique in the cluster. */
   public WorkerClocks(int workerId, ClockSettings settings) {
@@ -54,9 +66,31 @@ public final class WorkerClocks {
     }
     if (!fit.isFitted()) {
       firstFitEndNs = marketTimeNs + FIRST_FIT_TRANSITION_NS;
+    } else if (fit.isUncertaintyProven()) {
+      provenFitEndNs = marketTimeNs + OFFSET_TRANSITION_NS;
+      provenMarginNs = fit.getBoundMarginNs();
+    } else {
+      unprovenFitEndNs = marketTimeNs + OFFSET_TRANSITION_NS;
     }
     fit = newFit;
+    fitTimeNs = marketTimeNs;
     commonDelayNs = commonEnvelope.getBaselineDelayNs();
+  }
+
+  /**
+   * Discards a fit since which market time has moved against the service hosts' wall clocks. The
+   * leader sends no fit while no gateway is logged on. Call it before each probe.
+   */
+  public void discardStaleFit(long marketTimeNs, long marketBoundNs, long utcOffsetNs) {
+    long ageNs = marketTimeNs - fitTimeNs;
+    long changeNs = utcOffsetNs - fit.getUtcOffsetNs();
+    if (fit.isFitted()
+        && ageNs > OFFSET_TRANSITION_NS
+        && Math.abs(changeNs) > MAX_STALE_FIT_ERROR_NS + marketBoundNs) {
+      long maxSlewNs = (long) (MAX_MARKET_SLEW_RATE * ageNs);
+      fit = fit.createUnfitted(Math.max(-maxSlewNs, Math.min(changeNs, maxSlewNs)));
+      firstFitEndNs = Long.MAX_VALUE;
+    }
   }
 
   /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
@@ -83,6 +117,20 @@ public final class WorkerClocks {
    */
   long getDisagreementNs() {
     return getOffsetChangeNs() + (blockStartNs < firstFitEndNs ? settings.getMaxBracketNs() : 0);
+  }
+
+  /**
+   * Returns whether every worker's causal bounds also cover the gateways' time, so that a bound
+   * that rests on a report need not cover market time.
+   */
+  boolean areReportsComparable() {
+    return fit.isUncertaintyProven() && blockStartNs >= unprovenFitEndNs;
+  }
+
+  /** Returns what a bound that rests on the causal bracket adds for the market offset's error. */
+  long getBoundMarginNs() {
+    boolean isProofRecent = !fit.isUncertaintyProven() && blockStartNs < provenFitEndNs;
+    return Math.max(fit.getBoundMarginNs(), isProofRecent ? provenMarginNs : 0);
   }
 
   /** Records that {@code estimator} has a probe in the open block. */

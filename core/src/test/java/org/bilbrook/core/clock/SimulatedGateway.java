@@ -131,6 +131,14 @@ final class SimulatedGateway {
     frameIntervalUs = intervalUs;
   }
 
+  /** Has no frames or orders until {@code endS}, when the reply to a logon arrives. */
+  void skipUntil(double endS) {
+    timeS = Math.max(timeS, endS);
+    standbySendS = timeS;
+    replyArrivalS = timeS;
+    replyTimeS = timeS - drawDelayS(downlinkUs, downlinkQueueingUs);
+  }
+
   void clearStatistics() {
     statuses.clear();
     violationCount = 0;

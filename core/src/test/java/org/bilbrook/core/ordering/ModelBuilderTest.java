@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
@@ -260,7 +261,8 @@ class ModelBuilderTest {
             max,
             1e18,
             max,
-            path));
+            path,
+            ClockHistory.NONE));
     summaries.add(new ClockSummary(41, ClockStatus.COLD, flatKnotsNs, -1, Double.NaN, -1, path));
     summaries.add(createSummary(42, ClockStatus.OFFSET_BEYOND_WINDOW, widestKnotsNs));
     summaries.add(createSummary(43, ClockStatus.HIGH_DEVIATION, widestKnotsNs));

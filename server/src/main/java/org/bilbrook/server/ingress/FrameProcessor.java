@@ -126,6 +126,7 @@ final class FrameProcessor {
       session.lastProbeMonotonicNs = probe.getMonotonicNs();
       session.lastProbeReadingNs = probe.getReadingNs();
       long marketBoundNs = marketClock.getBoundNs();
+      clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       session.estimator.addProbe(probe, marketTimeNs, marketBoundNs);

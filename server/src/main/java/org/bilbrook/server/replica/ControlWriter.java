@@ -3,7 +3,9 @@ package org.bilbrook.server.replica;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.control.ClockHistoryRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
@@ -20,6 +22,12 @@ final class ControlWriter {
           + ModelRecordEncoder.modelHeaderLength()
           + ConfigurationRecordEncoder.BLOCK_LENGTH
           + ConfigurationRecordEncoder.documentHeaderLength();
+  private static final int CLOCK_HISTORY_RECORD_LENGTH =
+      Integer.BYTES
+          + MessageHeaderEncoder.ENCODED_LENGTH
+          + ClockHistoryRecordEncoder.BLOCK_LENGTH
+          + ClockHistoryRecordEncoder.historyHeaderLength()
+          + ClockHistory.ENCODED_LENGTH;
 
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final SessionRecordEncoder sessionRecord = new SessionRecordEncoder();
@@ -78,6 +86,22 @@ final class ControlWriter {
     finishRecord(encoder.limit());
     writeConfiguration(context.document());
     return true;
+  }
+
+  /** Writes nothing, and returns false, if the entry has no space for {@code history}. */
+  boolean tryWriteClockHistory(int gatewayId, ClockHistory history) {
+    if (limit + CLOCK_HISTORY_RECORD_LENGTH > Limits.MAX_ENTRY_LENGTH) {
+      return false;
+    }
+    writeClockHistory(gatewayId, history);
+    return true;
+  }
+
+  void writeClockHistory(int gatewayId, ClockHistory history) {
+    var encoder =
+        new ClockHistoryRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    encoder.gatewayId(gatewayId).putHistory(history.encode(), 0, ClockHistory.ENCODED_LENGTH);
+    finishRecord(encoder.limit());
   }
 
   private int getMessageOffset() {

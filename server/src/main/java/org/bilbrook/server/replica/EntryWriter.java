@@ -74,7 +74,8 @@ final class EntryWriter {
   }
 
   /** Writes the last section, and returns whether the entry has any content. */
-  boolean writeControlRecords(HaltSwitch halt, @Nullable Document document) {
+  boolean writeControlRecords(
+      HaltSwitch halt, ClockHistories histories, @Nullable Document document) {
     control.startAt(controlOffset);
     sessions.writeChanges(control);
     halt.writeChanges(control, merger.hasOrders());
@@ -85,6 +86,7 @@ final class EntryWriter {
     if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) {
       writtenContext = context;
     }
+    histories.writeChanges(control);
     limit = control.getLimit();
     return limit > EntryView.HEADER_LENGTH;
   }

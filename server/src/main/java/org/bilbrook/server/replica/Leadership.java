@@ -37,6 +37,7 @@ final class Leadership {
   private final BatchDistributor distributor;
   private final ModelUpdater models;
   private final MarketFitUpdater fits;
+  private final ClockHistories histories;
   private final MutableDirectBuffer entry;
   private final EntryWriter writer;
   private final LeaderSessions sessions;
@@ -70,6 +71,8 @@ final class Leadership {
     this.services = services;
     this.models = models;
     fits = new MarketFitUpdater(services);
+    histories = new ClockHistories(state.copyClockHistories());
+    models.setHistoryLookup(histories::getHistory);
     log = services.log();
     proposals =
         new ProposalTracker(
@@ -129,6 +132,7 @@ final class Leadership {
     if (sessionSource == null || sessionSource.equals(source)) {
       long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
       fits.addSummary(summary);
+      histories.updateHistory(summary.gatewayId(), summary.history());
       models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);
     }
   }
@@ -262,7 +266,7 @@ final class Leadership {
       isMergeDue = wasBatchFull;
       sources.updateFlowControl();
     }
-    if (writer.writeControlRecords(halt, document) || proposals.hasReleaseActions()) {
+    if (writer.writeControlRecords(halt, histories, document) || proposals.hasReleaseActions()) {
       MarketClock clock = services.marketClock();
       entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));

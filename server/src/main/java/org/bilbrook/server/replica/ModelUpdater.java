@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
@@ -43,6 +45,7 @@ final class ModelUpdater {
 
   private SummarySchedule schedule = new SummarySchedule();
   private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
+  private IntFunction<ClockHistory> historyLookup = _ -> ClockHistory.NONE;
   private byte[] followedModel = new byte[0];
   private @Nullable CompletableFuture<PublishableModel> computation;
   private long lastResultNs = Long.MIN_VALUE / 2;
@@ -52,6 +55,11 @@ final class ModelUpdater {
   ModelUpdater(Executor executor, long intervalNs) {
     this.executor = executor;
     this.intervalNs = intervalNs;
+  }
+
+  /** Sets the source of the logged histories, by gateway identifier. */
+  void setHistoryLookup(IntFunction<ClockHistory> newHistoryLookup) {
+    historyLookup = newHistoryLookup;
   }
 
   void onLeadershipGained() {
@@ -119,11 +127,11 @@ final class ModelUpdater {
 
   /**
    * Returns a gateway's last summary. Without one from this leadership, it returns one with the
-   * flag that the model has, or an empty array.
+   * logged history and the flag that the model has, or an empty array.
    */
   byte[] getEncodedSummary(int gatewayId) {
     return Optional.ofNullable(latestSummaries[gatewayId])
-        .or(() -> ModelBuilder.recoverSummary(model.prepared().getModel(), gatewayId))
+        .or(() -> recoverSummary(gatewayId))
         .map(ClockSummary::encode)
         .orElse(new byte[0]);
   }
@@ -144,6 +152,16 @@ final class ModelUpdater {
         && nowNs - lastResultNs >= (hasStatusChange ? URGENT_INTERVAL_NS : intervalNs)) {
       buildModel();
     }
+  }
+
+  private Optional<ClockSummary> recoverSummary(int gatewayId) {
+    Optional<ClockSummary> flagged =
+        ModelBuilder.recoverSummary(model.prepared().getModel(), gatewayId);
+    ClockHistory history = historyLookup.apply(gatewayId);
+    return history.equals(ClockHistory.NONE)
+        ? flagged
+        : Optional.of(
+            flagged.orElseGet(() -> ClockSummary.createCold(gatewayId)).replaceHistory(history));
   }
 
   private void storeSummary(ClockSummary summary) {

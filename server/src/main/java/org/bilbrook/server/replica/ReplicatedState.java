@@ -8,11 +8,13 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.MutableInteger;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
@@ -37,6 +39,7 @@ final class ReplicatedState {
   private static final int SNAPSHOT_HEADER_LENGTH = 24;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
+  private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private long nextBatchNumber = 1;
@@ -53,6 +56,7 @@ final class ReplicatedState {
 
   ReplicatedState() {
     Arrays.fill(sessions, Session.NONE);
+    Arrays.fill(clockHistories, ClockHistory.NONE);
   }
 
   static ReplicatedState decodeSnapshot(byte[] snapshot) {
@@ -97,6 +101,9 @@ final class ReplicatedState {
     for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
       if (!sessions[gatewayId].equals(Session.NONE)) {
         control.writeSession(gatewayId, sessions[gatewayId]);
+      }
+      if (!clockHistories[gatewayId].equals(ClockHistory.NONE)) {
+        control.writeClockHistory(gatewayId, clockHistories[gatewayId]);
       }
     }
     control.writeHalt(isHalted);
@@ -198,6 +205,10 @@ final class ReplicatedState {
     return sessions.clone();
   }
 
+  ClockHistory[] copyClockHistories() {
+    return clockHistories.clone();
+  }
+
   OutcomeStore getOutcomes() {
     return outcomes;
   }
@@ -219,6 +230,12 @@ final class ReplicatedState {
       case SessionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new SessionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         sessions[decoder.gatewayId()] = Session.decode(decoder);
+      }
+      case ClockHistoryRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ClockHistoryRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        var history = new UnsafeBuffer();
+        decoder.wrapHistory(history);
+        clockHistories[decoder.gatewayId()] = ClockHistory.decode(history, 0, history.capacity());
       }
       case HaltRecordDecoder.TEMPLATE_ID ->
           isHalted =

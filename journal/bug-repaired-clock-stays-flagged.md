@@ -1,0 +1,15 @@
+# A clock that was repaired between sessions stayed flagged
+
+**Found** by an independent model tester of the clocks.
+
+**Symptom.** A gateway on an uneven path was flagged at 500 µs slow, logged off and set its clock right. It then stayed flagged, and was placed 1 ms late.
+
+**Cause.** The inherited error never expired, and an asymmetry of the same sign confirmed it.
+
+**Fix.** The [history](bug-logons-clear-clock-flag.md) has the path's asymmetry, so the new baseline shows how far the clock has
+moved between the sessions. A change of the half round trip explains as much of that movement, so a slowed downlink does not pass for a repair.
+
+**What remains.** If the clock is repaired and the half round trip also changes by about the error or more, both explanations fit the
+probes. The flag then stays unless peers at the new distance show the repair.
+
+**Test.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers`.
