@@ -20,18 +20,21 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 36 i32 controlLength
  * 40 i64 proposalTimeNs: market time
  * 48 i64 utcOffsetNs: UTC minus market time
- * 56 the batch;
+ * 56 i64 utcVariationNs: see {@link #getUtcVariationNs}
+ * 64 the batch;
  *    for each of its orders, i32 stamp minus corrected time;
  *    {@link OutcomeBlock}s;
  *    control records, each an i32 length and a message of control-record.xml
  * </pre>
  *
- * <p>Stored entries of format version 1 end their header before proposalTimeNs.
+ * <p>Stored entries of format version 1 end their header before proposalTimeNs, and those of
+ * version 2 before utcVariationNs.
  */
 public final class EntryView {
-  public static final int HEADER_LENGTH = 56;
+  public static final int HEADER_LENGTH = 64;
+  public static final long UNKNOWN_VARIATION = -1;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int BATCH_LENGTH_OFFSET = 4;
   private static final int BATCH_NUMBER_OFFSET = 8;
   private static final int FIRST_SEQUENCE_OFFSET = 16;
@@ -40,6 +43,7 @@ public final class EntryView {
   private static final int CONTROL_LENGTH_OFFSET = 36;
   private static final int PROPOSAL_TIME_OFFSET = 40;
   private static final int UTC_OFFSET_OFFSET = 48;
+  private static final int UTC_VARIATION_OFFSET = 56;
 
   /** Receives one message of control-record.xml. */
   @FunctionalInterface
@@ -72,9 +76,11 @@ public final class EntryView {
   }
 
   /** Completes the header that {@link #writeHeader} started. */
-  public static void writeTimes(MutableDirectBuffer buffer, long proposalTimeNs, long utcOffsetNs) {
+  public static void writeTimes(
+      MutableDirectBuffer buffer, long proposalTimeNs, long utcOffsetNs, long utcVariationNs) {
     buffer.putLong(PROPOSAL_TIME_OFFSET, proposalTimeNs, LITTLE_ENDIAN);
     buffer.putLong(UTC_OFFSET_OFFSET, utcOffsetNs, LITTLE_ENDIAN);
+    buffer.putLong(UTC_VARIATION_OFFSET, utcVariationNs, LITTLE_ENDIAN);
   }
 
   /** Points this view at an entry, after checking its version and its sections' lengths. */
@@ -84,7 +90,12 @@ public final class EntryView {
     }
     int version = buffer.getInt(offset, LITTLE_ENDIAN);
     FormatException.checkVersion("log entry", version, 1, FORMAT_VERSION);
-    headerLength = version == 1 ? PROPOSAL_TIME_OFFSET : HEADER_LENGTH;
+    headerLength =
+        switch (version) {
+          case 1 -> PROPOSAL_TIME_OFFSET;
+          case 2 -> UTC_VARIATION_OFFSET;
+          default -> HEADER_LENGTH;
+        };
     this.buffer = buffer;
     this.offset = offset;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
@@ -154,6 +165,20 @@ public final class EntryView {
     return hasTimes() ? buffer.getLong(offset + UTC_OFFSET_OFFSET, LITTLE_ENDIAN) : 0;
   }
 
+  /**
+   * Returns the sum of the absolute changes of the UTC offset from the term's first entry to this
+   * one, which bounds the offsets between two entries; {@link #UNKNOWN_VARIATION} in format version
+   * 2.
+   */
+  public long getUtcVariationNs() {
+    if (!hasTimes()) {
+      return 0;
+    }
+    return headerLength > UTC_VARIATION_OFFSET
+        ? buffer.getLong(offset + UTC_VARIATION_OFFSET, LITTLE_ENDIAN)
+        : UNKNOWN_VARIATION;
+  }
+
   /** Passes each control record to {@code handler}, in order. */
   public void visitControlRecords(ControlRecordHandler handler) {
     int limit = getControlOffset() + getControlLength();
@@ -191,7 +216,7 @@ public final class EntryView {
   }
 
   private boolean hasTimes() {
-    return headerLength == HEADER_LENGTH;
+    return headerLength > PROPOSAL_TIME_OFFSET;
   }
 
   private int getStampsOffset() {

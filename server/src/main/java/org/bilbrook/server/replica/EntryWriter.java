@@ -22,6 +22,9 @@ final class EntryWriter {
   private long nextBatchNumber;
   private long nextSequence;
 
+  private boolean hasFinishedEntry;
+  private long previousUtcOffsetNs;
+  private long utcVariationNs;
   private int batchLength;
   private int outcomesOffset;
   private int controlOffset;
@@ -101,7 +104,10 @@ final class EntryWriter {
         batchLength,
         controlOffset - outcomesOffset,
         limit - controlOffset);
-    EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs);
+    utcVariationNs += hasFinishedEntry ? Math.abs(utcOffsetNs - previousUtcOffsetNs) : 0;
+    previousUtcOffsetNs = utcOffsetNs;
+    hasFinishedEntry = true;
+    EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs, utcVariationNs);
     if (batchLength > 0) {
       nextBatchNumber++;
       nextSequence += merger.getRecordCount();
