@@ -12,6 +12,9 @@ public final class Snapshot {
   /** The start of every log. */
   public static final Snapshot INITIAL = new Snapshot(0, 0, LastRecord.NONE, new byte[0]);
 
+  /** Ends the name of a stale segment, which the backfill verifies before it uses it. */
+  public static final String UNVERIFIED_SUFFIX = ".unverified";
+
   private static final int FIXED_LENGTH = 6 * Long.BYTES + 2 * Integer.BYTES;
 
   /**
@@ -34,7 +37,7 @@ public final class Snapshot {
    * Creates a snapshot, which takes ownership of {@code state}.
    *
    * @param firstStaleSegmentNumber local segments from this one up to {@code segmentNumber} may
-   *     hold uncommitted records, and must be deleted
+   *     hold uncommitted records, and must not be served
    */
   public Snapshot(
       long segmentNumber, long firstStaleSegmentNumber, LastRecord lastRecord, byte[] state) {
@@ -115,7 +118,10 @@ public final class Snapshot {
     disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
   }
 
-  /** Deletes the stale segments, then clears the mark so that their replacements are kept. */
+  /**
+   * Removes the stale segments from the log, then clears the mark so that their replacements are
+   * kept. The files are only renamed, since a commit may depend on this copy.
+   */
   void deleteStaleSegments(Disk disk, Runnable progressListener) {
     if (firstStaleSegmentNumber < segmentNumber) {
       long[] numbers;
@@ -123,7 +129,12 @@ public final class Snapshot {
         numbers = LogFiles.listSegmentNumbers(disk, firstStaleSegmentNumber, segmentNumber);
       }
       for (long number : numbers) {
-        disk.deleteFile(LogFiles.getSegmentName(number));
+        String name = LogFiles.getSegmentName(number);
+        if (disk.hasFile(name + UNVERIFIED_SUFFIX)) {
+          disk.deleteFile(name); // Allocated again after an interrupted installation.
+        } else {
+          disk.renameFile(name, name + UNVERIFIED_SUFFIX);
+        }
         progressListener.run();
       }
       withFirstStaleSegmentNumber(segmentNumber).storeAsInstalled(disk);
