@@ -17,6 +17,7 @@ import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.SnapshotWriter;
@@ -187,7 +188,15 @@ public final class Consensus implements Agent {
    * @throws IllegalArgumentException if there is a leader or fewer than a majority are reachable
    */
   public void forceRecovery(long epochId) {
-    recovery.forceRecovery(epochId);
+    forceRecovery(epochId, LogVersion.EMPTY);
+  }
+
+  /**
+   * Like {@link #forceRecovery(long)}, but votes only for a log that reaches {@code keptVersion},
+   * even if no connected replica has one.
+   */
+  public void forceRecovery(long epochId, LogVersion keptVersion) {
+    recovery.forceRecovery(epochId, keptVersion);
   }
 
   /**

@@ -1,8 +1,8 @@
 package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.bilbrook.log.consensus.RecoveryGate.Decision;
 import org.bilbrook.log.consensus.RecoveryGate.State;
@@ -91,7 +91,7 @@ final class Recovery {
   }
 
   /** See {@link Consensus#forceRecovery}. */
-  void forceRecovery(long epochId) {
+  void forceRecovery(long epochId, LogVersion keptVersion) {
     var reports = new ArrayList<>(context.listPeerReports());
     reports.add(ownReport.get());
     if (reports.stream().anyMatch(report -> report.isLeader() && report.epoch().id() != epochId)) {
@@ -99,10 +99,19 @@ final class Recovery {
     }
     if (reports.size() < context.quorumSize()) {
       throw new IllegalArgumentException(
-          "a majority of " + context.quorumSize() + " replicas must be running, empty or not");
+          "a majority of "
+              + context.quorumSize()
+              + " replicas must be running, empty or not, and connected to "
+              + context.membership().localName());
     }
-    long term = reports.stream().mapToLong(ReplicaReport::term).reduce(1, Math::max);
-    LogVersion floor = Collections.max(reports.stream().map(ReplicaReport::version).toList());
+    long term =
+        reports.stream()
+            .mapToLong(ReplicaReport::term)
+            .reduce(Math.max(1, keptVersion.lastTerm()), Math::max);
+    LogVersion floor =
+        reports.stream()
+            .map(ReplicaReport::version)
+            .reduce(keptVersion, BinaryOperator.maxBy(LogVersion::compareTo));
     // Other replicas may have got the same command earlier.
     Epoch epoch =
         reports.stream()

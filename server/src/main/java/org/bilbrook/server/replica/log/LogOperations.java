@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.server.node.admin.AdminClient;
@@ -18,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator's procedures on running replicas. A refusal is an {@link IOException}. */
 public final class LogOperations {
+  static final String KEPT_TERM_ARGUMENT = "kept_term";
+  static final String KEPT_POSITION_ARGUMENT = "kept_position";
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final AdminClient client;
   private final List<NodeConfig> replicas;
+
+  /** The replica whose log {@link #describeRecovery} has announced, and its status. */
+  private Map.@Nullable Entry<String, LogStatus> keptLog;
 
   public LogOperations(AdminClient client) {
     this.client = client;
@@ -79,22 +87,49 @@ public final class LogOperations {
    */
   public void prepareReplacement(String name) throws IOException {
     checkReplicaName(name);
-    Map<String, LogStatus> others = collectStatus();
-    LogStatus replaced = others.remove(name);
+    Map<String, LogStatus> statusByName = collectStatus();
+    long deadlineNs = System.nanoTime() + CALL_TIMEOUT.toNanos();
+    while (true) {
+      List<String> leaderlessNames = checkRemainingReplicas(name, statusByName, replicas.size());
+      if (leaderlessNames.isEmpty()) {
+        break;
+      }
+      if (System.nanoTime() - deadlineNs >= 0) {
+        throw new IOException(
+            leaderlessNames + " hear no leader, so they may lack commits that " + name + " holds");
+      }
+      AdminClient.awaitRetry();
+      statusByName = collectStatus();
+    }
+    LogStatus replaced = statusByName.get(name);
+    if (replaced != null && replaced.role() == LogStatus.Role.LEADER) {
+      transferLeadership("");
+    }
+  }
+
+  /**
+   * Checks that the replicas other than {@code name} are a restored majority, and returns those
+   * that hear no leader.
+   */
+  static List<String> checkRemainingReplicas(
+      String name, Map<String, LogStatus> statusByName, int replicaCount) throws IOException {
+    var others = new LinkedHashMap<>(statusByName);
+    others.remove(name);
     for (var other : others.entrySet()) {
       if (!other.getValue().restored()) {
         throw new IOException(
             other.getKey() + " is not restored yet (" + other.getValue().detail() + ")");
       }
     }
-    int quorumSize = replicas.size() / 2 + 1;
+    int quorumSize = replicaCount / 2 + 1;
     if (others.size() < quorumSize) {
       throw new IOException(
           "without " + name + " only " + others.keySet() + " answer, which is no majority");
     }
-    if (replaced != null && replaced.role() == LogStatus.Role.LEADER) {
-      transferLeadership("");
-    }
+    return others.entrySet().stream()
+        .filter(other -> other.getValue().leaderName() == null)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns what {@link #forceRecovery} would keep and what it may lose. */
@@ -117,6 +152,7 @@ public final class LogOperations {
         statusByName.entrySet().stream()
             .max(Comparator.comparing(entry -> getVersion(entry.getValue())))
             .orElseThrow();
+    keptLog = best;
     long endPosition = best.getValue().lastIndex();
     long observedPosition =
         statusByName.values().stream().mapToLong(LogStatus::observedIndex).max().orElseThrow();
@@ -131,15 +167,24 @@ public final class LogOperations {
     return text.append("The sequence numbers of lost orders will be assigned again.").toString();
   }
 
-  /** Recovers from the replicas that answer, and returns the new leader's name. */
+  /**
+   * Recovers the log that {@link #describeRecovery} has announced, and returns the new leader's
+   * name.
+   */
   public String forceRecovery() throws IOException {
-    String epochId = Long.toString(new SecureRandom().nextLong(1, Long.MAX_VALUE));
-    var replies =
-        client.callNodes(
-            replicas,
-            LogNodeService.RECOVER_COMMAND,
-            Map.of(LogNodeService.EPOCH_ARGUMENT, epochId),
-            CALL_TIMEOUT);
+    var kept = Objects.requireNonNull(keptLog, "describeRecovery has not selected a log");
+    Map<String, String> arguments =
+        Map.of(
+            LogNodeService.EPOCH_ARGUMENT,
+            Long.toString(new SecureRandom().nextLong(1, Long.MAX_VALUE)),
+            KEPT_TERM_ARGUMENT,
+            Long.toString(kept.getValue().lastTerm()),
+            KEPT_POSITION_ARGUMENT,
+            Long.toString(kept.getValue().lastIndex()));
+    NodeConfig holder = client.getCluster().getNode(kept.getKey());
+    startRecoveryOnHolder(holder, arguments);
+    List<NodeConfig> others = replicas.stream().filter(node -> !node.equals(holder)).toList();
+    var replies = client.callNodes(others, LogNodeService.RECOVER_COMMAND, arguments, CALL_TIMEOUT);
     try {
       return client.findLeader(ELECTION_TIMEOUT).name();
     } catch (IOException e) {
@@ -185,12 +230,38 @@ public final class LogOperations {
     }
   }
 
-  /** Starts to verify and repair all complete segments, and returns the replicas that did. */
+  /** Starts to verify and repair the segments of all replicas, and returns their names. */
   public List<String> startScrub() throws IOException {
-    return callReplicas(LogNodeService.SCRUB_COMMAND).entrySet().stream()
-        .filter(reply -> reply.getValue().result() != null)
-        .map(reply -> reply.getKey().name())
-        .toList();
+    var startedNames = new ArrayList<String>();
+    var errors = new ArrayList<String>();
+    for (var reply : callReplicas(LogNodeService.SCRUB_COMMAND).entrySet()) {
+      if (reply.getValue().result() == null) {
+        errors.add(reply.getKey().name() + ": " + reply.getValue().error());
+      } else {
+        startedNames.add(reply.getKey().name());
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw new IOException("the scrub started on " + startedNames + ", but not on " + errors);
+    }
+    return startedNames;
+  }
+
+  /** The holder of the kept log refuses until it has connected to a majority. */
+  private void startRecoveryOnHolder(NodeConfig holder, Map<String, String> arguments)
+      throws IOException {
+    long deadlineNs = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        client.callNode(holder, LogNodeService.RECOVER_COMMAND, arguments, CALL_TIMEOUT);
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          throw new IOException("the recovery did not start: " + e.getMessage(), e);
+        }
+      }
+      AdminClient.awaitRetry();
+    }
   }
 
   private Map<NodeConfig, AdminClient.Reply> callReplicas(String command) throws IOException {

@@ -1,0 +1,33 @@
+package org.bilbrook.log;
+
+import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
+
+import java.util.List;
+import org.bilbrook.log.storage.LogVersion;
+import org.junit.jupiter.api.Test;
+
+/** A forced recovery among replicas that cannot all reach each other. */
+class ForcedRecoveryTest {
+  private final SimulatedLogCluster cluster = SimulatedLogCluster.startCluster(3, SETTINGS);
+  private final SimulatedReplica leader = cluster.findLeader();
+  private final List<SimulatedReplica> followers = cluster.listFollowers();
+
+  @Test
+  void forcedRecoveryWaitsForAnnouncedLog() {
+    followers.forEach(cluster::wipeDisk);
+    followers.forEach(cluster::startReplica);
+    cluster.assertNoLeader();
+    LogStatus status = cluster.getStatus(leader);
+    var keptVersion = new LogVersion(status.lastTerm(), status.lastIndex());
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    cluster.simulation.isolateHost(leader.getName());
+    leader.getLog().getConsensus().forceRecovery(77, keptVersion);
+    cluster.assertNoLeader();
+
+    followers.forEach(replica -> replica.getLog().getConsensus().forceRecovery(77, keptVersion));
+
+    cluster.assertNoLeader();
+    cluster.simulation.healPartitions();
+    cluster.verifyCompleteHistory();
+  }
+}
