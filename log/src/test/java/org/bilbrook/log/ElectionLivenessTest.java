@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Elections beside replicas that may not stand. All durations are virtual. */
+/** Elections beside replicas that cannot lead. All durations are virtual. */
 class ElectionLivenessTest {
   private SimulatedLogCluster cluster;
   private SimulatedReplica leader;
@@ -118,8 +118,7 @@ class ElectionLivenessTest {
     leader = cluster.findLeader();
     followers = cluster.listFollowers();
     SimulatedReplica suspended = followers.getLast();
-    cluster.setProposalIntervalMs(0);
-    cluster.runForMs(500);
+    stopLoad();
     cluster.simulation.partitionOneWay(suspended.getName(), leader.getName());
     long idleCommitIndex = cluster.getStatus(leader).commitIndex();
     cluster.runUntil(() -> cluster.getStatus(leader).commitIndex() > idleCommitIndex);
@@ -131,6 +130,60 @@ class ElectionLivenessTest {
 
     cluster.setProposalIntervalMs(4);
     assertTrue(cluster.awaitCommits(30) < 2000);
+  }
+
+  @Test
+  void replacesStalledFlowToOnlyRunningFollower() {
+    startReplicas(3);
+    stopForThreeSeconds(followers.getLast());
+
+    leader.blockLastFlow(followers.getFirst());
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+  }
+
+  @Test
+  void replacesStalledFlowWithoutElection() {
+    startReplicas(3);
+
+    leader.blockLastFlow(followers.getFirst());
+
+    cluster.verifyCompleteHistory();
+    assertEquals(1, cluster.history.getLeadershipCount());
+  }
+
+  @Test
+  void electsOnlyReplicaThatReachesMajorityDespiteItsName() {
+    startReplicas(5);
+    stopLoad();
+    cluster.simulation.partitionHosts(followers.get(0).getName(), followers.get(1).getName());
+
+    followers.getLast().crash();
+    leader.crash();
+
+    cluster.runForMs(1000);
+    assertEquals(followers.get(2), cluster.findLeader());
+  }
+
+  @Test
+  void pausedTargetOfExpiredTransferDeposesNobody() {
+    startReplicas(3);
+    stopLoad();
+    SimulatedReplica target = followers.getFirst();
+    long expectedTerm = cluster.getStatus(leader).term();
+    target.setPaused(true);
+    leader.getLog().getConsensus().transferLeadership(target.getName());
+    cluster.runForMs(1000);
+
+    target.setPaused(false);
+
+    cluster.runForMs(1000);
+    assertEquals(expectedTerm, cluster.getStatus(leader).term());
+  }
+
+  private void stopLoad() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(500);
   }
 
   private void startReplicas(int replicaCount) {

@@ -155,6 +155,13 @@ public final class SimulatedReplica {
     networks.forEach(network -> network.setPaused(isPaused));
   }
 
+  /** Drops all output of the last replication flow to {@code peer}. */
+  void blockLastFlow(SimulatedReplica peer) {
+    networks
+        .getFirst()
+        .blockNewestConnection(InetSocketAddress.createUnresolved(peer.getName(), LOG_PORT));
+  }
+
   /** Stops or resumes all disk work, while heartbeats go on. */
   public void setDiskHung(boolean isDiskHung) {
     this.isDiskHung = isDiskHung;

@@ -23,6 +23,7 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   private long connectTimeNs = -1;
   private int unreadBytes;
   private boolean isStreamClosed;
+  private boolean isOutputBlocked;
 
   SimulatedConnection(
       Simulation simulation, SimulatedNetwork network, InetSocketAddress remoteAddress) {
@@ -34,6 +35,10 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
 
   boolean isStreamClosed() {
     return isStreamClosed;
+  }
+
+  void blockOutput() {
+    isOutputBlocked = true;
   }
 
   int poll() {
@@ -120,6 +125,7 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     return !segments.isEmpty()
         && !isStreamClosed
         && isReadingAllowed()
+        && !source.isOutputBlocked
         && segments.element().arrivalTimeNs() <= simulation.getTimeNs()
         && !simulation.isBlocked(source.network.getHost(), network.getHost());
   }

@@ -51,6 +51,15 @@ public final class SimulatedNetwork implements Network {
     this.isPaused = isPaused;
   }
 
+  /** Drops all output of the newest connection to {@code address}; other connections work. */
+  public void blockNewestConnection(InetSocketAddress address) {
+    connections.stream()
+        .filter(it -> it.isConnected() && it.getRemoteAddress().equals(address))
+        .toList()
+        .getLast()
+        .blockOutput();
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pre-vote changes no state and is granted only by a replica that has no live leader itself,
  * so it is safe to ask as soon as the leader's connection closes and to repeat quickly. When
- * several replicas ask at once, the one with the best log, and then the lowest name, goes on.
+ * several replicas ask at once, the one with the best log, and then the lowest name, goes on. The
+ * name decides only for one election timeout, since that replica may be unable to reach a majority.
  */
 final class Election {
   private final ConsensusContext context;
@@ -29,11 +30,15 @@ final class Election {
   private boolean isEligible;
   private long nextAttemptNs;
   private long nextYieldNs;
+  private long priorityDeadlineNs;
   private long electionCount;
   private volatile long suspectedTerm;
 
   /** Has this replica's vote, which is sent once the term is durable. */
   private @Nullable Peer pendingGrantee;
+
+  /** The leader that has told this replica to stand in the current term. */
+  private @Nullable Peer transferSource;
 
   Election(ConsensusContext context, Leader leader, Follower follower) {
     this.context = context;
@@ -61,6 +66,9 @@ final class Election {
     isPreVoting = false;
     isCandidate = false;
     pendingGrantee = null;
+    transferSource = null;
+    // The first attempt is postponed by up to one election timeout.
+    priorityDeadlineNs = clock.getNowNs() + 2 * clock.getElectionTimeoutNs();
     postponeAttempt(clock.getElectionTimeoutNs() / 2);
   }
 
@@ -71,6 +79,9 @@ final class Election {
       sendReply(pendingGrantee, VoteKind.VOTE, state.getTerm(), true);
       pendingGrantee = null;
       postponeAttempt(clock.getElectionTimeoutNs() / 2);
+    }
+    if (hasLiveLeader() || !context.gate().isOpen()) {
+      priorityDeadlineNs = clock.getNowNs() + clock.getElectionTimeoutNs();
     }
     if (hasLiveLeader()) {
       // A follower stands as soon as it loses the leader; a leader that resigns lets others first.
@@ -101,9 +112,11 @@ final class Election {
     return 0;
   }
 
-  void onTimeoutNow(long term) {
-    if (term == state.getTerm() && isEligible && !context.isLocalReplicaSuspended()) {
-      startElection();
+  /** Asks {@code source} for a pre-vote, since its transfer may have timed out meanwhile. */
+  void onTimeoutNow(Peer source, long term) {
+    if (term == state.getTerm()) {
+      transferSource = source;
+      requestVote(source, VoteKind.PRE_VOTE, term + 1);
     }
   }
 
@@ -117,6 +130,8 @@ final class Election {
     if (kind == VoteKind.PRE_VOTE) {
       boolean hasPriority =
           isPreVoting
+              && isEligible
+              && clock.getNowNs() < priorityDeadlineNs
               && comparison == 0
               && context.membership().localName().compareTo(candidate.name) < 0;
       // On a slow disk, a vote that each new term superseded would never be sent.
@@ -125,7 +140,7 @@ final class Election {
           isAcceptable
               && !isVotePending
               && term > state.getTerm()
-              && !hasLiveLeader()
+              && (!hasLiveLeader() || leader.isAwaitingElectionOf(candidate))
               && !hasPriority;
       if (isGranted) {
         yieldToCandidate();
@@ -148,6 +163,9 @@ final class Election {
     }
     if (reply.kind() == VoteKind.PRE_VOTE && reply.requestTerm() == state.getTerm() + 1) {
       preVoters |= voter.bit;
+      if (voter.equals(transferSource) && isEligible && !context.isLocalReplicaSuspended()) {
+        startElection();
+      }
     } else if (reply.kind() == VoteKind.VOTE && reply.requestTerm() == state.getTerm()) {
       voters |= voter.bit;
     }
@@ -178,10 +196,14 @@ final class Election {
   }
 
   private void requestVotes(VoteKind kind, long term) {
-    LogVersion version = context.tail().getVersion();
     for (Peer peer : context.peers()) {
-      context.messages().sendVoteRequest(peer.outbound, kind, state.getEpoch().id(), term, version);
+      requestVote(peer, kind, term);
     }
+  }
+
+  private void requestVote(Peer peer, VoteKind kind, long term) {
+    LogVersion version = context.tail().getVersion();
+    context.messages().sendVoteRequest(peer.outbound, kind, state.getEpoch().id(), term, version);
   }
 
   private void sendReply(Peer candidate, VoteKind kind, long requestTerm, boolean isGranted) {

@@ -36,6 +36,7 @@ final class Follower {
   private boolean isMatched;
   private long lastMessageNs;
   private long lastReplyNs;
+  private long repliedInboundOffset;
   private long confirmedPosition;
   private long announcedLimit;
 
@@ -59,16 +60,21 @@ final class Follower {
   }
 
   int doWork() {
-    if (connection == null || !isMatched) {
+    if (leader == null || connection == null || !isMatched) {
       return 0;
     }
     long nowNs = clock.getNowNs();
     long durablePosition = tail.getDurablePosition();
+    // The leader detects a stalled flow by the absence of replies.
+    boolean isHeartbeatDue =
+        nowNs - lastReplyNs >= clock.getHeartbeatIntervalNs()
+            && leader.inboundOffset != repliedInboundOffset;
     if (durablePosition == confirmedPosition
         && tail.getLimit() == announcedLimit
-        && nowNs - lastReplyNs < clock.getHeartbeatIntervalNs()) {
+        && !isHeartbeatDue) {
       return 0;
     }
+    repliedInboundOffset = leader.inboundOffset;
     confirmedPosition = durablePosition;
     announcedLimit = tail.getLimit();
     lastReplyNs = nowNs;

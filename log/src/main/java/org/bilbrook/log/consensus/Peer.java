@@ -19,6 +19,9 @@ final class Peer {
   /** The first flow of the peer's requests, which carries the replies. */
   @Nullable Connection inbound;
 
+  /** The length of the peer's stream of requests that has arrived without a gap. */
+  long inboundOffset;
+
   /** Null while there is no outbound stream. */
   @Nullable ReplicaReport report;
 

@@ -84,6 +84,7 @@ final class PeerAcceptor implements Acceptor {
             fragment.wrapAndApplyHeader(buffer, offset, header),
             offset + length,
             receiveTimeNs);
+        peer.inboundOffset = stream.getReceivedOffset();
       } catch (RuntimeException e) {
         // The other flows must deliver nothing after a request that failed.
         stream.close(e.toString());

@@ -55,6 +55,10 @@ final class StripedReceiver {
     return streamId;
   }
 
+  long getReceivedOffset() {
+    return receivedOffset;
+  }
+
   void addFlow(Connection flow) {
     flows.add(flow);
   }
