@@ -36,23 +36,23 @@ alone stored the record that resumes it. That log would be a floor that nobody c
    of an entry whose commit it has not heard of.
 3. **The same, and the others must have confirmed a record of the leader's own term.** No violation.
    The code uses a fresh marker, which also keeps a leader with a hung disk from suspending the
-   replica that is needed to replace it.
+   replica that is needed to replace it. But that model changed the suspensions in one record, and the
+   code [lost commits](bug-commit-during-resumption.md) in [two ways](bug-stale-suspension.md).
+4. **The same condition, but such a replica reports the committed part of its log** (chosen). The model
+   has both records of a change, and also checks that a replica that may stand reaches every floor.
 
-| Replicas | Campaigns | Restarts | Entries | Suspended at the start | Changes | States, no violation |
-|---|---|---|---|---|---|---|
-| 3 | 3 | 1 | 2 | 1 | 2 | 503,188 |
-| 3 | 2 | 2 | 3 | 0 | 3 | 2,126,242 |
-| 3 | 3 | 2 | 2 | 0 | 2 | 3,220,987 |
-| 3 | 3 | 1 | 3 | 0 | 2 | 7,757,525 |
-| 5 | 2 | 2 | 2 | 0 | 2 | 8,213,033 |
-| 5 | 2 | 1 | 2 | 2 | 2 | 1,484,496 |
-| 5 | 3 | 2 | 1 | 2 | 1 | 4,424,388 |
+Why the best report covers every commit: take the first commit that it lacks. If that quorum had no
+replica whose report is skipped, one of its undamaged disks has reported the commit. Otherwise the first
+record of that replica's resumption was committed earlier, so the best report has it, and skips nobody
+on the strength of the old suspension.
 
-Five replicas with two suspended, two restarts, two entries and two changes did not finish: it was
-stopped after 14 million states without a violation.
+| Replicas | Campaigns | Restarts | Entries | Suspended at the start | Changes | Declared lost | States, no violation |
+|---|---|---|---|---|---|---|---|
+| 3 | 2 | 1 | 4 | 1 | 2 | 0 | 1,772,044 |
+| 3 | 3 | 1 | 2 | 0 | 1 | 1 | 2,410,869 |
+| 3 | 2 | 2 | 3 | 1 | 2 | 1 | 6,402,747 |
+| 3 | 3 | 2 | 2 | 1 | 1 | 1 | 6,689,624 |
+| 5 | 2 | 1 | 1 | 2 | 1 | 0 | 25,871 |
 
-`model/check` plants seven bugs in these rules, and each has a counterexample. Declaring a replica
-lost is not modelled by itself: it is the report of an empty disk, which the model has.
-
-The log's simulation draws the timeout from 50 ms to 3.2 s for each seed. Seeds 0 to 1,319 pass with
-three and with five replicas.
+Searches with five replicas and three entries, or two entries and two restarts, were stopped unfinished,
+without a violation. `SuspensionSafetyTest` covers five replicas with two damaged disks at each step.

@@ -15,7 +15,8 @@
  *
  * As in Suspensions.java, each entry holds the current and the previous set of suspended replicas,
  * a change takes two entries with any others between them, and a replica decides by its log alone.
- * Also checked: a replica that may stand reaches the floor that the reports give.
+ * Also checked: the floor that the reports give covers every commit, and a replica that may stand
+ * reaches it.
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
  * RESTARTS, ENTRIES (at most 6), SUSPENDED (replicas whose suspension is committed at the start),
@@ -471,6 +472,7 @@ inline collectReports() {
   }
   if
   :: isPermitted ->
+    assert(VERSION(bestLog) >= VERSION(committedLog));
     assert(VERSION(electableLog) >= VERSION(bestLog));
     R.gate = RESTRICTED; R.floor = VERSION(bestLog);
     for (j : 0 .. REPLICAS - 1) {

@@ -1,0 +1,75 @@
+package org.bilbrook.log;
+
+import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.transport.MemoryDisk;
+import org.junit.jupiter.api.Test;
+
+/** The correct behaviour for each open bug of consensus. */
+class OpenLogBugsTest {
+  private final SimulatedLogCluster cluster = SimulatedLogCluster.startCluster(3, SETTINGS);
+  private final SimulatedReplica leader = cluster.findLeader();
+  private final List<SimulatedReplica> followers = cluster.listFollowers();
+
+  @Test
+  @ExpectedFailure("journal/bug-suspended-replica-in-majority.md")
+  void suspendedReplicaReplacesFailedLeaderWithoutOperator() {
+    followers.getFirst().setPaused(true);
+    cluster.runForMs(3000);
+    leader.crash();
+    followers.getFirst().setPaused(false);
+
+    cluster.runForMs(5000);
+
+    assertNotNull(cluster.findLeader());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-rollback-of-every-disk.md")
+  void rollbackOfEveryDiskEndsEpoch() {
+    long previousEpoch = leader.getLog().getEpoch();
+    MemoryDisk oldDisk = leader.getDisk().createCopy();
+    cluster.awaitCommits(30);
+    cluster.setProposalIntervalMs(0);
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.crash();
+      replica.setDisk(oldDisk.createCopy());
+    }
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.runForMs(5000);
+
+    assertTrue(cluster.findLeader() == null || leader.getLog().getEpoch() != previousEpoch);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-hung-replica-holds-floor.md")
+  void restartedReplicasElectBesideHungReplicaWithLongestDurableLog() {
+    List<SimulatedReplica> restarted = List.of(leader, followers.getFirst());
+    restarted.forEach(replica -> replica.setDiskHung(true));
+    cluster.runForMs(30);
+    followers.getLast().setDiskHung(true);
+    restarted.forEach(cluster::restartReplica);
+
+    cluster.runForMs(5000);
+
+    assertNotNull(cluster.findLeader());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-restored-replica-deposes-leader.md")
+  void replicaRestoredFromBackupDeposesNobody() {
+    cluster.restoreDisk(followers.getFirst(), cluster.createBackup(leader));
+    cluster.startReplica(followers.getFirst());
+
+    cluster.runForMs(2000);
+
+    assertEquals(1, cluster.history.getLeadershipCount());
+  }
+}
