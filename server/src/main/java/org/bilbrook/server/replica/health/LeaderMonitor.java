@@ -56,6 +56,8 @@ public final class LeaderMonitor implements ScheduledAgent {
   private final Map<String, ReplicaHealth> healthByPeerName = new HashMap<>();
   private long sampleTimeNs;
   private long warnedTerm;
+  private String currentLeaderName = "";
+  private String previousLeaderName = "";
   private volatile String slowMeasures = "";
 
   private LeaderMonitor(NodeContext context, LogReplica log, NanoClock clock) {
@@ -163,6 +165,14 @@ public final class LeaderMonitor implements ScheduledAgent {
     boolean isSlow = report.isSlow() || linkDelayNs > 2 * ownDelayNs + CONGESTED_DELAY_NS;
     boolean hasFailed = isLeader ? ownHealth.hasFailed() : linkDelayNs >= PeerTable.MAX_DELAY_NS;
     holdDown.recordLeader(status.term(), isSlow, elapsedNs);
+    if (!leaderName.equals(currentLeaderName)) {
+      previousLeaderName = currentLeaderName;
+      currentLeaderName = leaderName;
+    }
+    ReplicaHealth predecessor = healthByPeerName.get(previousLeaderName);
+    if (predecessor != null && predecessor.report.isSlow()) {
+      holdDown.recordSlowPredecessor();
+    }
     return isSlow && (hasFailed || !holdDown.isActive());
   }
 

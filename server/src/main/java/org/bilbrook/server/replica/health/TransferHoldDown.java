@@ -11,7 +11,11 @@ final class TransferHoldDown {
   private static final long MAX_HOLD_DOWN_NS = TimeUnit.MINUTES.toNanos(5);
   private static final int BACKOFF_FACTOR = 4;
 
+  /** A leader transfers as it reports its slowness, so the report can arrive in the next term. */
+  private static final long MAX_REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private long term;
+  private long termDurationNs;
   private boolean wasLeaderSlow;
   private long holdDownNs = MIN_HOLD_DOWN_NS;
   private long remainingNs;
@@ -27,8 +31,16 @@ final class TransferHoldDown {
       remainingNs = Math.max(0, remainingNs - elapsedNs);
       holdDownNs = Math.max(MIN_HOLD_DOWN_NS, holdDownNs - elapsedNs / BACKOFF_FACTOR);
     }
+    termDurationNs = newTerm == term ? termDurationNs + elapsedNs : 0;
     term = newTerm;
     wasLeaderSlow = isLeaderSlow;
+  }
+
+  /** Records that the previous leader reports itself as slow. */
+  void recordSlowPredecessor() {
+    if (termDurationNs < MAX_REPORT_DELAY_NS && !isActive()) {
+      remainingNs = holdDownNs;
+    }
   }
 
   boolean isActive() {
