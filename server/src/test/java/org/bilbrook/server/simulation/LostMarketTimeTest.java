@@ -1,0 +1,63 @@
+package org.bilbrook.server.simulation;
+
+import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node's monotonic clock jumps, so that it has no market time for a while. */
+class LostMarketTimeTest {
+  private ScriptedRun run;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    run = new ScriptedRun(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3, 3})
+  void ingressSendsItsGatewaysElsewhere(long stepMs) {
+    stepIngressClock(stepMs);
+    run.runForMs(3000);
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertNotEquals(RefusalReason.CLOCK_OUT_OF_RANGE, gateway.getLastRefusalReason());
+    }
+    run.assertTrading();
+    run.assertPromisesKept();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-ingress-without-market-time.md")
+  void flagsNoClockBeforeIngressDetectsItsJump() {
+    stepIngressClock(-3);
+    run.runForMs(200);
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertFalse(gateway.wasClockFaulted(), gateway.describeState());
+    }
+  }
+
+  @Test
+  void leaderWhoseClockMustStandStillTransfersLeadership() {
+    run.findLeader().stepMonotonicClock(60_000 * MILLISECOND_NS);
+    run.runForMs(3000);
+
+    run.assertTrading();
+  }
+
+  private void stepIngressClock(long stepMs) {
+    run.cluster.services.stream()
+        .filter(node -> node.name.equals("ingress-1"))
+        .forEach(node -> node.stepMonotonicClock(stepMs * MILLISECOND_NS));
+  }
+}
