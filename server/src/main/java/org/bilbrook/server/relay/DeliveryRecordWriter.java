@@ -22,8 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends a relay's delivery record to numbered segment files, and deletes the oldest beyond a size
- * limit. The record is evidence, not state: it is not synced, and an I/O error loses entries but
- * does not stop the relay.
+ * limit. The record is evidence, not state: an I/O error loses entries but does not stop the relay.
  */
 final class DeliveryRecordWriter implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryRecordWriter.class);
@@ -100,11 +99,15 @@ final class DeliveryRecordWriter implements Agent {
       if (segment == null || segment.position() >= segmentLength) {
         closeSegment();
         segment = createSegment();
+        try (FileChannel names = FileChannel.open(directory)) {
+          names.force(true);
+        }
       }
       ByteBuffer bytes = ByteBuffer.wrap(pending.byteArray(), 0, pendingLength);
       while (bytes.hasRemaining()) {
         segment.write(bytes);
       }
+      segment.force(false);
       isFailing = false;
     } catch (IOException e) {
       reportFailure(e);

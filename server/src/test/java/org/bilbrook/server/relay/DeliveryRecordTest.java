@@ -12,6 +12,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
@@ -79,6 +81,29 @@ class DeliveryRecordTest {
     new DeliveryRecordWriter(directory, 4000, List.of(), () -> 0).onStart();
 
     assertEquals(List.of(), readEvents());
+  }
+
+  @Test
+  void syncsEachWriteAndNewSegmentName(@TempDir Path temporaryDirectory) throws IOException {
+    var recorder = new DeliveryRecorder();
+    var writer = new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> 0);
+    recorder.recordReplay(7, 1, 1, 0);
+    Path eventFile = temporaryDirectory.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      writer.doWork();
+      recording.dump(eventFile);
+    }
+    writer.onClose();
+
+    List<Path> syncedPaths =
+        RecordingFile.readAllEvents(eventFile).stream()
+            .map(event -> Path.of(event.getString("path")))
+            .toList();
+    assertTrue(
+        syncedPaths.containsAll(List.of(directory, DeliveryRecordReader.getSegment(directory, 1))),
+        syncedPaths::toString);
   }
 
   @Test
