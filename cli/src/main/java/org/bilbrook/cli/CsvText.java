@@ -6,8 +6,13 @@ final class CsvText {
 
   private CsvText() {}
 
+  /** Returns whether a field that starts with {@code character} needs an apostrophe before it. */
+  static boolean isFormulaPrefix(int character) {
+    return FORMULA_PREFIXES.indexOf(character) >= 0;
+  }
+
   static String quoteText(String text) {
-    boolean isFormula = !text.isEmpty() && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0;
+    boolean isFormula = !text.isEmpty() && isFormulaPrefix(text.charAt(0));
     return (isFormula ? "\"'" : "\"") + text.replace("\"", "\"\"") + '"';
   }
 }

@@ -64,10 +64,11 @@ final class FeedPrinter {
   private static final String CSV_HEADER =
       "sequence,batch,kind,gateway_id,corrected_ns,declared_bound_ns,late,payload,payload_base64\n";
 
+  private static final byte[] CSV_TEXT_FIELD_END = encodeAscii("\",");
   private static final int FLUSH_LENGTH = 1 << 16;
 
-  /** An escaped payload is at most twice as long, and the other fields are under 512 bytes. */
-  private static final int MAX_LINE_LENGTH = 2 * Limits.MAX_PAYLOAD_LENGTH + 512;
+  /** Each of the two forms of a payload is at most twice as long, and the rest under 512 bytes. */
+  private static final int MAX_LINE_LENGTH = 4 * Limits.MAX_PAYLOAD_LENGTH + 512;
 
   private final Format format;
   private final Syntax syntax;
@@ -128,19 +129,41 @@ final class FeedPrinter {
   }
 
   private void appendPayload(byte[] payload) {
-    if (isText(payload)) {
-      appendBytes(syntax.text);
-      for (byte value : payload) {
-        appendEscaped(value);
-      }
-      appendBytes(syntax.textEnd);
-    } else {
-      appendBytes(syntax.base64);
-      int encodedLength = Base64.getEncoder().encode(payload, encodedPayload);
-      System.arraycopy(encodedPayload, 0, lines, length, encodedLength);
-      length += encodedLength;
-      appendBytes(syntax.base64End);
+    if (!isText(payload)) {
+      appendBase64(syntax.base64, payload);
+      return;
     }
+    appendBytes(syntax.text);
+    boolean isGuarded = payload.length > 0 && appendFormulaGuard(payload[0]);
+    for (byte value : payload) {
+      appendEscaped(value);
+    }
+    if (isGuarded) {
+      // The guard cannot be told from a payload's own apostrophe, so the exact bytes follow.
+      appendBase64(CSV_TEXT_FIELD_END, payload);
+    } else {
+      appendBytes(syntax.textEnd);
+    }
+  }
+
+  private void appendBase64(byte[] prefix, byte[] payload) {
+    appendBytes(prefix);
+    int encodedLength = Base64.getEncoder().encode(payload, encodedPayload);
+    appendFormulaGuard(encodedPayload[0]);
+    System.arraycopy(encodedPayload, 0, lines, length, encodedLength);
+    length += encodedLength;
+    appendBytes(syntax.base64End);
+  }
+
+  /**
+   * Appends an apostrophe if a spreadsheet would evaluate the field, and returns whether it did.
+   */
+  private boolean appendFormulaGuard(byte firstByte) {
+    boolean isFormula = format == Format.CSV && CsvText.isFormulaPrefix(firstByte);
+    if (isFormula) {
+      lines[length++] = '\'';
+    }
+    return isFormula;
   }
 
   /** Text has no other byte that needs an escape, since it has no other control code. */

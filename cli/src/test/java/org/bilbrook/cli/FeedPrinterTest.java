@@ -40,6 +40,25 @@ class FeedPrinterTest {
   }
 
   @Test
+  void guardsCsvFormulasAndKeepsExactBytes() throws IOException {
+    List<byte[]> payloads =
+        List.of(
+            "=1+1".getBytes(UTF_8),
+            "'=1+1".getBytes(UTF_8),
+            "-5".getBytes(UTF_8),
+            new byte[] {(byte) 0xF8, 0, 0},
+            new byte[0]);
+
+    assertEquals(
+        List.of("\"'=1+1\",PTErMQ==", "\"'=1+1\",", "\"'-5\",LTU=", ",'+AAA", "\"\","),
+        printBatch(FeedPrinter.Format.CSV, payloads)
+            .lines()
+            .skip(1)
+            .map(line -> line.replaceFirst(".*false,", ""))
+            .toList());
+  }
+
+  @Test
   void jsonParserRecoversEveryPayload() throws IOException {
     List<byte[]> payloads = new ArrayList<>(List.of(new byte[0]));
     for (int value = 0; value < 1 << 16; value++) {
