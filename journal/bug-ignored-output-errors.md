@@ -17,6 +17,9 @@ The root command checks the standard output after every subcommand. `tail` and `
 `submit` limits its confirmations to written outcomes through `GatewayListener.getConfirmationLimit`; printing on the
 client's thread instead would get orders refused. An incomplete recording is reported, with exit status 2.
 
+The first version did not forward the limit through `GatewayClient`. A run with a file size limit showed that: of 772
+outcomes, 706 were written and only 6 recovered.
+
 ## Cost
 
 `tail | head` exits with 2. If the output of `submit` blocks for over 5 s, the ingress closes its connection, and it
@@ -24,4 +27,4 @@ logs on again.
 
 ## Test
 
-`CommandOutputTest`, `OutcomePrinterTest`
+`CommandOutputTest`, `OutcomePrinterTest`, `GatewayClientTest.confirmsUpToConfirmationLimit`

@@ -217,6 +217,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return orders.hasUnsentOrders() || (connection != null && connection.getQueuedBytes() > 0);
   }
 
+  /** See {@link OrderBuffer#allowOverflow}. */
+  void allowBufferOverflow() {
+    orders.allowOverflow();
+  }
+
+  boolean hasBufferOverflowed() {
+    return orders.hasOverflowed();
+  }
+
   long getLingerNs() {
     return sender.getLingerNs();
   }

@@ -72,6 +72,8 @@ public final class GatewayClient implements AutoCloseable {
     var driver = new Driver(listener);
     client = new EmbeddedGatewayClient(settings, network, driver, new SecureRandom());
     client.setOrderSupplier(this::transferStampedOrders);
+    // An accepted order must not stay in the handoff, where later watermarks would make it late.
+    client.allowBufferOverflow();
     loop =
         EventLoop.start(
             client.roleName(), network, IdlePolicy.LOW_LATENCY, driver::onError, List.of(driver));
@@ -272,6 +274,7 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public int doWork() {
       int workCount = handoff.transferOrders() + sendDueFrame();
+      updateLimit();
       nextOutcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
       if (state == GatewayState.CONNECTING) {
         stateReason = client.getLastFailure();
@@ -303,7 +306,6 @@ public final class GatewayClient implements AutoCloseable {
         sendLimit.recordFrame(
             (int) (transferredLength - sentLength), delayNs, client.getLingerNs());
         sentLength = transferredLength;
-        updateLimit();
       }
       return workCount;
     }
@@ -311,7 +313,11 @@ public final class GatewayClient implements AutoCloseable {
     /** Results have no window, and the market waits for a gateway that moves. */
     private void updateLimit() {
       boolean isLimited = !isPublisher && state == GatewayState.LOGGED_ON;
-      maxOfferedLength = isLimited ? sentLength + sendLimit.getMaxLength() : Long.MAX_VALUE;
+      long sendableLength = isLimited ? sentLength + sendLimit.getMaxLength() : Long.MAX_VALUE;
+      long maxLength = client.hasBufferOverflowed() ? 0 : sendableLength;
+      if (maxOfferedLength != maxLength) {
+        maxOfferedLength = maxLength;
+      }
     }
 
     void onError(Throwable error) {

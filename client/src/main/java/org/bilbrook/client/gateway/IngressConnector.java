@@ -2,8 +2,11 @@ package org.bilbrook.client.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.Endpoint;
@@ -72,6 +75,10 @@ final class IngressConnector {
   private final RandomGenerator random;
   private final Listener listener;
   private final long instanceId;
+
+  /** The endpoints that have failed since the last logon, or since all had failed. */
+  private final BitSet failedIndexes = new BitSet();
+
   private IngressLink active;
   private IngressLink standby;
   private long logonAttempt;
@@ -161,8 +168,26 @@ final class IngressConnector {
         sendLogon(active);
       }
     } else if (!isKeepingIngress) {
-      active.setEndpointIndex((active.getEndpointIndex() + 1) % endpoints.size());
+      active.setEndpointIndex(selectNextIndex(active.getEndpointIndex()));
     }
+  }
+
+  /** Tries each node before a second worker of any, since a silent node costs a whole timeout. */
+  private int selectNextIndex(int failedIndex) {
+    failedIndexes.set(failedIndex);
+    if (failedIndexes.cardinality() == endpoints.size()) {
+      failedIndexes.clear();
+    }
+    return IntStream.rangeClosed(1, endpoints.size())
+        .mapToObj(distance -> (failedIndex + distance) % endpoints.size())
+        .filter(index -> !failedIndexes.get(index))
+        .min(Comparator.comparingLong(this::countFailuresOfNode))
+        .orElseThrow();
+  }
+
+  private long countFailuresOfNode(int endpointIndex) {
+    String node = endpoints.get(endpointIndex).node();
+    return failedIndexes.stream().filter(index -> endpoints.get(index).node().equals(node)).count();
   }
 
   private void swapLinks() {
@@ -314,6 +339,7 @@ final class IngressConnector {
         postponeStandby();
       }
       state = State.LOGGED_ON;
+      failedIndexes.clear();
       // The status may have arrived while this link was the standby.
       forwardStatus();
       listener.onLogonAccepted(message, receiveTimeNs);

@@ -39,6 +39,8 @@ final class OrderBuffer {
   private Chunk sendChunk = head;
   private int sendOffset;
   private long sendSequence;
+  private long releaseSequence;
+  private boolean isOverflowAllowed;
 
   OrderBuffer(long maxBytes) {
     maxChunkCount = Math.max(2, maxBytes / CHUNK_LENGTH);
@@ -52,6 +54,15 @@ final class OrderBuffer {
 
   long getNextSequence() {
     return tail.getEndSequence();
+  }
+
+  /** Makes every append succeed, for a caller that applies {@link #hasOverflowed} itself. */
+  void allowOverflow() {
+    isOverflowAllowed = true;
+  }
+
+  boolean hasOverflowed() {
+    return chunkCount > maxChunkCount;
   }
 
   /** Appends an order; returns false if the buffer is full. */
@@ -79,6 +90,7 @@ final class OrderBuffer {
 
   /** Recycles the chunks whose orders are all below {@code sequence} and have been sent. */
   void releaseBelow(long sequence) {
+    releaseSequence = sequence;
     while (head != sendChunk && head.next != null && head.getEndSequence() <= sequence) {
       Chunk released = head;
       head = head.next;
@@ -144,10 +156,12 @@ final class OrderBuffer {
   void markRunSent() {
     sendOffset = sendChunk.length;
     sendSequence = sendChunk.getEndSequence();
+    // Outcomes that arrived after a rewind could not release the chunks that were to be resent.
+    releaseBelow(releaseSequence);
   }
 
   private boolean appendChunk() {
-    if (chunkCount >= maxChunkCount) {
+    if (chunkCount >= maxChunkCount && !isOverflowAllowed) {
       return false;
     }
     Chunk chunk = freeChunks.isEmpty() ? new Chunk() : freeChunks.removeLast();

@@ -2,6 +2,7 @@ package org.bilbrook.client.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,32 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
+import org.junit.jupiter.api.Test;
 
 class OrderBufferTest {
   private static final long FIRST_SEQUENCE = 1000;
 
   private record Order(long stampNs, int length) {}
+
+  @Test
+  void releasesChunksWhoseOutcomesArrivedAfterRewind() {
+    var buffer = new OrderBuffer(2 * OrderBuffer.CHUNK_LENGTH);
+    var bytes = new UnsafeBuffer(new byte[1024]);
+    buffer.startAt(1);
+    while (buffer.appendOrder(0, bytes, 0, 1024)) {
+      buffer.selectRun();
+      buffer.markRunSent();
+    }
+
+    buffer.rewindTo(1);
+    buffer.releaseBelow(buffer.getNextSequence());
+    while (buffer.hasUnsentOrders()) {
+      buffer.selectRun();
+      buffer.markRunSent();
+    }
+
+    assertTrue(buffer.appendOrder(0, bytes, 0, 1024));
+  }
 
   /** Random appends, sends, releases and rewinds, checked against a list. */
   @Property(tries = 100, seed = "1")

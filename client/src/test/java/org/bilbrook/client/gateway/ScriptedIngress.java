@@ -14,9 +14,11 @@ import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
-/** Accepts every logon as that of a new gateway, and records the confirmations. */
+/** Accepts every logon as that of a new gateway, and records the positions in its frames. */
 final class ScriptedIngress implements ConnectionHandler {
-  long confirmedSequence;
+  boolean isRefusingOrders;
+  volatile long confirmedSequence;
+  volatile long lastReceivedSequence;
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[256]);
   private Connection session;
 
@@ -35,10 +37,13 @@ final class ScriptedIngress implements ConnectionHandler {
               .datagramToken(0);
       connection.send(message, 0, reply.limit());
     } else if (templateId == FrameDecoder.TEMPLATE_ID) {
-      confirmedSequence =
-          new FrameDecoder()
-              .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
-              .confirmedGatewaySequence();
+      FrameDecoder frame =
+          new FrameDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+      confirmedSequence = frame.confirmedGatewaySequence();
+      lastReceivedSequence = frame.firstGatewaySequence() + frame.orderCount() - 1;
+      if (isRefusingOrders && frame.orderCount() > 0) {
+        sendRefusals(frame.firstGatewaySequence(), frame.orderCount());
+      }
     }
   }
 

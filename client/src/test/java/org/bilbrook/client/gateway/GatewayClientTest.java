@@ -1,0 +1,72 @@
+package org.bilbrook.client.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.MemoryNetwork;
+import org.bilbrook.transport.Security;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The threaded client against a scripted ingress. */
+@Timeout(60)
+class GatewayClientTest implements GatewayListener {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final long CONFIRMATION_LIMIT = 1;
+
+  private final ScriptedIngress ingress = new ScriptedIngress();
+
+  @Test
+  void confirmsUpToConfirmationLimit() throws Exception {
+    ingress.isRefusingOrders = true;
+    try (var client = connectClient()) {
+      for (int count = 0; count < 4; count++) {
+        client.submit(new byte[1]);
+        client.awaitOutcomes(TIMEOUT);
+      }
+    }
+
+    assertEquals(CONFIRMATION_LIMIT, ingress.confirmedSequence);
+  }
+
+  @Test
+  void sendsEveryAcceptedOrderWhenBufferFills() throws Exception {
+    try (var client = connectClient()) {
+      long sequence;
+      while ((sequence = client.submit(new byte[1024])) != GatewayClient.BACKPRESSURE) {
+        assertTrue(sequence <= 34, "sequence " + sequence);
+        while (ingress.lastReceivedSequence < sequence) {
+          Thread.sleep(1);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
+
+  @Override
+  public void onRefused(long gatewaySequence, RefusalReason reason) {}
+
+  @Override
+  public long getConfirmationLimit() {
+    return CONFIRMATION_LIMIT;
+  }
+
+  private GatewayClient connectClient() throws GatewayException, InterruptedException {
+    var network = new MemoryNetwork(System::nanoTime);
+    network.listen(InetSocketAddress.createUnresolved("a", 1), Security.PLAIN, ignored -> ingress);
+    var endpoints = List.of(new Endpoint("a", "a", "a", 1));
+    var settings =
+        GatewaySettings.create("acme", "token", 7, endpoints, ignored -> Security.PLAIN)
+            .asPublisher()
+            .withMaxBufferedBytes(32 << 10)
+            .withLogonTimeout(TIMEOUT);
+    return GatewayClient.connect(settings, this, network);
+  }
+}

@@ -1,0 +1,71 @@
+package org.bilbrook.client.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The endpoints are in the order of a firm's second gateway: both workers of node b come first. */
+class IngressSelectionTest implements GatewayListener {
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final List<Endpoint> ENDPOINTS =
+      List.of(
+          new Endpoint("b", "b", "b", 1),
+          new Endpoint("b", "b", "b", 2),
+          new Endpoint("a", "a", "a", 4),
+          new Endpoint("a", "a", "a", 3));
+
+  private final Simulation simulation = new Simulation(1);
+
+  static List<Endpoint> getEndpoints() {
+    return ENDPOINTS;
+  }
+
+  @Test
+  void logsOnAfterOneTimeoutWhileFirstNodeIsSilent() {
+    ENDPOINTS.forEach(this::startWorker);
+    simulation.isolateHost("b");
+
+    assertLogonWithin(6 * SECOND_NS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getEndpoints")
+  void reachesEveryWorker(Endpoint onlyWorker) {
+    startWorker(onlyWorker);
+
+    assertLogonWithin(SECOND_NS);
+  }
+
+  @Override
+  public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
+
+  @Override
+  public void onRefused(long gatewaySequence, RefusalReason reason) {}
+
+  private void startWorker(Endpoint endpoint) {
+    simulation
+        .createNetwork(endpoint.host())
+        .listen(
+            InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()),
+            Security.PLAIN,
+            ignored -> new ScriptedIngress());
+  }
+
+  private void assertLogonWithin(long durationNs) {
+    SimulatedNetwork network = simulation.createAnonymousNetwork("gateway");
+    var settings = GatewaySettings.create("acme", "token", 7, ENDPOINTS, ignored -> Security.PLAIN);
+    var client = new EmbeddedGatewayClient(settings, network, this, simulation.getRandom());
+    network.addAgent(client);
+    simulation.runFor(durationNs);
+    assertEquals(GatewayState.LOGGED_ON, client.getState());
+  }
+}
