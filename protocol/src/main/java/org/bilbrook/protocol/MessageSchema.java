@@ -100,7 +100,8 @@ public record MessageSchema(String name, int id, int oldestVersion, int version)
     return readUint16(buffer, offset + MessageHeaderDecoder.schemaIdEncodingOffset());
   }
 
-  private static int readVersion(DirectBuffer buffer, int offset) {
+  /** Returns the version in the header at {@code offset}. */
+  public static int readVersion(DirectBuffer buffer, int offset) {
     return readUint16(buffer, offset + MessageHeaderDecoder.versionEncodingOffset());
   }
 

@@ -25,6 +25,9 @@ public interface ConnectionHandler {
   void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs);
 
+  /** A socket read ended inside a message, of which {@code receivedLength} bytes have arrived. */
+  default void onPartialMessage(Connection connection, int receivedLength, long receiveTimeNs) {}
+
   /**
    * The peer announced a message above the length limit. The connection is closed after this call,
    * unless the handler has sent an error and called {@link Connection#closeAfterFlush}.

@@ -263,6 +263,9 @@ abstract class FramedConnection implements Connection {
     if (index < limit && !isClosed()) {
       inbound.append(buffer, index, limit - index);
     }
+    if (!inbound.isEmpty() && isDelivering() && handler != null) {
+      handler.onPartialMessage(this, inbound.getSize(), receiveTimeNs);
+    }
   }
 
   /** Handles the peer's end of stream, after all of its complete frames. */

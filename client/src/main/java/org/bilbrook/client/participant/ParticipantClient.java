@@ -33,7 +33,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** A client of a degraded relay tries another after one to two of these. */
   private static final long MOVE_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** After a failed move, a client stays for this long, however degraded its relay is. */
+  /** After a failed move, a client stays for this long on a degraded relay that sends batches. */
   private static final long FAILED_MOVE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** An own thread polls instead of blocking when a held batch is due within this time. */
@@ -62,10 +62,12 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private @Nullable RelayMove move;
   private long earliestMoveTimeNs;
   private long lastCloseTimeNs;
+  private long lastBatchTimeNs;
   private long holdEndTimeNs;
   private long nextDeadlineNs;
   private int failureCount;
   private boolean hasLoggedOn;
+  private boolean isUndoingMove;
   private boolean isStalled = true;
   private String lastCloseReason = "no reply";
 
@@ -107,6 +109,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     earliestMoveTimeNs = nextDeadlineNs;
     holdEndTimeNs = nextDeadlineNs;
     lastCloseTimeNs = nextDeadlineNs;
+    lastBatchTimeNs = nextDeadlineNs;
   }
 
   /** Starts a client on its own thread, on which {@code listener} is called. */
@@ -176,9 +179,6 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 1;
     }
     long batchNumber = context.history().getNextBatchNumber();
-    if (move != null && move.hasFailed() && state == FeedState.REPLAYING) {
-      undoMove(move.getOrigin(), nowNs);
-    }
     if (session == null) {
       session = openSession(relay, false);
     }
@@ -218,40 +218,50 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    * evenly spread. Returns the time until it must run again.
    */
   private long runCandidate(RelaySession active, long nowNs) {
+    reviewMove(nowNs);
     if (candidate == null && active.isLoggedOn() && !isStopped) {
       // Firms move at different times, so that their handshakes do not coincide.
       double delayFactor =
           1 + Math.floorMod(Hashing.hash(credentials.firm().hashCode()), 1000) / 1000.0;
       double elapsedNs = (nowNs - lastCloseTimeNs) / delayFactor;
-      if (active.isDegraded()
-          && elapsedNs > MOVE_RETRY_DELAY_NS
-          && nowNs - earliestMoveTimeNs >= 0) {
+      boolean isMoveAllowed =
+          nowNs - earliestMoveTimeNs >= 0
+              || nowNs - lastBatchTimeNs > settings.idleTimeout().toNanos();
+      if (move != null && hasMoveFailed()) {
+        // The active session continues until the origin has proved that it supplies the feed.
+        candidate = openSession(move.getOrigin(), true);
+        isUndoingMove = true;
+        move = null;
+      } else if (active.isDegraded() && elapsedNs > MOVE_RETRY_DELAY_NS && isMoveAllowed) {
         Endpoint backup = relays.selectBackup(relay);
         candidate = backup.node().equals(relay.node()) ? null : openSession(backup, true);
-        move = new RelayMove(move == null ? relay : move.getOrigin());
+        move = new RelayMove(move == null ? relay : move.getOrigin(), nowNs);
       } else if (!relay.equals(relays.getPreferred()) && elapsedNs > RETURN_DELAY_NS) {
         candidate = openSession(relays.getPreferred(), true);
       }
     }
-    if (candidate != null && candidate.isDegraded()) {
+    if (candidate != null
+        && isUndoingMove
+        && (state == FeedState.LIVE || (isStalled && active.isDegraded()))) {
+      candidate.close("the move is no longer the cause of a lag");
+    } else if (candidate != null && !isUndoingMove && candidate.isDegraded()) {
       candidate.close("the relay is slow or has no leader");
     }
     return candidate == null ? RETURN_DELAY_NS : candidate.runTimers(nowNs);
   }
 
-  private void undoMove(Endpoint origin, long nowNs) {
-    String reason = "the feed fell further behind after the move from " + origin.node();
-    move = null;
-    earliestMoveTimeNs = nowNs + FAILED_MOVE_BACKOFF_NS;
-    closeCandidate(reason);
-    RelaySession active = session;
-    if (active != null && !relay.equals(origin)) {
-      session = null;
-      active.close(reason);
-      relay = origin;
-      lastRelay = origin;
-      recordStall();
-      setState(FeedState.CONNECTING, reason);
+  private boolean hasMoveFailed() {
+    return move != null && move.hasFailed() && state == FeedState.REPLAYING;
+  }
+
+  /** Ends a move that has succeeded, or whose candidate session already delays the feed. */
+  private void reviewMove(long nowNs) {
+    if (move != null && state == FeedState.LIVE && move.hasTrialEnded(nowNs)) {
+      move = null;
+    } else if (move != null && hasMoveFailed() && relay.equals(move.getOrigin())) {
+      move = null;
+      earliestMoveTimeNs = nowNs + FAILED_MOVE_BACKOFF_NS;
+      closeCandidate("the feed fell further behind during the move from " + relay.node());
     }
   }
 
@@ -259,6 +269,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     if (candidate != null) {
       candidate.close(reason);
       candidate = null;
+      isUndoingMove = false;
     }
   }
 
@@ -346,6 +357,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
           && (!relay.equals(move.getOrigin()) || (candidate != null && candidate.isLoggedOn()))) {
         move.recordLag(delivery.getDeliveryTimeNs() - delivery.getBatch().getBaseTimeNs());
       }
+      lastBatchTimeNs = delivery.getDeliveryTimeNs();
       if (nextSequence == ParticipantSettings.LIVE_END) {
         nextSequence = delivery.getBatch().getFirstSequence();
       }
@@ -380,6 +392,14 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       }
     }
 
+    /** A candidate's relay may be out of date. If it is right, the active relay follows. */
+    @Override
+    public void onRejected(RelaySession rejected, FeedException error) {
+      if (!rejected.equals(candidate)) {
+        onError(error);
+      }
+    }
+
     @Override
     public void onLogon(String endpoints) {
       relays.addDiscovered(endpoints);
@@ -395,13 +415,23 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     @Override
     public void onStreaming(RelaySession streaming, boolean isReplaying) {
       if (session != null && streaming.equals(candidate)) {
+        if (isReplaying && state == FeedState.LIVE && !session.isDegraded()) {
+          streaming.close("the relay is behind " + getRelayName());
+          return;
+        }
         session.close("moved to " + streaming.getRelay().node());
         session = streaming;
         candidate = null;
         relay = streaming.getRelay();
-        move =
-            move == null || relay.equals(move.getOrigin()) ? null : new RelayMove(move.getOrigin());
         lastCloseTimeNs = network.getClock().nanoTime();
+        move =
+            move == null || relay.equals(move.getOrigin())
+                ? null
+                : new RelayMove(move.getOrigin(), lastCloseTimeNs);
+        if (isUndoingMove) {
+          isUndoingMove = false;
+          earliestMoveTimeNs = lastCloseTimeNs + FAILED_MOVE_BACKOFF_NS;
+        }
       }
       FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
       if (newState != state && streaming.equals(session)) {

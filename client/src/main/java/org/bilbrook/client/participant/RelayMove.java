@@ -10,12 +10,17 @@ import org.bilbrook.client.Endpoint;
 final class RelayMove {
   private static final long MAX_LAG_INCREASE_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A lag that starts later than this after the move is not attributed to it. */
+  private static final long TRIAL_PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final Endpoint origin;
+  private final long startTimeNs;
   private boolean hasLag;
   private long minLagNs;
   private long lagNs;
 
-  RelayMove(Endpoint origin) {
+  RelayMove(Endpoint origin, long startTimeNs) {
+    this.startTimeNs = startTimeNs;
     this.origin = origin;
   }
 
@@ -28,6 +33,10 @@ final class RelayMove {
     lagNs = newLagNs;
     minLagNs = hasLag ? Math.min(minLagNs, lagNs) : lagNs;
     hasLag = true;
+  }
+
+  boolean hasTrialEnded(long nowNs) {
+    return nowNs - startTimeNs > TRIAL_PERIOD_NS;
   }
 
   boolean hasFailed() {

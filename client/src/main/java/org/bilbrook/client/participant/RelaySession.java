@@ -53,6 +53,9 @@ final class RelaySession implements ConnectionHandler {
 
     void onError(FeedException error);
 
+    /** The relay has rejected the session with a status that forbids a retry. */
+    void onRejected(RelaySession rejected, FeedException error);
+
     void onSessionClosed(RelaySession closed, String reason);
   }
 
@@ -70,6 +73,9 @@ final class RelaySession implements ConnectionHandler {
 
   /** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
   private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
+
+  /** This much of a message is progress. Less may be heartbeats behind a corrupt length prefix. */
+  private static final int MIN_PROGRESS_LENGTH = 8 << 10;
 
   private final Context context;
   private final FeedHistory history;
@@ -177,7 +183,12 @@ final class RelaySession implements ConnectionHandler {
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
-      onReject(Status.UNSUPPORTED_VERSION, "the relay uses another protocol version");
+      onReject(
+          Status.UNSUPPORTED_VERSION,
+          "the relay uses feed protocol version "
+              + MessageSchema.readVersion(buffer, offset)
+              + ", but this client implements version "
+              + MessageSchema.FEED.version());
       return;
     }
     FeedCodec codec = decryptor.codec;
@@ -251,7 +262,7 @@ final class RelaySession implements ConnectionHandler {
           default -> null;
         };
     if (error != null) {
-      context.observer().onError(error);
+      context.observer().onRejected(this, error);
     }
   }
 
@@ -354,14 +365,28 @@ final class RelaySession implements ConnectionHandler {
   }
 
   private final class DataHandler implements ConnectionHandler {
+    private int recordedLength;
+    private long lastBatchNumber;
+
+    @Override
+    public void onPartialMessage(Connection source, int receivedLength, long receiveTimeNs) {
+      if (receivedLength - recordedLength >= MIN_PROGRESS_LENGTH) {
+        recordedLength = receivedLength;
+        recordTransfer(receiveTimeNs);
+      }
+    }
+
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      recordedLength = 0;
       FeedCodec codec = decryptor.codec;
       if (codec.readHeader(buffer, offset, length) == CiphertextDecoder.TEMPLATE_ID) {
         long batchNumber = codec.wrapDecoder(decryptor.ciphertextDecoder).batchNumber();
         pending.addCiphertext(
             batchNumber, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+        lastBatchNumber = batchNumber;
+        recordTransfer(receiveTimeNs);
         deliverBatches();
         prepareForKey(source, codec.getBodyLength());
         return;
@@ -377,6 +402,14 @@ final class RelaySession implements ConnectionHandler {
     @Override
     public void onClosed(Connection closed, String reason) {
       control.close("data connection closed: " + reason);
+    }
+
+    /** Ciphertext is progress, unless the stream has passed a key that is still undeliverable. */
+    private void recordTransfer(long receiveTimeNs) {
+      if (!pending.hasKeys() || lastBatchNumber <= streamBatchNumber) {
+        recordProgress(receiveTimeNs);
+        context.observer().onStallChanged(RelaySession.this, false);
+      }
     }
   }
 }

@@ -21,10 +21,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates the participants that connect to one worker. */
-final class FirmAcceptor {
+final class FirmAcceptor implements ConnectionHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
 
   private final TreeNode node;
+  private final RelayState state;
   private final Supplier<FirmRegistry> registrySupplier;
   private final BiConsumer<Connection, Firm> onLogon;
   private final FeedCodec codec = new FeedCodec();
@@ -34,9 +35,11 @@ final class FirmAcceptor {
   FirmAcceptor(
       TreeNode node,
       int port,
+      RelayState state,
       Supplier<FirmRegistry> registrySupplier,
       BiConsumer<Connection, Firm> onLogon) {
     this.node = node;
+    this.state = state;
     this.registrySupplier = registrySupplier;
     this.onLogon = onLogon;
     node.network()
@@ -62,16 +65,25 @@ final class FirmAcceptor {
 
   private ConnectionHandler acceptConnection(Connection connection) {
     logonTimer.add(connection, node.getMonotonicTimeNs());
-    return this::onFirstMessage;
+    return this;
   }
 
-  private void onFirstMessage(
+  @Override
+  public void onOversizedMessage(Connection connection, String reason) {
+    rejectConnection(connection, Status.MALFORMED, reason);
+  }
+
+  @Override
+  public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
       rejectConnection(
           connection,
           Status.UNSUPPORTED_VERSION,
-          "this relay implements feed protocol version " + LogonDecoder.SCHEMA_VERSION);
+          "this relay implements feed protocol version "
+              + LogonDecoder.SCHEMA_VERSION
+              + ", but the client uses version "
+              + MessageSchema.readVersion(buffer, offset));
       return;
     }
     try {
@@ -93,13 +105,24 @@ final class FirmAcceptor {
     } else if (firm == null) {
       LOGGER.info(
           "refused the credentials of the participant at {}", connection.getRemoteAddress());
-      rejectConnection(connection, Status.UNAUTHORIZED, "unknown firm, or wrong or revoked token");
+      rejectCredentials(connection, "unknown firm, or wrong or revoked token");
     } else if (!firm.hasRole(FirmRole.PARTICIPANT) && !firm.hasRole(FirmRole.RESULTS)) {
-      rejectConnection(
-          connection, Status.UNAUTHORIZED, "firm " + firmName + " is not a participant");
+      rejectCredentials(connection, "firm " + firmName + " is not a participant");
     } else {
       logonTimer.remove(connection);
       onLogon.accept(connection, firm);
+    }
+  }
+
+  /** {@code UNAUTHORIZED} is final, so only a relay with a current registry may send it. */
+  private void rejectCredentials(Connection connection, String reason) {
+    if (state.hasLeader) {
+      rejectConnection(connection, Status.UNAUTHORIZED, reason);
+    } else {
+      rejectConnection(
+          connection,
+          Status.UNAVAILABLE,
+          reason + "; the relay is cut off, so its list of firms may be out of date");
     }
   }
 }

@@ -135,12 +135,21 @@ final class ParticipantSession implements ConnectionHandler {
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     limitMessageRate(receiveTimeNs);
     FeedCodec codec = context.codec;
-    switch (codec.readHeader(buffer, offset, length)) {
-      case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
-      case SubscribeDecoder.TEMPLATE_ID ->
-          stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
-      default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);
+    try {
+      switch (codec.readHeader(buffer, offset, length)) {
+        case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
+        case SubscribeDecoder.TEMPLATE_ID ->
+            stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
+        default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);
+      }
+    } catch (FormatException e) {
+      writer.rejectSession(Status.MALFORMED, String.valueOf(e.getMessage()));
     }
+  }
+
+  @Override
+  public void onOversizedMessage(Connection source, String reason) {
+    writer.rejectSession(Status.MALFORMED, reason);
   }
 
   @Override

@@ -24,5 +24,7 @@ final class RelayState {
   /** Whether participants should move: the leader has excluded this relay, or is out of reach. */
   volatile boolean isDegraded;
 
+  volatile boolean hasLeader;
+
   volatile String leaderName = "";
 }

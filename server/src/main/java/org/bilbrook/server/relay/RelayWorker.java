@@ -63,7 +63,8 @@ public final class RelayWorker implements Agent {
     context = new WorkerContext(node, state, fetcher);
     NodePorts ports = node.config().ports();
     tickets = new TicketAcceptor(node, ports.getFirmDataPort(workerIndex));
-    acceptor = new FirmAcceptor(node, ports.getFirmPort(workerIndex), registry, this::admitSession);
+    acceptor =
+        new FirmAcceptor(node, ports.getFirmPort(workerIndex), state, registry, this::admitSession);
     nextTimerTimeNs = node.getMonotonicTimeNs();
     nextStatusTimeNs = nextTimerTimeNs;
     nextLossLogTimeNs = nextTimerTimeNs;

@@ -252,6 +252,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       children.runTimers(nowNs);
     }
     long silenceNs = leader.getSilenceNs(nowNs);
+    state.hasLeader = silenceNs < LeaderTracker.LEADER_TIMEOUT_NS;
     state.isDegraded = isExcluded || silenceNs > MAX_LEADER_SILENCE_NS;
     Spool spool = state.spool;
     long arrivalLagNs = 0;
@@ -268,7 +269,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
         new TreeStatus(
             leader.getEpoch(),
             leader.getTerm(),
-            silenceNs < LeaderTracker.LEADER_TIMEOUT_NS,
+            state.hasLeader,
             state.isDegraded,
             children == null ? 0 : children.getChildCount(),
             slowParent);
@@ -298,9 +299,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
         Math.min(overdueNs, marketTimeNs - lastCiphertextTimeNs) > STRIPE_SILENCE_NS;
     if (haveStripesStopped || overdueNs > MAX_STRIPE_LAG_NS) {
       firstNeededBatchNumber = lastKeyBatchNumber + 1;
+      spool.abandonCiphertexts(lastKeyBatchNumber);
     }
     if (haveStripesStopped) {
-      spool.abandonCiphertexts(lastKeyBatchNumber);
       // Stripes are not authenticated, and one corrupt identifier would hide all later ones.
       assembler.acceptAnyIdentifier();
     }

@@ -47,6 +47,51 @@ class CutOffRelayTest {
   }
 
   @Test
+  void acceptsNewTokenAtAnotherRelay() {
+    tree.freezeRegistry("relay-1");
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.simulation.runFor(500 * MILLISECOND_NS);
+
+    RecordingParticipant participant = tree.addParticipant(tree.addFirm(), FROM_START);
+
+    tree.assertPromisesHold();
+    assertEquals(50, participant.getLastBatchNumber());
+  }
+
+  @Test
+  void keepsFeedIfPreferredRelayRejectsReturn() {
+    tree.freezeRegistry("relay-1");
+    tree.killNode("relay-1");
+    tree.addLiveParticipants(1);
+    tree.startRelay("relay-1");
+
+    tree.simulation.setTickNs(MILLISECOND_NS);
+    tree.simulation.runFor(21 * SECOND_NS);
+
+    assertEquals(FeedState.LIVE, tree.participants.getFirst().client.getState());
+  }
+
+  @Test
+  void staysOnHealthyRelayAfterOwnPause() {
+    tree.addLiveParticipants(1);
+    RecordingParticipant participant = tree.participants.getFirst();
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(2500);
+    assertEquals("relay-2", participant.client.getRelayName());
+
+    tree.payloadLength = 1000;
+    tree.simulation.setDelay("relay-2", participant.host, 10 * MILLISECOND_NS, 0);
+    participant.network.setPaused(true);
+    tree.runBatches(1500);
+    participant.network.setPaused(false);
+    tree.runBatches(1000);
+
+    assertEquals("relay-2", participant.client.getRelayName());
+    assertTrue(participant.getLastBatchNumber() > tree.log.getLastBatchNumber() - 50);
+    tree.assertPromisesHold();
+  }
+
+  @Test
   void timesOutIfNoRelayCanConfirmLiveEnd() {
     tree.leader.onLeadershipLost();
     tree.simulation.runFor(100 * MILLISECOND_NS);

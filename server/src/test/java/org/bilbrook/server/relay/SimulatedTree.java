@@ -70,6 +70,7 @@ final class SimulatedTree {
   QueuedBatchDistributor leader;
 
   private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
+  private final Map<String, FirmRegistry> frozenRegistriesByRelay = new HashMap<>();
   private final TlsMaterial tlsMaterial;
   private final X509Certificate caCertificate;
   private final List<Firm> firms = new ArrayList<>();
@@ -120,7 +121,7 @@ final class SimulatedTree {
     List<RelayWorker> workers =
         Relay.start(
                 () -> createNode(cluster.getNode(name)),
-                () -> registry,
+                () -> frozenRegistriesByRelay.getOrDefault(name, registry),
                 ByteBuffer::allocate,
                 (_, network, _, agents) -> agents.forEach(((SimulatedNetwork) network)::addAgent))
             .workers();
@@ -141,6 +142,11 @@ final class SimulatedTree {
   void setZone(int firmId, String zone) {
     firms.set(firmId, firms.get(firmId).withZone(zone));
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
+  }
+
+  /** Keeps all later changes of the registry from the relay {@code name}. */
+  void freezeRegistry(String name) {
+    frozenRegistriesByRelay.put(name, registry);
   }
 
   void killNode(String name) {
