@@ -13,7 +13,7 @@ from bilbrook.credentials import Credentials
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
 from bilbrook.outcome_future import GuardedCallback, OutcomeFuture
-from bilbrook.wire import Message, ServiceError
+from bilbrook.wire import UNOBSERVED_BOUND_NS, Message, Prober, ServiceError, SystemClock
 
 _MAX_OUTSTANDING_COUNT = 100_000
 _MIN_FRAME_INTERVAL_NS = 250_000
@@ -64,8 +64,12 @@ class Gateway:
             self._end_session,
             self._process_outcomes,
         )
+        self._clock = SystemClock()
         self._connector = IngressConnector(
-            credentials.ingresses, credentials.create_tls_context(), reported_bound_ns, callbacks
+            credentials.ingresses,
+            credentials.create_tls_context(),
+            lambda: Prober(reported_bound_ns, self._clock),
+            callbacks,
         )
         self._logon_attempts = itertools.count(1)
         self._instance_id = secrets.randbits(63)
@@ -78,6 +82,7 @@ class Gateway:
         self._sender: asyncio.Task[None] | None = None
         self._first_unsent_sequence = 0
         self._frame_time_ns = 0
+        self._frame_step_count: int | None = None
         self._has_logged_on = asyncio.Event()
         self._has_unsent_orders = asyncio.Event()
         self._error: Exception | None = ServiceError("the gateway has not been entered")
@@ -95,6 +100,8 @@ class Gateway:
 
     async def __aenter__(self) -> Self:
         self._error = self._callback_error = None
+        if self._next_sequence == 0:
+            self._has_logged_on.clear()
         self._task = asyncio.create_task(self._run_connector())
         try:
             with contextlib.suppress(TimeoutError):
@@ -126,7 +133,9 @@ class Gateway:
         if len(self._outstanding) >= _MAX_OUTSTANDING_COUNT:
             raise asyncio.QueueFull(f"{_MAX_OUTSTANDING_COUNT} orders have no outcome yet")
         future = OutcomeFuture(self._stop_on_failure)
-        self._outstanding[self._next_sequence] = (Order(time.time_ns(), bytes(payload)), future)
+        stamp_ns, _ = self._clock.read_times_ns()
+        order = Order(stamp_ns, bytes(payload), self._clock.step_count)
+        self._outstanding[self._next_sequence] = (order, future)
         self._next_sequence += 1
         self._has_unsent_orders.set()
         # A caller that submits in a loop does not yield to the sending task.
@@ -170,6 +179,7 @@ class Gateway:
             return
         self._first_unsent_sequence = self._accept_logon(*message.unpack_fields("qqq"))
         self._link = link
+        self._frame_step_count = None
         self._sender = asyncio.create_task(self._send_frames(link))
 
     def _accept_logon(self, next_sequence: int, first_unconfirmed_sequence: int, epoch: int) -> int:
@@ -203,7 +213,12 @@ class Gateway:
         sequences = range(self._first_unsent_sequence, self._next_sequence)
         orders = [self._outstanding[sequence][0] for sequence in sequences]
         probe = link.prober.sample_probe()
-        base_time_ns = orders[0].stamp_ns if orders else probe[0]
+        # The ingress knows the clock only as of this probe and the session's previous one.
+        probed_step_counts = (self._frame_step_count, probe.step_count)
+        if any(order.step_count not in probed_step_counts for order in orders):
+            probe = probe._replace(reported_bound_ns=UNOBSERVED_BOUND_NS)
+        self._frame_step_count = probe.step_count
+        base_time_ns = orders[0].stamp_ns if orders else probe.reading_ns
         link.connection.send(
             messages.encode_frames(
                 sequences.start, self._confirmed_sequence, base_time_ns, probe, orders

@@ -58,6 +58,7 @@ Outcome = Acknowledgement | Refusal
 class Order(NamedTuple):
     stamp_ns: int
     payload: bytes
+    step_count: int = 0
 
 
 def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:

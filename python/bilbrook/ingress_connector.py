@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from bilbrook import gateway_messages as messages
 from bilbrook.credentials import Endpoint
+from bilbrook.endpoint_rotation import EndpointRotation
 from bilbrook.wire import CONNECTION_ERRORS, Connection, Message, Prober, ServiceError
 
 _PREFERRED_INDEX = 0
@@ -25,9 +26,9 @@ class IngressLink:
     connection: Connection
     task: asyncio.Task[None]
 
-    def __init__(self, endpoint_index: int, reported_bound_ns: int | None) -> None:
+    def __init__(self, endpoint_index: int, prober: Prober) -> None:
         self.endpoint_index = endpoint_index
-        self.prober = Prober(reported_bound_ns)
+        self.prober = prober
         self.silence_timeout_s = _FIRST_REPLY_TIMEOUT_S
         self.frame_interval_s = 0.001
         self.clock_status = 0
@@ -55,12 +56,13 @@ class IngressConnector:
         self,
         endpoints: Sequence[Endpoint],
         tls_context: ssl.SSLContext,
-        reported_bound_ns: int | None,
+        create_prober: Callable[[], Prober],
         callbacks: SessionCallbacks,
     ) -> None:
         self._endpoints = endpoints
+        self._rotation = EndpointRotation(endpoints)
         self._tls_context = tls_context
-        self._reported_bound_ns = reported_bound_ns
+        self._create_prober = create_prober
         self._callbacks = callbacks
         self._active: IngressLink | None = None
         self._standby: IngressLink | None = None
@@ -81,7 +83,7 @@ class IngressConnector:
             await asyncio.wait(tasks)
 
     def _start_link(self, endpoint_index: int, delay_s: float) -> IngressLink:
-        link = IngressLink(endpoint_index, self._reported_bound_ns)
+        link = IngressLink(endpoint_index, self._create_prober())
         link.task = asyncio.create_task(self._run_link(link, delay_s))
         return link
 
@@ -152,6 +154,7 @@ class IngressConnector:
             self._active, self._standby = link, None
         self._callbacks.end_session()
         link.is_logged_on = True
+        self._rotation.clear_failures()
         self._is_move_requested = False
         self._callbacks.start_session(link, message)
         if not self._standby or not self._is_standby_candidate(self._standby.endpoint_index):
@@ -191,9 +194,11 @@ class IngressConnector:
             if not standby.is_logon_sent:
                 self._send_logon(standby)
         else:
-            index = failed.endpoint_index + (0 if failed.is_evicted else 1)
+            index = failed.endpoint_index
+            if not failed.is_evicted:
+                index = self._rotation.select_next_index(index)
             delay_s = 0 if failed.is_logged_on else _RETRY_DELAY_S
-            self._active = self._start_link(index % len(self._endpoints), delay_s)
+            self._active = self._start_link(index, delay_s)
 
     def _restart_standby(self, first_index: int, delay_s: float | None = None) -> None:
         """Replaces the standby link by one to the first candidate from `first_index` on."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import itertools
+import random
 import time
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
@@ -10,10 +10,13 @@ from typing import NamedTuple
 
 from bilbrook.batch import Batch, Record, compute_hash, decode_batch
 from bilbrook.credentials import Credentials
+from bilbrook.endpoint_rotation import EndpointRotation
 from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, RelaySession
 from bilbrook.wire import CONNECTION_ERRORS, ServiceError
 
 _RETRY_DELAY_S = 0.1
+# Away from its preferred relay, a client tries to return after each delay in this range.
+_RETURN_DELAY_RANGE_S = (10.0, 20.0)
 
 
 class FeedPosition(NamedTuple):
@@ -38,6 +41,56 @@ class Delivery:
     records: tuple[Record, ...]
 
 
+class _RelayConnector:
+    """Opens sessions at the endpoints in turn, and in the background at the preferred one."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._endpoints = list(credentials.relays)
+        self._rotation = EndpointRotation(self._endpoints)
+        self._endpoint_index: int | None = None
+        self._candidate: RelaySession | None = None
+        self._candidate_cleanup = contextlib.ExitStack()
+
+    def has_candidate(self) -> bool:
+        """Returns whether a session at the preferred endpoint is ready to take over."""
+        return self._candidate is not None
+
+    async def open_session(self, cleanup: contextlib.ExitStack) -> RelaySession:
+        """Returns a session without a subscription, which `cleanup` closes."""
+        if session := self._candidate:
+            self._candidate, self._endpoint_index = None, 0
+            cleanup.push(self._candidate_cleanup)
+            return session
+        last_index = self._endpoint_index
+        self._endpoint_index = (
+            0 if last_index is None else self._rotation.select_next_index(last_index)
+        )
+        session = RelaySession(cleanup)
+        await session.connect(self._credentials, self._endpoints[self._endpoint_index])
+        self._rotation.clear_failures()
+        known = {(endpoint.node, endpoint.host) for endpoint in self._endpoints}
+        self._endpoints += [it for it in session.endpoints if (it.node, it.host) not in known]
+        if self._endpoint_index != 0:
+            cleanup.callback(asyncio.create_task(self._connect_candidate()).cancel)
+        return session
+
+    def close(self) -> None:
+        self._candidate_cleanup.close()
+
+    async def _connect_candidate(self) -> None:
+        while self._candidate is None:
+            await asyncio.sleep(random.uniform(*_RETURN_DELAY_RANGE_S))
+            with (
+                contextlib.suppress(*CONNECTION_ERRORS, ServiceError),
+                contextlib.ExitStack() as cleanup,
+            ):
+                session = RelaySession(cleanup)
+                await session.connect(self._credentials, self._endpoints[0])
+                if await session.check_health():
+                    self._candidate, self._candidate_cleanup = session, cleanup.pop_all()
+
+
 async def read_feed(
     credentials: Credentials,
     from_sequence: int | None = None,
@@ -47,7 +100,7 @@ async def read_feed(
 ) -> AsyncGenerator[Delivery, None]:
     """Yields every batch in order: after `position`, from `from_sequence`, or from the live end.
 
-    It moves to another relay by itself. It raises TimeoutError after `timeout_s` without any relay,
+    It changes relays by itself. It raises TimeoutError if none supplies the feed for `timeout_s`,
     ServiceError for bad credentials or a position beyond either end of the log, and its subclass
     HistoryChangedError if the log does not continue what this client has received.
     """
@@ -57,44 +110,44 @@ async def read_feed(
         raise ValueError("pass either from_sequence or position, not both")
     if not credentials.relays:
         raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
-    endpoints = list(credentials.relays)
     start_sequence = from_sequence or 0
     start_batch_numbers_by_epoch: dict[int, int] = {}
-    deadline = time.monotonic() + timeout_s
-    for attempt_index in itertools.count():
-        try:
-            with contextlib.ExitStack() as cleanup:
-                session = RelaySession(cleanup)
-                await session.connect(credentials, endpoints[attempt_index % len(endpoints)])
-                known = {(endpoint.node, endpoint.host) for endpoint in endpoints}
-                endpoints += [it for it in session.endpoints if (it.node, it.host) not in known]
-                if position is not None:
-                    session.send_subscription(position.next_batch_number, position.hash)
-                else:
-                    if session.epoch not in start_batch_numbers_by_epoch:
-                        batch_number = await session.locate_sequence(start_sequence)
-                        start_batch_numbers_by_epoch[session.epoch] = batch_number
-                    session.send_subscription(start_batch_numbers_by_epoch[session.epoch], 0)
-                while not session.should_move():
-                    if received := await session.receive_batch():
-                        delivery = _verify_delivery(session, *received, position, start_sequence)
-                        position = delivery.position
-                        yield delivery
-                    deadline = time.monotonic() + timeout_s
-        except (*CONNECTION_ERRORS, BeyondEndError) as error:
-            # Within one epoch a delivered batch is committed, so another relay will have it.
-            if isinstance(error, BeyondEndError):
-                if position is None:
-                    raise
-                if position.epoch != session.epoch:
-                    raise HistoryChangedError(
-                        f"the epoch changed from {position.epoch} to {session.epoch}: {error}"
+    # None from a batch or a confirmed live end until the next failure.
+    deadline: float | None = time.monotonic() + timeout_s
+    with contextlib.closing(_RelayConnector(credentials)) as connector:
+        while True:
+            try:
+                with contextlib.ExitStack() as cleanup:
+                    session = await connector.open_session(cleanup)
+                    if position is not None:
+                        session.send_subscription(position.next_batch_number, position.hash)
+                    else:
+                        if session.epoch not in start_batch_numbers_by_epoch:
+                            batch_number = await session.locate_sequence(start_sequence)
+                            start_batch_numbers_by_epoch[session.epoch] = batch_number
+                        session.send_subscription(start_batch_numbers_by_epoch[session.epoch], 0)
+                    while not session.should_move() and not connector.has_candidate():
+                        if batch := await session.receive_batch():
+                            delivery = _verify_delivery(session, *batch, position, start_sequence)
+                            position = delivery.position
+                            yield delivery
+                        if batch or session.is_live:
+                            deadline = None
+            except (*CONNECTION_ERRORS, BeyondEndError) as error:
+                # Within one epoch a delivered batch is committed, so another relay will have it.
+                if isinstance(error, BeyondEndError):
+                    if position is None:
+                        raise
+                    if position.epoch != session.epoch:
+                        raise HistoryChangedError(
+                            f"the epoch changed from {position.epoch} to {session.epoch}: {error}"
+                        ) from error
+                deadline = deadline or time.monotonic() + timeout_s
+                if time.monotonic() > deadline:
+                    raise TimeoutError(
+                        f"no relay for {timeout_s} s; last failure: {error!r}"
                     ) from error
-            if time.monotonic() > deadline:
-                raise TimeoutError(
-                    f"no relay for {timeout_s} s; last failure: {error!r}"
-                ) from error
-            await asyncio.sleep(_RETRY_DELAY_S)
+                await asyncio.sleep(_RETRY_DELAY_S)
 
 
 def _verify_delivery(

@@ -37,6 +37,8 @@ _REPLY_TIMEOUT_S = 5.0
 _PROGRESS_INTERVAL_S = 0.1
 _MIN_SESSION_NS = 2_000_000_000  # Limits the moves of a client whose relays are all degraded.
 _MAX_QUEUED_COUNT = 64
+# A key waits for its ciphertext during at most this many heartbeats, which take one second.
+_MAX_STALLED_HEARTBEAT_COUNT = 20
 _CLOCK_SAMPLE_COUNT = 8
 _DRIFT_DIVISOR = 2000  # 500 ppm
 
@@ -54,6 +56,7 @@ class Key:
     batch_number: int
     hash: int
     release_time_ns: int
+    path_compensation_ns: int
     key: bytes
     digest: bytes
     flags: int
@@ -68,7 +71,7 @@ def encode_logon(firm: str, token: str) -> bytes:
 
 
 def decode_key(message: Message) -> Key:
-    return Key(*message.unpack_fields("24xqQq8x16s32sB"))
+    return Key(*message.unpack_fields("24xqQqi4x16s32sB"))
 
 
 def unseal_message(secret: AESGCM, sealed: Message) -> Message:
@@ -85,19 +88,25 @@ class RelaySession:
     def __init__(self, cleanup: contextlib.ExitStack) -> None:
         self.epoch = 0
         self.is_results_only = False
+        self.is_live = False
         self.endpoints: list[Endpoint] = []
         self._cleanup = cleanup
         self._next_batch_number = 0
         self._keys: dict[int, Key] = {}
         self._ciphertexts: dict[int, Ciphertext] = {}
-        self._messages: asyncio.Queue[Message | Exception] = asyncio.Queue(_MAX_QUEUED_COUNT)
+        self._messages: asyncio.Queue[tuple[Message, bool] | Exception] = asyncio.Queue(
+            _MAX_QUEUED_COUNT
+        )
         self._prober = Prober(None)
         self._start_time_ns = time.monotonic_ns()
         self._is_degraded = False
+        self._stalled_heartbeat_count = 0
         # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
         self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
         # For recent probes: the unslewed send time, and the market time of the arrival.
         self._probe_arrivals_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
+        # For recent messages: the market time of the send, and an unslewed time after the arrival.
+        self._relay_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
 
     async def connect(self, credentials: Credentials, endpoint: Endpoint) -> None:
         tls = (credentials.create_tls_context(), endpoint.node)
@@ -125,6 +134,13 @@ class RelaySession:
             await self._process_message()
         return self._next_batch_number
 
+    async def check_health(self) -> bool:
+        """Waits until the path is measured, and returns whether the relay is not degraded."""
+        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+            while len(self._probe_arrivals_ns) < _CLOCK_SAMPLE_COUNT and not self._is_degraded:
+                await self._process_message()
+        return not self._is_degraded
+
     def send_subscription(self, batch_number: int, previous_hash: int) -> None:
         self._next_batch_number = batch_number
         block = struct.pack("<qQq", batch_number, previous_hash, 0)
@@ -140,8 +156,11 @@ class RelaySession:
             return None
         del self._keys[key.batch_number], self._ciphertexts[key.batch_number]
         self._next_batch_number += 1
-        if key.flags & _FLAG_HOLD and self._probe_arrivals_ns:
-            await asyncio.sleep((key.release_time_ns - self._compute_latest_market_time_ns()) / 1e9)
+        self._stalled_heartbeat_count = 0
+        if key.flags & _FLAG_HOLD and self._relay_times_ns:
+            # The lower bound trails market time by the path delay, which the relay has measured.
+            hold_end_ns = key.release_time_ns - key.path_compensation_ns
+            await asyncio.sleep((hold_end_ns - self._compute_earliest_market_time_ns()) / 1e9)
         return key, plaintext
 
     def is_late(self, key: Key) -> bool:
@@ -157,6 +176,13 @@ class RelaySession:
             self._is_degraded
             and len({endpoint.node for endpoint in self.endpoints}) > 1
             and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
+        )
+
+    def _compute_earliest_market_time_ns(self) -> int:
+        now_ns = _read_unslewed_clock_ns()
+        return max(
+            send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
+            for send_ns, arrival_ns in self._relay_times_ns
         )
 
     def _compute_latest_market_time_ns(self) -> int:
@@ -175,27 +201,36 @@ class RelaySession:
         try:
             while True:
                 message = await connection.receive(timeout_s, VERSION)
-                if secret and message.template_id != _CIPHERTEXT:
+                if message.template_id == _CIPHERTEXT:
+                    message.unpack_fields("q")  # Checks the unauthenticated block length.
+                elif secret:
                     message = unseal_message(secret, message)
-                await self._messages.put(message)
+                await self._messages.put((message, secret is not None))
         except (*CONNECTION_ERRORS, ServiceError) as error:
             # Anyone on the path can corrupt the data connection, so that must not end the feed.
             await self._messages.put(ConnectionError(repr(error)) if secret else error)
 
     async def _process_message(self) -> None:
-        message = await self._messages.get()
-        if isinstance(message, Exception):
-            raise message
+        received = await self._messages.get()
+        if isinstance(received, Exception):
+            raise received
+        message, is_from_data_connection = received
         template_id = _check_reject(message).template_id
         if template_id == _CIPHERTEXT:
             self._add_ciphertext(message.unpack_fields("q")[0], message.data)
         elif template_id == _LOCATE_REPLY:
             (self._next_batch_number,) = message.unpack_fields("q")
         elif template_id == _HEARTBEAT:
-            self._record_relay_state(message, message.unpack_fields("24xB")[0])
+            self._process_heartbeat(message)
         else:
             key = decode_key(message)
             self._record_relay_state(message, key.flags)
+            # A sealed key follows its own ciphertext, and those of all earlier batches.
+            if (
+                is_from_data_connection
+                and min([key.batch_number, *self._keys]) not in self._ciphertexts
+            ):
+                raise self._create_ciphertext_error()
             if key.flags & _FLAG_MODEL_ONLY:
                 self._ciphertexts.pop(key.batch_number, None)
             else:
@@ -204,7 +239,7 @@ class RelaySession:
     def _add_ciphertext(self, batch_number: int, data: bytes) -> None:
         # The relay sends a ciphertext at most 64 batches ahead of the next key.
         if self._next_batch_number in self._keys and len(self._ciphertexts) > 64:
-            raise ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
+            raise self._create_ciphertext_error()
         self._ciphertexts[batch_number] = Ciphertext(data)
 
     def _record_relay_state(self, message: Message, flags: int) -> None:
@@ -212,14 +247,26 @@ class RelaySession:
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)
+            self._relay_times_ns.append((send_time_ns, _read_unslewed_clock_ns()))
         while self._probe_times_ns and self._probe_times_ns[0][0] <= probe_monotonic_ns:
             monotonic_ns, unslewed_ns = self._probe_times_ns.popleft()
             if monotonic_ns == probe_monotonic_ns:
                 self._probe_arrivals_ns.append((unslewed_ns, probe_receive_time_ns))
-        if message.template_id == _HEARTBEAT and self._next_batch_number in (
-            self._keys.keys() & self._ciphertexts.keys()
-        ):
-            raise ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
+
+    def _process_heartbeat(self, message: Message) -> None:
+        (flags,) = message.unpack_fields("24xB")
+        self._record_relay_state(message, flags)
+        self.is_live = not flags & _FLAG_REPLAYED
+        if self._next_batch_number in self._keys:
+            self._stalled_heartbeat_count += 1
+            if (
+                self._next_batch_number in self._ciphertexts
+                or self._stalled_heartbeat_count > _MAX_STALLED_HEARTBEAT_COUNT
+            ):
+                raise self._create_ciphertext_error()
+
+    def _create_ciphertext_error(self) -> ConnectionError:
+        return ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
 
     async def _send_progress(self) -> None:
         while True:

@@ -1,14 +1,19 @@
 """Framing, message headers and clock probes, which both protocols share."""
 
 import asyncio
+import contextlib
+import math
 import ssl
 import struct
 import time
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 SCHEMA_VERSION = 1
 NO_ECHO = -(2**63)
+# Above every max_window, so that the service refuses the frame's orders.
+UNOBSERVED_BOUND_NS = 3600 * 10**9
 PROBE_FORMAT = "qqqqqi"
 CONNECT_TIMEOUT_S = 5.0
 
@@ -20,6 +25,9 @@ _HEADER = struct.Struct("<HHHH")
 _TEXT_LENGTH = struct.Struct("<H")
 _MAX_MESSAGE_LENGTH = 4 << 20
 _MIN_STEP_NS = 20_000
+_CHECKS_PER_TIMEOUT = 8
+# This much of a message restarts the timeout. Less may be heartbeats behind a corrupt length.
+_MIN_PROGRESS_LENGTH = 8 << 10
 
 
 class ServiceError(Exception):
@@ -77,38 +85,91 @@ def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VER
     return Message(template_id, block, message[data_offset:], time.monotonic_ns())
 
 
-class Prober:
-    """Produces the clock probes of one connection."""
+class Probe(NamedTuple):
+    reading_ns: int
+    monotonic_ns: int
+    echo_ns: int
+    held_ns: int
+    reported_bound_ns: int
+    step_count: int
 
-    def __init__(self, reported_bound_ns: int | None) -> None:
-        self._reported_bound_ns = -1 if reported_bound_ns is None else reported_bound_ns
-        self._echo_ns = NO_ECHO
-        self._echo_receive_time_ns = 0
-        self._step_count = 0
+
+class SystemClock:
+    """Reads the real-time clock, and counts the steps that its readings show."""
+
+    def __init__(self) -> None:
+        self.step_count = 0
         # Bounds on real time minus monotonic time, which only a step changes.
         self._min_offset_ns = -(2**63)
         self._max_offset_ns = 2**63
 
-    def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
-        self._echo_ns = market_time_ns
-        self._echo_receive_time_ns = receive_time_ns
-
-    def sample_probe(self) -> tuple[int, ...]:
-        """Returns the fields of PROBE_FORMAT; the first is the clock reading."""
+    def read_times_ns(self) -> tuple[int, int]:
+        """Returns the real time, and the monotonic time just before it."""
         monotonic_ns = time.monotonic_ns()
         reading_ns = time.time_ns()
         self._detect_step(reading_ns - time.monotonic_ns(), reading_ns - monotonic_ns)
-        held_ns = 0 if self._echo_ns == NO_ECHO else monotonic_ns - self._echo_receive_time_ns
-        bound_ns = self._reported_bound_ns
-        return reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, self._step_count
+        return reading_ns, monotonic_ns
 
     def _detect_step(self, min_offset_ns: int, max_offset_ns: int) -> None:
         """Counts a step if the bounds contradict the earlier ones. A stall only widens them."""
         self._min_offset_ns = max(self._min_offset_ns, min_offset_ns)
         self._max_offset_ns = min(self._max_offset_ns, max_offset_ns)
         if self._min_offset_ns - self._max_offset_ns > _MIN_STEP_NS:
-            self._step_count += 1
+            self.step_count += 1
             self._min_offset_ns, self._max_offset_ns = min_offset_ns, max_offset_ns
+
+
+class Prober:
+    """Produces the clock probes of one connection."""
+
+    def __init__(self, reported_bound_ns: int | None, clock: SystemClock | None = None) -> None:
+        self._reported_bound_ns = -1 if reported_bound_ns is None else math.ceil(reported_bound_ns)
+        self._clock = clock or SystemClock()
+        self._echo_ns = NO_ECHO
+        self._echo_receive_time_ns = 0
+
+    def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
+        self._echo_ns = market_time_ns
+        self._echo_receive_time_ns = receive_time_ns
+
+    def sample_probe(self) -> Probe:
+        """Returns the fields of PROBE_FORMAT."""
+        reading_ns, monotonic_ns = self._clock.read_times_ns()
+        held_ns = 0 if self._echo_ns == NO_ECHO else monotonic_ns - self._echo_receive_time_ns
+        bound_ns, step_count = self._reported_bound_ns, self._clock.step_count
+        return Probe(reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, step_count)
+
+
+@contextlib.asynccontextmanager
+async def _limit_silence(timeout_s: float | None) -> AsyncIterator[Callable[[], None]]:
+    """Like `asyncio.timeout`, and yields a function that restarts the timeout.
+
+    A pause of the event loop, in which no socket is read, counts as one check interval at most.
+    """
+    loop = asyncio.get_running_loop()
+    check_count = 0
+    timer = None
+
+    def restart_timeout() -> None:
+        nonlocal check_count
+        check_count = 0
+
+    def check_timeout(interval_s: float) -> None:
+        nonlocal check_count, timer
+        if check_count == _CHECKS_PER_TIMEOUT:
+            timeout.reschedule(loop.time())
+        else:
+            check_count += 1
+            timer = loop.call_later(interval_s, check_timeout, interval_s)
+
+    async with asyncio.timeout(None) as timeout:
+        if timeout_s is not None:
+            check_timeout(timeout_s / _CHECKS_PER_TIMEOUT)
+        try:
+            yield restart_timeout
+        finally:
+            if timer:
+                timer.cancel()
 
 
 class Connection:
@@ -127,7 +188,7 @@ class Connection:
     ) -> "Connection":
         """Connects; `tls` is the context and the expected node name, or None for plain TCP."""
         context, node = tls or (None, None)
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        async with _limit_silence(CONNECT_TIMEOUT_S):
             streams = await asyncio.open_connection(host, port, ssl=context, server_hostname=node)
         return Connection(schema_id, *streams)
 
@@ -136,12 +197,17 @@ class Connection:
             self._writer.write(framed_message)
 
     async def receive(self, timeout_s: float | None, max_version: int = SCHEMA_VERSION) -> Message:
-        async with asyncio.timeout(timeout_s):
+        """Raises TimeoutError after `timeout_s` without progress on the next message."""
+        async with _limit_silence(timeout_s) as restart_timeout:
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
             if not _HEADER.size <= length <= _MAX_MESSAGE_LENGTH:
                 raise ConnectionError(f"message length {length} is out of range")
-            message = await self._reader.readexactly(length)
-            return decode_message(self._schema_id, message, max_version)
+            parts = []
+            for offset in range(0, length, _MIN_PROGRESS_LENGTH):
+                part_length = min(_MIN_PROGRESS_LENGTH, length - offset)
+                parts.append(await self._reader.readexactly(part_length))
+                restart_timeout()
+            return decode_message(self._schema_id, b"".join(parts), max_version)
 
     def close(self) -> None:
         self._writer.transport.abort()

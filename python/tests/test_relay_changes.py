@@ -1,0 +1,184 @@
+"""`read_feed` against scripted relays without sockets, in virtual time."""
+
+import asyncio
+import contextlib
+import struct
+import time
+from collections.abc import Awaitable, Callable
+from unittest import mock
+
+import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from test_changed_history import POSITION
+from test_timeouts import VirtualTimeSelector
+from test_vectors import read_vector
+
+from bilbrook import Gateway, read_feed, relay_session
+from bilbrook.credentials import Endpoint
+from bilbrook.relay_session import SCHEMA_ID, VERSION
+from bilbrook.wire import Connection, decode_message, encode_message, encode_text
+
+LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
+UNAVAILABLE, UNAUTHORIZED = 1, 2
+FLAG_HOLD, FLAG_DEGRADED = 2, 4
+SECRET = bytes(16)
+
+
+class ScriptedRelay:
+    """Serves the batch of the test vectors, to one session at a time."""
+
+    def __init__(self) -> None:
+        self.reject_status = 0
+        self.heartbeat_flags = 0
+        self.probe_receive_time_ns = 1
+        self.corrupt_offset: int | None = None
+        self.key = bytearray(read_vector("feed", "Key"))
+        self.subscription_count = 0
+        self.connection_count = 0
+
+    def open_connection(self, is_control: bool) -> Connection:
+        reader = asyncio.StreamReader()
+        if is_control:
+            self._control = reader
+        else:
+            self._data = reader
+        self.connection_count += 1
+        writer = mock.Mock(write=self._process_request, is_closing=lambda: False)
+        writer.transport.abort = self._record_close
+        return Connection(SCHEMA_ID, reader, writer)
+
+    def _record_close(self) -> None:
+        self.connection_count -= 1
+
+    def _process_request(self, framed_message: bytes) -> None:
+        request = decode_message(SCHEMA_ID, framed_message[4:], VERSION)
+        if request.template_id == LOGON and self.reject_status:
+            self._send_reply(REJECT, bytes([self.reject_status]))
+        elif request.template_id == LOGON:
+            self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
+        elif request.template_id == PROGRESS:
+            block = struct.pack(
+                "<qqqB",
+                1,
+                *request.unpack_fields("24xq"),
+                self.probe_receive_time_ns,
+                self.heartbeat_flags,
+            )
+            self._send_sealed(encode_message(SCHEMA_ID, HEARTBEAT, block, b"", VERSION))
+        elif request.template_id == SUBSCRIBE:
+            self.subscription_count += 1
+            if request.unpack_fields("q") == (POSITION.next_batch_number,):
+                self._send_batch()
+
+    def _send_batch(self) -> None:
+        ciphertext = bytearray(read_vector("feed", "Ciphertext"))
+        if self.corrupt_offset is not None:
+            ciphertext[self.corrupt_offset] ^= 8
+        self._data.feed_data(ciphertext)
+        self._send_sealed(bytes(self.key))
+
+    def _send_reply(self, template_id: int, block: bytes) -> None:
+        self._control.feed_data(
+            encode_message(SCHEMA_ID, template_id, block, encode_text(""), VERSION)
+        )
+
+    def _send_sealed(self, framed_message: bytes) -> None:
+        data = AESGCM(SECRET).encrypt(bytes(12), framed_message[4:], None)
+        self._data.feed_data(encode_message(SCHEMA_ID, SEALED, bytes(8), data, VERSION))
+
+
+def read_batch_during(script: Callable[[ScriptedRelay, ScriptedRelay], Awaitable[None]]) -> float:
+    """Returns the time of the only delivery, and checks that no connection outlives the feed."""
+    relays = {"preferred": ScriptedRelay(), "backup": ScriptedRelay()}
+    delivery_times_s = []
+
+    async def open_connection(_schema_id: int, host: str, _port: int, tls: object) -> Connection:
+        return relays[host].open_connection(is_control=tls is not None)
+
+    async def read_batches() -> None:
+        endpoints = [Endpoint(name, name, 1) for name in relays]
+        credentials = mock.Mock(firm="acme", token="t0", relays=endpoints)
+        async for delivery in read_feed(credentials, position=POSITION):
+            assert delivery.batch.batch_number == POSITION.next_batch_number
+            delivery_times_s.append(time.monotonic())
+
+    async def run_script() -> None:
+        reader = asyncio.create_task(read_batches())
+        await script(*relays.values())
+        reader.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await reader
+
+    with mock.patch.object(Connection, "open", open_connection):
+        VirtualTimeSelector().run_coroutine(run_script())
+    assert len(delivery_times_s) == 1
+    assert [relay.connection_count for relay in relays.values()] == [0, 0]
+    return delivery_times_s[0]
+
+
+def test_holds_batch_until_release_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(
+        relay_session, "_read_unslewed_clock_ns", lambda: int(time.monotonic() * 1e9)
+    )
+
+    async def script(preferred: ScriptedRelay, _backup: ScriptedRelay) -> None:
+        # The path delay is 4 ms, and market time is 104 ms when the key arrives.
+        struct.pack_into("<q", preferred.key, 4 + 8, 100_000_000)
+        struct.pack_into("<qi", preferred.key, 4 + 48, 114_000_000, 4_000_000)
+        preferred.key[-1] = FLAG_HOLD
+        preferred.probe_receive_time_ns = 108_000_000
+        await asyncio.sleep(1)
+
+    assert read_batch_during(script) == pytest.approx(0.010)
+
+
+def test_returns_to_preferred_relay_once_it_is_healthy() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        for status, flags in [(UNAVAILABLE, 0), (UNAUTHORIZED, 0), (0, FLAG_DEGRADED), (0, 0)]:
+            assert preferred.subscription_count == 0
+            preferred.reject_status, preferred.heartbeat_flags = status, flags
+            await asyncio.sleep(22)
+
+        assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
+        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+
+    read_batch_during(script)
+
+
+@pytest.mark.parametrize("offset", range(21))
+def test_recovers_from_flipped_bit_in_ciphertext_message(offset: int) -> None:
+    async def script(preferred: ScriptedRelay, _backup: ScriptedRelay) -> None:
+        preferred.corrupt_offset = offset
+        await asyncio.sleep(3)
+
+    read_batch_during(script)
+
+
+@pytest.mark.parametrize("is_gateway", [False, True])
+def test_tries_each_node_before_second_worker(is_gateway: bool) -> None:
+    endpoints = [Endpoint(host[0], host, 1) for host in ["b1", "b2", "a1", "a2"]]
+    credentials = mock.Mock(gateway_ids=[0], ingresses=endpoints, relays=endpoints)
+
+    async def connect_client() -> None:
+        await (Gateway(credentials).__aenter__() if is_gateway else anext(read_feed(credentials)))
+
+    with (
+        mock.patch.object(Connection, "open", side_effect=TimeoutError) as open_connection,
+        pytest.raises(TimeoutError),
+    ):
+        VirtualTimeSelector().run_coroutine(connect_client())
+
+    hosts = [call.args[1] for call in open_connection.call_args_list]
+    assert hosts[:4] == ["b1", "a1", "a2", "b2"]
+
+
+def test_reconnects_after_pause_longer_than_timeout() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        await asyncio.sleep(1.05)
+        asyncio.get_running_loop()._selector.time_s += 33
+        preferred._data.set_exception(ConnectionResetError())
+        await asyncio.sleep(1)
+
+        assert backup.subscription_count == 1
+
+    read_batch_during(script)
