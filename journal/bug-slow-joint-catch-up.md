@@ -1,0 +1,25 @@
+# Open: participants that fall behind together at the peak rate catch up slowly
+
+## Symptom
+
+Found by a model that ran the benchmark at the peak rate. When all 32 participants were behind, their lag fell by 0.13 s
+a second. At half that rate they catch up.
+
+## Cause
+
+In [the profile](peak-regression.md), the benchmark's four participant threads were the limit, at about 800 MB/s each
+for eight feeds. `replay_rate_bytes` is over ten times the feed, so it is not the cause. Whether the relays are fast
+enough for 32 participants with a thread each has not been measured.
+
+## Fix
+
+None. It needs more capacity or faster code, not a change of logic.
+
+## Cost
+
+None.
+
+## Test
+
+None: virtual time does not pass while a thread computes, and a test in real time would depend on the host.
+`CatchUpTest` covers the logic.
