@@ -26,6 +26,7 @@ public final class FirmRegistry {
 
   private final long version;
   private final boolean isConfirmed;
+  private final boolean isStale;
   private final List<Firm> firms;
   private final Map<String, Firm> firmsByName = new HashMap<>();
 
@@ -40,6 +41,11 @@ public final class FirmRegistry {
   }
 
   FirmRegistry(long version, List<Firm> firms, boolean isConfirmed) {
+    this(version, firms, isConfirmed, false);
+  }
+
+  FirmRegistry(long version, List<Firm> firms, boolean isConfirmed, boolean isStale) {
+    this.isStale = isStale;
     this.version = version;
     this.isConfirmed = isConfirmed;
     this.firms = List.copyOf(firms);
@@ -68,6 +74,11 @@ public final class FirmRegistry {
    */
   public boolean isConfirmed() {
     return isConfirmed;
+  }
+
+  /** Returns whether the node reaches no majority of the replicas, and so may lack an update. */
+  public boolean isStale() {
+    return isStale;
   }
 
   public long getVersion() {

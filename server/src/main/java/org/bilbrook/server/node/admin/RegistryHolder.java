@@ -15,12 +15,22 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   private List<Firm> firmsWithPreviousToken = List.of();
   private ConfigurationStore.History history = ConfigurationStore.History.UNKNOWN;
   private long overlapCount;
+  private boolean isStale;
   private volatile FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
   /** Returns the registry, without the tokens whose overlap has ended. */
   @Override
   public FirmRegistry get() {
     return registry;
+  }
+
+  void setStale(boolean isStale) {
+    if (this.isStale != isStale) {
+      this.isStale = isStale;
+      registry =
+          new FirmRegistry(
+              registry.getVersion(), registry.getFirms(), registry.isConfirmed(), isStale);
+    }
   }
 
   long getEpoch() {
@@ -85,6 +95,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
         firms.set(firm.id(), firm.withAccess(access.withSingleToken(access.tokenHash())));
       }
     }
-    registry = new FirmRegistry(committedRegistry.getVersion(), firms, history.isConfirmed());
+    registry =
+        new FirmRegistry(committedRegistry.getVersion(), firms, history.isConfirmed(), isStale);
   }
 }

@@ -83,6 +83,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
             link.getLastCloseReason());
       }
     }
+    holder.setStale(2 * unreachableReplicas.size() >= links.size());
     return workCount;
   }
 

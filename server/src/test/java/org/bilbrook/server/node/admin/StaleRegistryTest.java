@@ -1,0 +1,48 @@
+package org.bilbrook.server.node.admin;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.bilbrook.transport.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StaleRegistryTest {
+  @Test
+  void isStaleUntilMajorityOfReplicasIsReachable(@TempDir Path directory) throws IOException {
+    List<NodeConfig> replicas;
+    try (var ports = new PortAllocator()) {
+      replicas =
+          LocalTopology.createDefault()
+              .initializeCluster(directory, ports)
+              .getNodes(NodeRole.REPLICA);
+    }
+    var simulation = new Simulation(1);
+    var holder = new RegistryHolder();
+    SimulatedNetwork network = simulation.createNetwork("relay-1");
+    network.addAgent(new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder));
+    simulation.runFor(200_000_000);
+
+    for (NodeConfig replica : replicas.subList(0, 2)) {
+      assertTrue(holder.get().isStale());
+      simulation
+          .createNetwork(replica.name())
+          .listen(
+              replica.getBindAddress(replica.ports().getAdminPort()),
+              Security.PLAIN,
+              _ -> (_, _, _, _, _) -> {});
+      simulation.runFor(200_000_000);
+    }
+
+    assertFalse(holder.get().isStale());
+  }
+}
