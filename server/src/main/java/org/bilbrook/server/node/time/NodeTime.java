@@ -19,4 +19,9 @@ record NodeTime(
     long medianLinkBoundNs,
     @Nullable ReferenceEstimate reference,
     boolean isSynchronized,
-    boolean isDoubtful) {}
+    boolean isDoubtful) {
+  /** Returns whether the node is the reference, or reads the same monotonic clock. */
+  boolean isReference() {
+    return reference != null && reference.boundNs() == 0;
+  }
+}

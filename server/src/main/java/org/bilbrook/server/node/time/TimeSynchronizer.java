@@ -15,11 +15,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Maintains one node's market time.
  *
- * <p>The <i>reference</i> is the first replica whose market time agrees with the replicas' median.
- * It follows the replica hosts' real-time clocks. Every other node follows the reference, over its
- * direct link and through each of its other peers. So no single clock or link can move market time,
- * and a change of reference does not step it. This is independent of the log's leadership. See
- * journal/market-time.md.
+ * <p>The <i>reference</i> is a replica whose market time agrees with the replicas' median: the
+ * current one, or else the first. It follows the replica hosts' real-time clocks. Every other node
+ * follows the reference, over its direct link and through each of its other peers. So no single
+ * clock or link can move market time, and a change of reference does not step it. This is
+ * independent of the log's leadership. See journal/market-time.md.
  */
 public final class TimeSynchronizer implements ScheduledAgent {
   /** The largest rate at which a node approaches the reference. */
@@ -165,7 +165,13 @@ public final class TimeSynchronizer implements ScheduledAgent {
             .sorted(Comparator.comparingInt(PeerView::index))
             .toList();
     List<PeerView> candidates = listCandidates(replicas);
-    PeerView reference = selectReference(candidates, clock.toMarketTimeNs(nowNs));
+    long preferredTimeNs =
+        candidates.stream()
+            .filter(it -> isConfirmedByMostNodes(it, peers))
+            .mapToLong(PeerView::getMarketTimeNs)
+            .findFirst()
+            .orElse(clock.toMarketTimeNs(nowNs));
+    PeerView reference = selectReference(candidates, preferredTimeNs);
     peerCount = peers.size();
     boolean wasReference = referenceIndex == ownIndex;
     referenceIndex = reference == null ? -1 : reference.index();
@@ -192,7 +198,11 @@ public final class TimeSynchronizer implements ScheduledAgent {
           candidates.stream()
               .filter(it -> isInAgreement(it, reference.getMarketTimeNs(), reference.boundNs()))
               .count();
-      followReference(reference, peers, agreeingCount > replicaCount / 2, nowNs);
+      followReference(
+          reference,
+          peers,
+          agreeingCount > replicaCount / 2 || isConfirmedByMostNodes(reference, peers),
+          nowNs);
     }
     long timeNs = clock.toMarketTimeNs(nowNs);
     clock.setUtcOffsetNs(
@@ -206,8 +216,19 @@ public final class TimeSynchronizer implements ScheduledAgent {
     return candidates.stream().filter(it -> it.time().stepFloorNs() == floorNs).toList();
   }
 
-  /** Of two middle values, the one nearer to this node's own time is the median. */
-  private static @Nullable PeerView selectReference(List<PeerView> candidates, long ownTimeNs) {
+  /** With a replica down, only the ingresses and relays can show which of the others has jumped. */
+  private static boolean isConfirmedByMostNodes(PeerView replica, List<PeerView> peers) {
+    long agreeingCount =
+        peers.stream()
+            .filter(it -> it.time().isSynchronized())
+            .filter(it -> isInAgreement(it, replica.getMarketTimeNs(), replica.boundNs()))
+            .count();
+    return agreeingCount > (peers.size() + 1) / 2;
+  }
+
+  /** Of two middle values, the one nearer to {@code preferredTimeNs} is the median. */
+  private static @Nullable PeerView selectReference(
+      List<PeerView> candidates, long preferredTimeNs) {
     if (candidates.isEmpty()) {
       return null;
     }
@@ -216,10 +237,14 @@ public final class TimeSynchronizer implements ScheduledAgent {
     PeerView lower = sorted.get((sorted.size() - 1) / 2);
     PeerView upper = sorted.get(sorted.size() / 2);
     PeerView median =
-        ownTimeNs - lower.getMarketTimeNs() <= upper.getMarketTimeNs() - ownTimeNs ? lower : upper;
+        preferredTimeNs - lower.getMarketTimeNs() <= upper.getMarketTimeNs() - preferredTimeNs
+            ? lower
+            : upper;
     return candidates.stream()
         .filter(it -> isInAgreement(it, median.getMarketTimeNs(), median.boundNs()))
-        .min(Comparator.comparing(it -> it.time().isDoubtful()))
+        .min(
+            Comparator.comparing((PeerView it) -> it.time().isDoubtful())
+                .thenComparing(it -> !it.time().isReference()))
         .orElse(median);
   }
 
@@ -282,7 +307,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long targetNs = ownTimeNs + estimate.offsetNs();
     boolean isFar = !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
     boolean mayStep =
-        !clock.isInitialized() || hasMajority || reference.time().stepFloorNs() > stepFloorNs;
+        !clock.isSynchronized() || hasMajority || reference.time().stepFloorNs() > stepFloorNs;
     if (reference.isKernelShared() && (mayStep || !isFar)) {
       clock.setMapping(reference.time().mapping());
     } else if (!clock.isInitialized() || (mayStep && isFar)) {

@@ -63,14 +63,12 @@ final class WallClockFollower {
 
   /**
    * Returns the value nearest to {@code slew} that the median of the hosts' rates can have. This
-   * host's rate is measured without a network, so it is the median if a majority agrees with it.
+   * host's rate is measured without a network, so it is the median if all hosts agree with it.
    */
   double clampToMedianSlew(double slew, List<PeerView> replicas) {
-    long agreeingCount =
-        replicas.stream()
-            .filter(it -> Math.abs(it.getHostSlew() - hostSlew) <= it.rateBound())
-            .count();
-    if (replicas.size() == replicaCount && agreeingCount > replicaCount / 2) {
+    if (replicas.size() == replicaCount
+        && replicas.stream()
+            .allMatch(it -> Math.abs(it.getHostSlew() - hostSlew) <= it.rateBound())) {
       return hostSlew;
     }
     double[] slews = replicas.stream().mapToDouble(PeerView::getHostSlew).toArray();

@@ -325,6 +325,30 @@ class TimeSynchronizerTest {
   }
 
   @Test
+  void keepsRateWhenFirstReplicaReturnsWithSlewingHost() {
+    nodes.get(0).hostRateError = 100e-6;
+    startNodes();
+    simulation.runFor(6 * SECOND_NS);
+    nodes.get(0).network.close();
+    simulation.runFor(SECOND_NS);
+    nodes.get(0).start();
+
+    assertRateWithinLimit(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3000, 2000})
+  void replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica(long jumpMs) {
+    startNodes();
+    nodes.remove(2).network.close();
+    simulation.runFor(SECOND_NS);
+    nodes.get(1).originNs += jumpMs * MILLISECOND_NS;
+    simulation.runFor(6 * SECOND_NS);
+
+    assertAllAgree(100_000);
+  }
+
+  @Test
   @ExpectedFailure("journal/bug-market-time-starts-off.md")
   void startsAtHostMedianBehindOneWayDelay() {
     simulation.setDelay("node0", "node1", 3 * MILLISECOND_NS, 20_000);
