@@ -19,7 +19,8 @@ A suspended replica cannot stand, so it also votes for a log that is shorter tha
 - Applying it in the current term. A deposed leader then commits with an old confirmation of the suspended replica, which
   has since elected the lost one (`DECLARATION_IN_CURRENT_TERM`). So it applies from the next term.
 
-**Cost.** By the same reasoning, a suspended replica requires a candidate to have its last term. If it alone received the
-lost leader's first record, the replicas still need a forced recovery.
+**Still open.** By the same reasoning, a suspended replica requires a candidate to have its last term. If it alone received the
+lost leader's first record, the replicas still need a forced recovery
+(`OpenLogBugsTest.suspendedReplicaWithLaterTermReplacesLostLeader`).
 
 **Tests.** `ElectionLivenessTest.replicasThatStoppedOneAtATimeRestartWithoutLostLeader` and the four tests after it.

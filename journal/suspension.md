@@ -52,7 +52,8 @@ on the strength of the old suspension.
 | 3 | 3 | 1 | 2 | 0 | 1 | 1 | 2,410,869 |
 | 3 | 2 | 2 | 3 | 1 | 2 | 1 | 6,402,747 |
 | 3 | 3 | 2 | 2 | 1 | 1 | 1 | 6,689,624 |
-| 5 | 2 | 1 | 1 | 2 | 1 | 0 | 25,871 |
+| 5 | 2 | 1 | 2 | 1 | 1 | 0 | 2,330,169 |
+| 5 | 2 | 2 | 1 | 2 | 1 | 1 | 2,106,162 |
 
 Searches with five replicas and three entries, or two entries and two restarts, were stopped unfinished,
 without a violation. `SuspensionSafetyTest` covers five replicas with two damaged disks at each step.
