@@ -12,3 +12,10 @@ even after it had become unable to stand.
 **Cost.** After that timeout, two replicas can split a vote.
 
 **Test.** `ElectionLivenessTest.electsOnlyReplicaThatReachesMajorityDespiteItsName`.
+
+## Still open
+
+If the only replica that reaches a majority has a shorter log than one of its voters, nobody is elected until the link is
+repaired. A fix needs a way to copy records from a replica that does not lead. One of two runs on real processes after the
+fix had no leader; its commit positions suggest this case, but the ends of its logs were not recorded.
+`OpenLogBugsTest.onlyReplicaThatReachesMajorityLeadsDespiteShorterLog` shows it.

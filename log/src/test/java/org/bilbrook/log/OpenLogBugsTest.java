@@ -56,6 +56,23 @@ class OpenLogBugsTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-pre-vote-priority.md")
+  void onlyReplicaThatReachesMajorityLeadsDespiteShorterLog() {
+    SimulatedLogCluster fiveReplicas = SimulatedLogCluster.startCluster(5, SETTINGS);
+    SimulatedReplica oldLeader = fiveReplicas.findLeader();
+    List<SimulatedReplica> others = fiveReplicas.listFollowers();
+    fiveReplicas.simulation.partitionHosts(others.get(0).getName(), others.get(1).getName());
+    fiveReplicas.simulation.partitionHosts(oldLeader.getName(), others.get(2).getName());
+    fiveReplicas.awaitCommits(5);
+    oldLeader.crash();
+    others.getLast().crash();
+
+    fiveReplicas.runForMs(5000);
+
+    assertNotNull(fiveReplicas.findLeader());
+  }
+
+  @Test
   @ExpectedFailure("journal/bug-rollback-of-every-disk.md")
   void rollbackOfEveryDiskEndsEpoch() {
     long previousEpoch = leader.getLog().getEpoch();
