@@ -12,6 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.agrona.collections.MutableBoolean;
+import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogCopier;
@@ -20,6 +22,9 @@ import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.SegmentAllocator;
 import org.bilbrook.log.storage.SegmentReader;
 import org.bilbrook.log.storage.StoredRange;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 
 /** Operations on a replica's log directory that need no running replica. */
 public final class LogDirectory {
@@ -73,21 +78,53 @@ public final class LogDirectory {
 
   /** Waits while {@code isUnsettled} holds, to tell a running log's end from a stopped one's. */
   private static StoredRange loadRange(Path directory, Predicate<StoredRange> isUnsettled) {
-    var disk = new FileDisk(directory);
-    StoredRange range = StoredRange.load(disk, LogFiles.SEGMENT_LENGTH);
+    StoredRange range = scanDirectory(directory);
     long initialPosition = range.getLastPosition();
     long deadlineNs = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
     for (long delayNs = MIN_POLL_INTERVAL.toNanos();
         isUnsettled.test(range) && System.nanoTime() - deadlineNs < 0;
         delayNs *= 2) {
       LockSupport.parkNanos(Math.min(delayNs, deadlineNs - System.nanoTime()));
-      range = StoredRange.load(disk, LogFiles.SEGMENT_LENGTH);
+      range = scanDirectory(directory);
       if (range.getLastPosition() > initialPosition) {
         range = range.withoutUncommittedRecords();
       }
     }
     range.checkComplete();
     return range;
+  }
+
+  /** Ignores entries in doubt that change nothing, such as those of an idle or halted market. */
+  private static StoredRange scanDirectory(Path directory) {
+    StoredRange range = StoredRange.load(new FileDisk(directory), LogFiles.SEGMENT_LENGTH);
+    if (range.hasPartialRecord() || !range.hasEntriesInDoubt()) {
+      return range;
+    }
+    try (LogReader reader = openReader(directory, range.withEntriesInDoubt())) {
+      for (long index = range.getLastPosition();
+          reader.readEntry(index + 1);
+          index = reader.getEntryIndex()) {
+        if (hasOutcomesOrFirms(
+            new EntryView().wrap(reader.getEntry(), 0, reader.getEntry().capacity()))) {
+          return range;
+        }
+      }
+    } catch (CorruptLogException e) {
+      return range; // A new leader has overwritten them since the scan.
+    }
+    return range.withoutUncommittedRecords();
+  }
+
+  private static boolean hasOutcomesOrFirms(EntryView entry) {
+    var hasFirms = new MutableBoolean();
+    entry.visitControlRecords(
+        (buffer, offset, length) ->
+            hasFirms.value |=
+                MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
+                    == ConfigurationRecordDecoder.TEMPLATE_ID);
+    return hasFirms.value
+        || entry.getNextSequence() > entry.getFirstSequence()
+        || entry.getControlOffset() > entry.getOutcomesOffset();
   }
 
   /** Opens a reader of a {@code range} of {@code directory}. */
