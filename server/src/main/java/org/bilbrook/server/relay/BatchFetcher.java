@@ -172,9 +172,10 @@ final class BatchFetcher implements Agent {
             .map(source -> fetch.resultsBySource.get(source.name()))
             .filter(Objects::nonNull)
             .toList();
-    if (results.size() > replicaCount / 2
-        && results.stream().allMatch(result -> result.status() == Status.BEFORE_START)) {
-      return results.getLast();
+    List<FetchResult> expiredResults =
+        results.stream().filter(result -> result.status() == Status.BEFORE_START).toList();
+    if (expiredResults.size() > replicaCount / 2) {
+      return expiredResults.getLast();
     }
     return results.stream()
         .filter(result -> result.status() == Status.BEYOND_END)

@@ -140,6 +140,25 @@ class FeedReplayTest {
     assertEquals(BATCH_COUNT, participant.deliveries.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void findsRetentionEdgeWhileOneReplicaIsBackfilling(int replicaIndex) {
+    tree.logCopies.forEach(copy -> copy.firstIndex = 120);
+    tree.logCopies.get(replicaIndex).firstIndex = 240;
+    tree.logCopies.get(replicaIndex).isBackfilling = true;
+
+    assertEquals(BATCH_COUNT - 119, startFrom(477).deliveries.size());
+    assertEquals(FeedException.Reason.BEFORE_START, startFrom(5).error.getReason());
+  }
+
+  @Test
+  void laggingReplicasReportExpiredSequence() {
+    tree.logCopies.forEach(copy -> copy.firstIndex = 120);
+    tree.logCopies.stream().skip(1).forEach(copy -> copy.maxIndex = BATCH_COUNT - 1);
+
+    assertEquals(FeedException.Reason.BEFORE_START, startFrom(5).error.getReason());
+  }
+
   @Test
   void deliversWithoutModelThatHasExpired() {
     tree.logCopies.forEach(copy -> copy.firstIndex = 120);

@@ -92,7 +92,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     if (lastBatchNumber > 0) {
       EntryView last = archive.readBatch(lastBatchNumber);
       if (last == null) {
-        return explainMissingBatch(lastBatchNumber);
+        return describeMissingSequence(sequence);
       }
       endSequence = last.getNextSequence();
     }
@@ -104,7 +104,11 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     }
     return sequence == endSequence
         ? FetchResult.createSuccess(lastBatchNumber + 1)
-        : describeMissing("sequence number " + sequence, sequence, EntryView::getFirstSequence);
+        : describeMissingSequence(sequence);
+  }
+
+  private FetchResult describeMissingSequence(long sequence) {
+    return describeMissing("sequence number " + sequence, sequence, EntryView::getFirstSequence);
   }
 
   private FetchResult describeMissing(
