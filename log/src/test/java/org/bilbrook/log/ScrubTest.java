@@ -1,15 +1,26 @@
 package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.RecordView;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrub finds damage that no reader has met. All durations are virtual. */
 class ScrubTest {
+  private static final long CHECKPOINT_DELAY_MS = 62_000;
+  private static final String FIRST_NAME = LogFiles.getSegmentName(0);
+
   private final SimulatedLogCluster cluster =
       SimulatedLogCluster.startCluster(3, SimulatedLogCluster.SETTINGS);
   private final SimulatedReplica replica = cluster.listFollowers().getFirst();
@@ -31,6 +42,60 @@ class ScrubTest {
 
     assertEquals(expected, replica.getDisk().readAll(name)[offset]);
     cluster.setProposalIntervalMs(4);
+    cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void replicaThatRestartsDailyScrubs() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(CHECKPOINT_DELAY_MS);
+    byte[] expected = replica.getDisk().readAll(FIRST_NAME);
+    replica.getDisk().flipBit(FIRST_NAME, 200);
+
+    replica.setWallClockOffsetMs(TimeUnit.DAYS.toMillis(1));
+    cluster.restartReplica(replica);
+    cluster.runForMs(CHECKPOINT_DELAY_MS);
+
+    assertArrayEquals(expected, replica.getDisk().readAll(FIRST_NAME));
+  }
+
+  @Test
+  void scrubContinuesAfterRestart() {
+    // Four seconds a segment, so that the scrub takes over two minutes.
+    var slowCluster =
+        SimulatedLogCluster.startCluster(3, new LogSettings(200, 1000, 0, 0, 0, "", 1024));
+    SimulatedReplica follower = slowCluster.listFollowers().getFirst();
+    slowCluster.runUntil(() -> slowCluster.getStatus(follower).lastIndex() > 35 * SEGMENT_LENGTH);
+    slowCluster.setProposalIntervalMs(0);
+    byte[] expected = follower.getDisk().readAll(FIRST_NAME);
+    follower.getDisk().flipBit(FIRST_NAME, 200);
+    follower.getLog().getHistoryAgent().requestScrub();
+    slowCluster.runForMs(2 * CHECKPOINT_DELAY_MS);
+    assertFalse(Arrays.equals(expected, follower.getDisk().readAll(FIRST_NAME)));
+
+    slowCluster.restartReplica(follower);
+    slowCluster.runForMs(2 * CHECKPOINT_DELAY_MS);
+
+    assertArrayEquals(expected, follower.getDisk().readAll(FIRST_NAME));
+  }
+
+  @Test
+  void transientReadErrorOnEveryReplicaIsNotPermanentDamage() {
+    for (SimulatedReplica each : cluster.replicas) {
+      each.getDisk()
+          .setReadHook(
+              _ -> {
+                throw new UncheckedIOException(new IOException("Too many open files"));
+              });
+      LogReader reader = each.getLog().openReader();
+      for (long index : new long[] {0, SEGMENT_LENGTH, reader.getLastIndex()}) {
+        assertThrows(CorruptLogException.class, () -> reader.readEntry(index));
+      }
+    }
+    cluster.runForMs(500);
+
+    cluster.replicas.forEach(each -> each.getDisk().setReadHook(_ -> {}));
+
     cluster.verifyCompleteHistory();
   }
 }

@@ -10,6 +10,7 @@ import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.history.HistoryTask.Progress;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -26,19 +27,19 @@ public final class HistoryAgent implements Agent {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long FETCH_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long ERROR_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
-  private static final long SCRUB_INTERVAL_NS = TimeUnit.DAYS.toNanos(1);
 
   private final HistoryContext context;
   private final History history;
   private final Retention retention;
   private final List<HistoryLink> links = new ArrayList<>();
   private final long chunkIntervalNs;
+  private final ScrubSchedule scrubSchedule;
 
   private @Nullable HistoryTask task;
   private long nextStepNs;
   private long nextFetchNs;
   private long nextRetentionNs;
-  private long nextScrubNs;
+  private long nextRecheckNs;
   private volatile boolean isScrubRequested;
 
   /** The next segment of the current scrub, which runs downwards; -1 between scrubs. */
@@ -67,7 +68,8 @@ public final class HistoryAgent implements Agent {
     nextStepNs = network.getClock().nanoTime();
     nextFetchNs = nextStepNs;
     nextRetentionNs = nextStepNs;
-    nextScrubNs = nextStepNs + SCRUB_INTERVAL_NS;
+    nextRecheckNs = nextStepNs;
+    scrubSchedule = new ScrubSchedule(disk, nextStepNs);
   }
 
   /** Starts to verify every segment now instead of at the daily time. Thread-safe. */
@@ -146,6 +148,9 @@ public final class HistoryAgent implements Agent {
     if (progress == Progress.DONE || progress == Progress.FAILED) {
       onClose();
     }
+    if (progress == Progress.FAILED) {
+      task = createRecheckTask(nowNs);
+    }
     return progress == Progress.WAITING ? 0 : 1;
   }
 
@@ -162,12 +167,38 @@ public final class HistoryAgent implements Agent {
         : new FetchTask(context, links, number, lastChecksum.getAsInt());
   }
 
+  /**
+   * Reads a damaged segment again that no peer could supply. The cause may have been a transient
+   * read error, and after one on every replica, none would serve its copy.
+   */
+  private @Nullable HistoryTask createRecheckTask(long nowNs) {
+    long number = history.selectSegmentToFetch();
+    if (number < history.getFirstCompleteNumber() || nowNs - nextRecheckNs < 0) {
+      return null;
+    }
+    long durationNs = chunkIntervalNs * (context.segmentLength() / context.getChunkLength());
+    nextRecheckNs = nowNs + durationNs + ERROR_RETRY_DELAY_NS;
+    OptionalInt lastChecksum = history.findLastChecksum(number);
+    return lastChecksum.isEmpty()
+        ? null
+        : new VerifyTask(
+            context,
+            number,
+            lastChecksum.getAsInt(),
+            () -> {
+              LOGGER.info("{} is readable again, and undamaged", LogFiles.getSegmentName(number));
+              history.addSegment(number);
+              nextRecheckNs = nowNs;
+            });
+  }
+
   private @Nullable HistoryTask createScrubTask(long nowNs) {
-    if (isScrubRequested || (scrubNumber < 0 && nowNs - nextScrubNs >= 0)) {
-      scrubNumber = history.getEndNumber();
+    scrubSchedule.recordProgress(nowNs, scrubNumber);
+    if (isScrubRequested || (scrubNumber < 0 && scrubSchedule.isScrubDue(nowNs))) {
+      long endNumber = history.getEndNumber();
+      scrubNumber = scrubSchedule.startScrub(nowNs, endNumber, isScrubRequested);
       isScrubRequested = false;
-      nextScrubNs = nowNs + SCRUB_INTERVAL_NS;
-      return new TailVerifyTask(context, scrubNumber);
+      return new TailVerifyTask(context, endNumber);
     }
     long number = scrubNumber - 1;
     if (number < history.getFirstCompleteNumber()) {

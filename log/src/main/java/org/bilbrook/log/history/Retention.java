@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
  * segment expires by age only if a majority of the replicas, this one included, find it too old.
+ * One that an outage has separated from the rest of the log needs only the majority.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
@@ -98,8 +99,11 @@ public final class Retention {
     boolean isTooOld = ages != null && ages.isTooOld(number);
     firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
     long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
+    // Downtime adds no age here, but the backfill cannot end while segments lie below its gap.
+    boolean isBelowGap =
+        settings.retentionAgeNs() > 0 && number < context.history().getFirstCompleteNumber();
     return (settings.retentionBytes() > 0 && size > settings.retentionBytes())
-        || (isTooOld && number < majorityUnexpiredNumber);
+        || ((isTooOld || isBelowGap) && number < majorityUnexpiredNumber);
   }
 
   private static void deleteSegment(HistoryContext context, long number) {

@@ -36,7 +36,7 @@ public final class SegmentExporter implements Agent {
 
   private final Disk disk;
   private final Supplier<Disk> exportDisk;
-  private final String temporaryName;
+  private final String replicaName;
   private final int segmentLength;
   private final SegmentBuffer buffer;
   private volatile @Nullable Export latestExport;
@@ -47,7 +47,7 @@ public final class SegmentExporter implements Agent {
     this.disk = disk;
     this.exportDisk = exportDisk;
     this.segmentLength = segmentLength;
-    temporaryName = replicaName + LogFiles.TEMPORARY_SUFFIX;
+    this.replicaName = replicaName;
     buffer = new SegmentBuffer(segmentLength);
   }
 
@@ -85,18 +85,38 @@ public final class SegmentExporter implements Agent {
     if (expected.isEmpty()) {
       return Result.DAMAGED;
     }
+    // Another cluster may have a replica of this name. After a crash, the temporary file may be a
+    // second link to the exported one.
+    String temporaryName =
+        replicaName + "-" + Integer.toHexString(expected.getAsInt()) + LogFiles.TEMPORARY_SUFFIX;
+    target.deleteFile(temporaryName);
     if (!target.hasFile(name)) {
       if (!readLastChecksum(disk, number).equals(expected)) {
         return Result.DAMAGED;
       }
-      buffer.storeSegment(target, temporaryName, number);
-    } else if (!readLastChecksum(target, number).equals(expected)) {
+      buffer.writeFile(target, temporaryName);
+      publishFile(target, temporaryName, name);
+    }
+    if (!readLastChecksum(target, number).equals(expected)) {
       String message =
           "%s in %s is damaged or from another log; move it away, or use a new export_directory"
               .formatted(name, target);
       throw new UncheckedIOException(message, new IOException(message));
     }
     return Result.EXPORTED;
+  }
+
+  /** Keeps a file of that name that has appeared during the copy. */
+  private static void publishFile(Disk target, String temporaryName, String name) {
+    try {
+      target.renameIfAbsent(temporaryName, name);
+    } catch (UncheckedIOException e) {
+      // Mounts of object stores have no hard links. Any other cause recurs in the rename.
+      if (!target.hasFile(name)) {
+        target.renameFile(temporaryName, name);
+      }
+    }
+    target.deleteFile(temporaryName);
   }
 
   private OptionalInt readLastChecksum(Disk source, long number) {

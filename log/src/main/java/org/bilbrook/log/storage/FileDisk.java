@@ -166,7 +166,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean hasFile(String name) {
-    return Files.exists(directory.resolve(name));
+    // Files.exists is also false after an I/O error.
+    return callIfPresent(
+            "inspect", name, path -> Files.readAttributes(path, BasicFileAttributes.class))
+        != null;
   }
 
   @Override

@@ -68,10 +68,14 @@ public final class SegmentBuffer {
 
   /** Writes the whole buffer as a segment, atomically, by way of {@code temporaryName}. */
   public void storeSegment(Disk disk, String temporaryName, long segmentNumber) {
-    try (Disk.File file = disk.openForWriting(temporaryName)) {
+    writeFile(disk, temporaryName);
+    disk.renameFile(temporaryName, LogFiles.getSegmentName(segmentNumber));
+  }
+
+  public void writeFile(Disk disk, String name) {
+    try (Disk.File file = disk.openForWriting(name)) {
       writeRange(file, 0, content.capacity());
     }
-    disk.renameFile(temporaryName, LogFiles.getSegmentName(segmentNumber));
   }
 
   public void putBytes(int offset, DirectBuffer source, int sourceOffset, int length) {

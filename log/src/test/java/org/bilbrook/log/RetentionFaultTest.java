@@ -1,0 +1,80 @@
+package org.bilbrook.log;
+
+import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
+import static org.bilbrook.log.SimulatedLogCluster.toNanos;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.StoredRange;
+import org.bilbrook.transport.MemoryDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retention after an outage, and export beside another writer. All durations are virtual. */
+class RetentionFaultTest {
+  private static final String FIRST_NAME = LogFiles.getSegmentName(0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaIsReadySoonAfterOutageLongerThanRetentionAge(boolean hasExport) {
+    var cluster =
+        SimulatedLogCluster.startCluster(
+            3, new LogSettings(200, 1000, 0, toNanos(20_000), 0, "", 1 << 20));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    byte[] expected = hasExport ? follower.getDisk().readAll(FIRST_NAME) : null;
+    cluster.awaitCommits(300);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(22_000);
+    MemoryDisk export = follower.createEmptyDisk();
+    follower.setExportDisk(hasExport ? export : null);
+
+    cluster.startReplica(follower);
+    cluster.runForMs(3000);
+
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
+    StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
+    assertArrayEquals(expected, export.readAll(FIRST_NAME));
+  }
+
+  @Test
+  void exportKeepsFileThatAppearsDuringCopy() {
+    var cluster =
+        new SimulatedLogCluster(
+            1, 1, new LogSettings(200, 1000, 0, 0, 10 * SEGMENT_LENGTH, "", 1 << 20));
+    SimulatedReplica replica = cluster.replicas.getFirst();
+    MemoryDisk export = replica.createEmptyDisk();
+    byte[] expected = {1, 2, 3};
+    export.setWriteHook(
+        () ->
+            export.visitNames(
+                _ -> {
+                  export.setWriteHook(() -> {});
+                  export.replaceFile(FIRST_NAME, expected);
+                }));
+    replica.setExportDisk(export);
+
+    cluster.startReplica(replica);
+    cluster.awaitCommits(500);
+
+    assertArrayEquals(expected, export.readAll(FIRST_NAME));
+    assertEquals(0, cluster.getStatus(replica).firstIndex());
+  }
+
+  @Test
+  void fileThatCannotBeInspectedIsNotAbsent(@TempDir Path directory) throws IOException {
+    Files.createSymbolicLink(directory.resolve(FIRST_NAME), Path.of(FIRST_NAME));
+
+    assertThrows(UncheckedIOException.class, () -> new FileDisk(directory).hasFile(FIRST_NAME));
+  }
+}
