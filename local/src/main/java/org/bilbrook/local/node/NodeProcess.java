@@ -44,6 +44,20 @@ public final class NodeProcess {
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, cause) -> haltProcess(node, thread.getName(), cause));
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(LOG_STREAM, true, standardError.charset()));
+    try {
+      logReadiness(startNode(cluster, node, isCreatingCluster, host));
+    } finally {
+      // The caller prints why the start failed and exits, which would discard a queued message.
+      LOG_STREAM.awaitWritten(LOG_FLUSH_TIMEOUT);
+      System.setErr(standardError);
+    }
+  }
+
+  private static NodeRuntime startNode(
+      ClusterConfig cluster, NodeConfig node, boolean isCreatingCluster, NodeHost host)
+      throws IOException {
     var runtime =
         new NodeRuntime(
             cluster,
@@ -54,7 +68,6 @@ public final class NodeProcess {
     runtime.setDiskDecorator(host.diskDecorator());
     runtime.pinThreads();
     NodeServices.startServices(runtime, host.clock());
-    System.setErr(new PrintStream(LOG_STREAM, true, System.err.charset()));
     LivenessMonitor.start(runtime);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(runtime), "shutdown"));
     LOG.info(
@@ -65,7 +78,7 @@ public final class NodeProcess {
         node.bindHost(),
         node.ports().basePort(),
         node.ports().basePort() + node.getPortCount() - 1);
-    logReadiness(runtime);
+    return runtime;
   }
 
   /** Logs each change of readiness, and periodically what a node that is not ready waits for. */

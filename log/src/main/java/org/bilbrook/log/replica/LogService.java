@@ -1,11 +1,17 @@
 package org.bilbrook.log.replica;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,6 +47,7 @@ public final class LogService implements AutoCloseable {
   /** Closed from the head, so in the reverse order of creation. */
   private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
 
+  private final Map<String, Executor> diskThreadsByName = new LinkedHashMap<>();
   private final LogReplica replica;
   private final EventLoop consensusLoop;
   private volatile CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
@@ -70,7 +77,7 @@ public final class LogService implements AutoCloseable {
       resources.push(consensusNetwork);
       resources.push(historyNetwork);
       SegmentExporter exporter =
-          startExporter(settings, disk, membership.localName(), errorHandler);
+          startExporter(settings, disk, directory, membership.localName(), errorHandler);
       var environment =
           new LogReplica.Environment(
               disk,
@@ -93,13 +100,17 @@ public final class LogService implements AutoCloseable {
       maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);
       resources.push(maintenanceThread);
-      resources.push(
+      EventLoop historyLoop =
           EventLoop.start(
               "log-history",
               historyNetwork,
               IdlePolicy.BLOCKING,
               errorHandler,
-              List.of(replica.getHistoryAgent())));
+              List.of(replica.getHistoryAgent()));
+      resources.push(historyLoop);
+      diskThreadsByName.put(writerThread.getName(), writerThread);
+      diskThreadsByName.put(maintenanceThread.getName(), maintenanceThread);
+      diskThreadsByName.put(historyLoop.getName(), historyLoop);
       consensusLoop =
           EventLoop.start(
               "log-consensus",
@@ -116,6 +127,14 @@ public final class LogService implements AutoCloseable {
 
   public EventLoop getConsensusLoop() {
     return consensusLoop;
+  }
+
+  /**
+   * Returns the threads that block on the log's disk. The exporter is not among them: all replicas
+   * may share its mount, and trading does not depend on it.
+   */
+  public Map<String, Executor> getDiskThreadsByName() {
+    return Collections.unmodifiableMap(diskThreadsByName);
   }
 
   public DurationHistogram getSyncDurations() {
@@ -171,24 +190,44 @@ public final class LogService implements AutoCloseable {
     resources.clear();
   }
 
-  /** Warns now, since the first export may be weeks away. A missing mount must not stop trading. */
   private @Nullable SegmentExporter startExporter(
-      LogSettings settings, Disk disk, String replicaName, ErrorHandler errorHandler) {
+      LogSettings settings,
+      Disk disk,
+      Path logDirectory,
+      String replicaName,
+      ErrorHandler errorHandler) {
     if (settings.exportDirectory().isEmpty()) {
       return null;
     }
     Path directory = Path.of(settings.exportDirectory());
-    if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
-      LOGGER.warn(
-          "export_directory {} is not a writable directory; no segment is deleted until it is",
-          directory);
-    }
-    var exporter =
-        new SegmentExporter(
-            disk, () -> new FileDisk(directory), replicaName, LogFiles.SEGMENT_LENGTH);
+    Supplier<Disk> exportDisk = () -> openExportDirectory(directory, logDirectory);
+    var exporter = new SegmentExporter(disk, exportDisk, replicaName, LogFiles.SEGMENT_LENGTH);
+    // A missing or hung mount must not stop trading, so only this thread touches it.
     var thread = new DiskThread("log-export", MAINTENANCE_INTERVAL_NS, errorHandler);
-    thread.start(() -> {}, List.of(exporter));
+    thread.start(() -> checkExportDirectory(exportDisk), List.of(exporter));
     resources.push(thread);
     return exporter;
+  }
+
+  /** Warns at the start, since the first export may be weeks away. */
+  private static void checkExportDirectory(Supplier<Disk> exportDisk) {
+    try {
+      LOGGER.info("Segments are exported to {}", exportDisk.get());
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("{}; no segment is deleted until it is", e.getMessage());
+    }
+  }
+
+  private static Disk openExportDirectory(Path directory, Path logDirectory) {
+    String requirement = "a writable directory";
+    if (Files.isDirectory(directory) && Files.isWritable(directory)) {
+      var disk = new FileDisk(directory);
+      if (!disk.isInMemory() || new FileDisk(logDirectory).isInMemory()) {
+        return disk;
+      }
+      requirement = "on a disk";
+    }
+    String message = "export_directory " + directory + " is not " + requirement;
+    throw new UncheckedIOException(message, new IOException(message));
   }
 }

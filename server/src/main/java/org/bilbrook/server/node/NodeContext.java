@@ -68,6 +68,9 @@ public interface NodeContext {
   /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */
   void addPollingLoop(EventLoop loop);
 
+  /** Adds a thread that {@link #startEventLoop} did not start to the liveness check. */
+  void watchThread(String name, Executor thread);
+
   /** Returns a live view of the event loops on the path of an order. */
   List<? extends Executor> getPollingLoops();
 

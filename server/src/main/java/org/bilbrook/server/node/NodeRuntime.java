@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -77,7 +78,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final CommandDispatcher dispatcher;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
-  private final Set<EventLoop> eventLoops = new CopyOnWriteArraySet<>();
+  private final Set<Map.Entry<String, Executor>> watchedThreads = new CopyOnWriteArraySet<>();
   private final List<EventLoop> pollingLoops = new CopyOnWriteArrayList<>();
   private final List<Map.Entry<String, BooleanSupplier>> checks = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<?>> statusSections = new ConcurrentSkipListMap<>();
@@ -184,7 +185,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
       String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents) {
     EventLoop loop =
         EventLoop.start(name, network, idlePolicy, cause -> failNode(name, cause), agents);
-    eventLoops.add(loop);
+    watchThread(name, loop);
     if (idlePolicy != IdlePolicy.BLOCKING) {
       addPollingLoop(loop);
     }
@@ -194,8 +195,13 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
 
   @Override
   public void addPollingLoop(EventLoop loop) {
-    eventLoops.add(loop);
+    watchThread(loop.getName(), loop);
     pollingLoops.add(loop);
+  }
+
+  @Override
+  public void watchThread(String name, Executor thread) {
+    watchedThreads.add(Map.entry(name, thread));
   }
 
   @Override
@@ -334,23 +340,23 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     return status;
   }
 
-  /** Returns the event loops that do not run a task in time. Costs them nothing between calls. */
+  /** Returns the threads that do not run a task in time. Costs them nothing between calls. */
   public List<String> findStalledThreads() {
     List<CompletableFuture<Boolean>> probes = new ArrayList<>();
-    List<EventLoop> loops = List.copyOf(eventLoops);
-    for (EventLoop loop : loops) {
+    List<Map.Entry<String, Executor>> threads = List.copyOf(watchedThreads);
+    for (Map.Entry<String, Executor> thread : threads) {
       try {
         probes.add(
-            CompletableFuture.supplyAsync(() -> true, loop)
+            CompletableFuture.supplyAsync(() -> true, thread.getValue())
                 .completeOnTimeout(false, LIVENESS_TIMEOUT_S, TimeUnit.SECONDS));
       } catch (RejectedExecutionException e) {
         probes.add(CompletableFuture.completedFuture(false));
       }
     }
     List<String> stalled = new ArrayList<>();
-    for (int index = 0; index < loops.size(); index++) {
+    for (int index = 0; index < threads.size(); index++) {
       if (!probes.get(index).join()) {
-        stalled.add(loops.get(index).getName());
+        stalled.add(threads.get(index).getKey());
       }
     }
     return stalled;

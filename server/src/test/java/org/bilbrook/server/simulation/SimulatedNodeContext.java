@@ -145,6 +145,9 @@ final class SimulatedNodeContext implements NodeContext {
   public void addPollingLoop(EventLoop loop) {}
 
   @Override
+  public void watchThread(String name, Executor thread) {}
+
+  @Override
   public void startWarmUp(Runnable warmUp) {}
 
   @Override

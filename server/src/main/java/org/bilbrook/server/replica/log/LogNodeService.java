@@ -61,6 +61,7 @@ public final class LogNodeService {
             error -> context.failNode("log", error));
     context.closeOnShutdown(service);
     context.addPollingLoop(service.getConsensusLoop());
+    service.getDiskThreadsByName().forEach(context::watchThread);
 
     LogReplica log = service.getLog();
     context.drainOnShutdown(service::startTransfer, service::isTransferComplete);
