@@ -11,6 +11,7 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,13 @@ public final class HistorySearch implements AutoCloseable {
   }
 
   /** The times of the entry at {@code index}. Only market time is monotonic along the log. */
-  private record EntryTimes(long index, long horizonNs, long proposalTimeNs, long utcOffsetNs) {}
+  private record EntryTimes(
+      long index,
+      long term,
+      long horizonNs,
+      long proposalTimeNs,
+      long utcOffsetNs,
+      long utcVariationNs) {}
 
   private final LogReader reader;
   private final RegistryHistory registries;
@@ -96,7 +103,14 @@ public final class HistorySearch implements AutoCloseable {
         && readFirmsAt(lastEntry.index).stream().noneMatch(query::containsFirm)) {
       throw new IllegalArgumentException("the history has no firm '" + query.firmName + "'");
     }
-    var start = new EntryTimes(firstEntry.index - 1, 0, 0, firstEntry.utcOffsetNs);
+    var start =
+        new EntryTimes(
+            firstEntry.index - 1,
+            firstEntry.term,
+            0,
+            0,
+            firstEntry.utcOffsetNs,
+            firstEntry.utcVariationNs);
     searchRange(
         start,
         lastEntry,
@@ -115,9 +129,7 @@ public final class HistorySearch implements AutoCloseable {
   /** Bisects the entries after {@code low} through {@code high}. */
   private void searchRange(
       EntryTimes low, EntryTimes high, Query query, Consumer<LoggedOutcome> consumer) {
-    long minUtcNs = low.horizonNs + Math.min(low.utcOffsetNs, high.utcOffsetNs);
-    long maxUtcNs = high.proposalTimeNs + Math.max(low.utcOffsetNs, high.utcOffsetNs);
-    if (minUtcNs - TIME_MARGIN_NS >= query.toUtcNs || maxUtcNs + TIME_MARGIN_NS < query.fromUtcNs) {
+    if (!canContainMatch(low, high, query)) {
       return;
     }
     EntryTimes middle =
@@ -139,6 +151,20 @@ public final class HistorySearch implements AutoCloseable {
     }
   }
 
+  private static boolean canContainMatch(EntryTimes low, EntryTimes high, Query query) {
+    if (low.term != high.term || high.utcVariationNs == EntryView.UNKNOWN_VARIATION) {
+      return true;
+    }
+    // An offset beyond those at both ends adds its excess to the variation twice.
+    long excessNs =
+        (high.utcVariationNs - low.utcVariationNs - Math.abs(high.utcOffsetNs - low.utcOffsetNs))
+            / 2;
+    long minUtcNs = low.horizonNs + Math.min(low.utcOffsetNs, high.utcOffsetNs) - excessNs;
+    long maxUtcNs = high.proposalTimeNs + Math.max(low.utcOffsetNs, high.utcOffsetNs) + excessNs;
+    return minUtcNs - TIME_MARGIN_NS < query.toUtcNs
+        && maxUtcNs + TIME_MARGIN_NS >= query.fromUtcNs;
+  }
+
   /** Reports the refusals, and notes the gateway sequence number of each record of the batch. */
   private void visitOutcomeBlocks(Query query, Consumer<LoggedOutcome> consumer) {
     long utcNs = entry.getProposalTimeNs() + entry.getUtcOffsetNs();
@@ -156,7 +182,14 @@ public final class HistorySearch implements AutoCloseable {
         } else if (query.containsTime(utcNs)) {
           consumer.accept(
               new LoggedOutcome.Refusal(
-                  utcNs, firm, block.getGatewayId(), gatewaySequence, block.getRefusalReason()));
+                  utcNs,
+                  firm,
+                  block.getGatewayId(),
+                  gatewaySequence,
+                  block.getRefusalReason(),
+                  firm != null && block.getRefusalReason() == RefusalReason.RATE_LIMITED
+                      ? registries.findRateLimit(firm.name())
+                      : Firm.NO_RATE_LIMIT));
         }
       }
     }
@@ -216,9 +249,11 @@ public final class HistorySearch implements AutoCloseable {
     return readEntry(index)
         ? new EntryTimes(
             reader.getEntryIndex(),
+            reader.getEntryTerm(),
             entry.getHorizonNs(),
             entry.getProposalTimeNs(),
-            entry.getUtcOffsetNs())
+            entry.getUtcOffsetNs(),
+            entry.getUtcVariationNs())
         : null;
   }
 

@@ -38,8 +38,18 @@ public sealed interface LoggedOutcome {
       byte[] payload)
       implements LoggedOutcome {}
 
-  /** A refused order, whose stamp and payload are not logged. */
+  /**
+   * A refused order, whose stamp and payload are not logged.
+   *
+   * @param maxOrdersPerSecond the rate limit that it exceeded; {@link Firm#NO_RATE_LIMIT} for
+   *     another reason, or if the history no longer holds that limit
+   */
   record Refusal(
-      long utcNs, @Nullable Firm firm, int gatewayId, long gatewaySequence, RefusalReason reason)
+      long utcNs,
+      @Nullable Firm firm,
+      int gatewayId,
+      long gatewaySequence,
+      RefusalReason reason,
+      long maxOrdersPerSecond)
       implements LoggedOutcome {}
 }

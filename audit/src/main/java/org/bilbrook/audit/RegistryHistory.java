@@ -25,7 +25,17 @@ final class RegistryHistory implements AutoCloseable {
   private final LogReader reader;
   private final EntryView entry = new EntryView();
   private final @Nullable Firm[] ownersByGateway = new Firm[Limits.MAX_GATEWAY_COUNT];
+
+  /**
+   * Names the firms. It may be from after the current entry, if none precedes that in its segment.
+   */
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
+
+  /**
+   * The latest registry up to the current entry; null until earlier segments have been searched.
+   */
+  private @Nullable FirmRegistry precedingRegistry;
+
   private long currentIndex = Long.MIN_VALUE;
 
   /** Takes ownership of {@code reader}. */
@@ -43,11 +53,27 @@ final class RegistryHistory implements AutoCloseable {
   }
 
   /**
+   * Returns a firm's limit at the current entry, or {@link Firm#NO_RATE_LIMIT} if it is unknown.
+   */
+  long findRateLimit(String firmName) {
+    for (long endIndex = currentIndex - currentIndex % LogFiles.SEGMENT_LENGTH;
+        precedingRegistry == null && endIndex > reader.getFirstIndex();
+        endIndex -= LogFiles.SEGMENT_LENGTH) {
+      applyEntries(endIndex - LogFiles.SEGMENT_LENGTH, endIndex - 1, endIndex - 1);
+    }
+    if (precedingRegistry == null) {
+      precedingRegistry = FirmRegistry.NOT_LOADED;
+    }
+    Firm firm = precedingRegistry.findFirm(firmName);
+    return firm == null ? Firm.NO_RATE_LIMIT : firm.limits().maxOrdersPerSecond();
+  }
+
+  /**
    * Moves to {@code next}, which is at {@code index} and directly follows {@code previousIndex}.
    */
   void followEntry(long previousIndex, long index, EntryView next) {
     if (previousIndex == currentIndex) {
-      next.visitControlRecords(this::applyControlRecord);
+      applyEntry(next, true);
       currentIndex = index;
     } else {
       moveTo(index);
@@ -57,6 +83,7 @@ final class RegistryHistory implements AutoCloseable {
   /** Reads the segment of {@code index}, near whose start the leader has repeated the registry. */
   void moveTo(long index) {
     registry = FirmRegistry.NOT_LOADED;
+    precedingRegistry = null;
     Arrays.fill(ownersByGateway, null);
     long segmentStart = index - index % LogFiles.SEGMENT_LENGTH;
     applyEntries(segmentStart, index, segmentStart + LogCursor.MAX_CONTEXT_DISTANCE);
@@ -83,7 +110,7 @@ final class RegistryHistory implements AutoCloseable {
         LogCursor.readEntry(reader, index, entry)
             && reader.getEntryIndex() <= (registry.isLoaded() ? lastIndex : maxIndex);
         index = reader.getEntryIndex() + 1) {
-      entry.visitControlRecords(this::applyControlRecord);
+      applyEntry(entry, reader.getEntryIndex() <= lastIndex);
     }
   }
 
@@ -95,7 +122,13 @@ final class RegistryHistory implements AutoCloseable {
     }
   }
 
-  private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
+  private void applyEntry(EntryView source, boolean isPreceding) {
+    source.visitControlRecords(
+        (buffer, offset, length) -> applyControlRecord(buffer, offset, length, isPreceding));
+  }
+
+  private void applyControlRecord(
+      DirectBuffer buffer, int offset, int length, boolean isPreceding) {
     if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
         == ConfigurationRecordDecoder.TEMPLATE_ID) {
       var decoder =
@@ -103,7 +136,12 @@ final class RegistryHistory implements AutoCloseable {
               .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
       byte[] content = new byte[decoder.documentLength()];
       decoder.getDocument(content, 0, content.length);
-      applyDocument(new Document(decoder.version(), content));
+      var document = new Document(decoder.version(), content);
+      applyDocument(document);
+      if (isPreceding
+          && (precedingRegistry == null || document.version() > precedingRegistry.getVersion())) {
+        precedingRegistry = RegistryCodec.decodeRegistry(document);
+      }
     }
   }
 

@@ -122,7 +122,6 @@ final class OrdersCommand implements Callable<Integer> {
   }
 
   private static String explainRefusal(LoggedOutcome.Refusal refusal) {
-    Firm firm = refusal.firm();
     return switch (refusal.reason()) {
       case WINDOW_CLOSED ->
           "It reached the ingress after the window for its corrected time had closed.";
@@ -130,10 +129,10 @@ final class OrdersCommand implements Callable<Integer> {
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
       case SUSPENDED -> "An operator had suspended the firm.";
       case RATE_LIMITED ->
-          firm == null || firm.limits().maxOrdersPerSecond() == 0
+          refusal.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT
               ? "The firm exceeded its rate limit."
               : "The firm exceeded its limit of "
-                  + firm.limits().maxOrdersPerSecond()
+                  + refusal.maxOrdersPerSecond()
                   + " orders a second.";
       case OVERLOADED -> "The service was shedding load, from its heaviest senders first.";
       case HALTED -> "Trading was halted.";

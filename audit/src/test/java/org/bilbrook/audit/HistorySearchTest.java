@@ -1,0 +1,176 @@
+package org.bilbrook.audit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogTail;
+import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmLimits;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.RegistryCodec;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Searches a log with one refusal a second, whose gateway sequence number is that second. */
+class HistorySearchTest {
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final long START_NS = 1_800_000_000 * SECOND_NS;
+  private static final int ENTRY_LENGTH = 128 << 10;
+
+  @TempDir Path directory;
+  private final LogTail tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 1);
+  private LogWriter writer;
+  private long second;
+  private long utcOffsetNs;
+  private long utcVariationNs;
+  private boolean hasVariation = true;
+  private long registryVersion;
+
+  @BeforeEach
+  void createLog() {
+    LogDirectory.createLog(directory);
+    writer = new LogWriter(new FileDisk(directory), tail, Metadata.CREATED, () -> {});
+    tail.setWritableTerm(1);
+    tail.appendMarker(false);
+    appendEntry(40);
+  }
+
+  @AfterEach
+  void closeLog() {
+    writer.onClose();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3600,false,true", "3600,false,true", "-3600,true,true", "-3600,false,false"})
+  void findsOutcomesLoggedWhileWallClocksWereWrong(
+      long stepSeconds, boolean isRestart, boolean hasVariation) {
+    this.hasVariation = hasVariation;
+    appendEntriesUntil(70);
+    stepWallClocks(stepSeconds, isRestart);
+    appendEntriesUntil(71);
+    stepWallClocks(-stepSeconds, isRestart);
+    appendEntriesUntil(100);
+
+    assertEquals(
+        List.of(70L),
+        findRefusals(70 + stepSeconds).stream().map(LoggedOutcome::gatewaySequence).toList());
+  }
+
+  @Test
+  void readsOnlyNearTheRequestedTime() throws IOException {
+    appendEntriesUntil(300);
+    appendEntry(40);
+    Path segment = directory.resolve(LogFiles.getSegmentName(0));
+    try (var search = new HistorySearch(directory);
+        var file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(5L * ENTRY_LENGTH);
+      file.write(1);
+
+      assertEquals(1, findRefusals(search, 300).size());
+      assertThrows(CorruptLogException.class, () -> findRefusals(search, 5));
+    }
+  }
+
+  @Test
+  void refusalHasRateLimitOfItsTime() {
+    appendEntriesUntil(350);
+    appendEntry(5000);
+    appendEntriesUntil(355);
+
+    assertEquals(40, findRefusals(349).getFirst().maxOrdersPerSecond());
+    assertEquals(5000, findRefusals(351).getFirst().maxOrdersPerSecond());
+  }
+
+  private List<LoggedOutcome.Refusal> findRefusals(long utcSecond) {
+    try (var search = new HistorySearch(directory)) {
+      return findRefusals(search, utcSecond);
+    }
+  }
+
+  private static List<LoggedOutcome.Refusal> findRefusals(HistorySearch search, long utcSecond) {
+    List<LoggedOutcome> outcomes = new ArrayList<>();
+    long fromNs = START_NS + utcSecond * SECOND_NS;
+    search.findOutcomes(
+        new HistorySearch.Query(fromNs, fromNs + SECOND_NS, null, false), outcomes::add, _ -> {});
+    return outcomes.stream().map(LoggedOutcome.Refusal.class::cast).toList();
+  }
+
+  private void stepWallClocks(long stepSeconds, boolean isRestart) {
+    utcOffsetNs += stepSeconds * SECOND_NS;
+    utcVariationNs += Math.abs(stepSeconds) * SECOND_NS;
+    if (isRestart) {
+      utcVariationNs = 0;
+      tail.setWritableTerm(tail.getWritableTerm() + 1);
+      tail.appendMarker(false);
+    }
+  }
+
+  private void appendEntriesUntil(long endSecond) {
+    while (second < endSecond) {
+      appendEntry(0);
+    }
+  }
+
+  /** Also logs a registry unless {@code rateLimit} is 0. */
+  private void appendEntry(long rateLimit) {
+    var entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+    OutcomeBlock.writeRefusals(
+        entry, EntryView.HEADER_LENGTH, 0, second, 1, 0, RefusalReason.RATE_LIMITED);
+    int controlOffset = EntryView.HEADER_LENGTH + OutcomeBlock.HEADER_LENGTH;
+    int controlLength = ENTRY_LENGTH - controlOffset;
+    int paddingOffset =
+        controlOffset + (rateLimit == 0 ? 0 : writeRegistry(entry, controlOffset, rateLimit));
+    entry.putInt(paddingOffset, ENTRY_LENGTH - paddingOffset - Integer.BYTES);
+    new ModelRecordEncoder()
+        .wrapAndApplyHeader(entry, paddingOffset + Integer.BYTES, new MessageHeaderEncoder());
+    long timeNs = START_NS + second++ * SECOND_NS;
+    EntryView.writeHeader(entry, 1, 1, timeNs, 0, OutcomeBlock.HEADER_LENGTH, controlLength);
+    EntryView.writeTimes(
+        entry, timeNs, utcOffsetNs, hasVariation ? utcVariationNs : EntryView.UNKNOWN_VARIATION);
+    assertTrue(tail.appendEntry(tail.getWritableTerm(), entry, 0, ENTRY_LENGTH));
+    tail.advanceCommit(tail.getEndPosition());
+    tail.appendMarker(false);
+    while (writer.hasPendingWrites()) {
+      writer.doWork();
+    }
+  }
+
+  private int writeRegistry(UnsafeBuffer entry, int offset, long rateLimit) {
+    Firm firm =
+        new Firm(0, "acme", FirmRegistry.hashToken("token"), Set.of(), List.of(0))
+            .withLimits(FirmLimits.NONE.withMaxOrdersPerSecond(rateLimit));
+    byte[] document = RegistryCodec.encodeFirms(List.of(firm));
+    int limit =
+        new ConfigurationRecordEncoder()
+            .wrapAndApplyHeader(entry, offset + Integer.BYTES, new MessageHeaderEncoder())
+            .version(++registryVersion)
+            .putDocument(document, 0, document.length)
+            .limit();
+    entry.putInt(offset, limit - offset - Integer.BYTES);
+    return limit - offset;
+  }
+}
