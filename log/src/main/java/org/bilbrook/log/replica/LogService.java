@@ -96,6 +96,7 @@ public final class LogService implements AutoCloseable {
           directory,
           replica.getStatus().lastIndex(),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+      LogFiles.createRetentionFile(disk);
       writerThread.start(TimeSlice::requestShortSlice, List.of(replica.getWriter()));
       maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);

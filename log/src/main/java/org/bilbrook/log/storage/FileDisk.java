@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk {
   private static final int BLOCK_LENGTH = 4096;
+  private static final int SECTOR_LENGTH = 512;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
   private static final int MAX_SYNCED_LINK_COUNT = 8;
   private static final ByteBuffer ZEROS = BufferUtil.allocateDirectAligned(256 << 10, BLOCK_LENGTH);
@@ -118,8 +119,26 @@ public final class FileDisk implements Disk {
   @Override
   public void replaceFile(String name, byte[] content) {
     String temporaryName = name + LogFiles.TEMPORARY_SUFFIX;
-    call("write", temporaryName, path -> writeAndForce(path, content));
+    try {
+      call("write", temporaryName, path -> writeAndForce(path, content));
+    } catch (UncheckedIOException e) {
+      if (!canOverwriteAtomically(name, content.length)) {
+        throw e;
+      }
+      // A full disk must not stop the election and the retention that can free it.
+      call("write", name, path -> Files.write(path, content, WRITE, DSYNC));
+      modify("sync", name, _ -> {}); // The last process may not have synced its rename.
+      return;
+    }
     renameFile(temporaryName, name);
+  }
+
+  /** A disk writes one sector whole or not at all, and an overwrite needs no free block. */
+  private boolean canOverwriteAtomically(String name, int length) {
+    return length <= SECTOR_LENGTH
+        && hasFile(name)
+        && call("inspect", name, Files::size) == length
+        && !hasOtherLinks(name);
   }
 
   /** With DSYNC instead, {@link Files#write} would wait for the disk after every 8 KiB. */

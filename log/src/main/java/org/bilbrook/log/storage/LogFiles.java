@@ -112,6 +112,13 @@ public final class LogFiles {
     return body == null ? 0 : body.getLong();
   }
 
+  /** Creates the file in advance, so that retention can later update it on a full disk. */
+  public static void createRetentionFile(Disk disk) {
+    if (!disk.hasFile(RETENTION_NAME) && disk.getFreeBytes() >= SEGMENT_LENGTH) {
+      storeFirstRetainedNumber(disk, 0);
+    }
+  }
+
   public static void storeFirstRetainedNumber(Disk disk, long segmentNumber) {
     disk.replaceFile(
         RETENTION_NAME, finishContent(allocateContent(Long.BYTES).putLong(segmentNumber)));

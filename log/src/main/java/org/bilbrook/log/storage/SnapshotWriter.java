@@ -38,6 +38,10 @@ public final class SnapshotWriter implements Agent {
         || tail.getDurablePosition() <= snapshot.getSegmentNumber() * tail.getSegmentLength()) {
       return 0;
     }
+    // A failed write would end the replica, and with it the retention that frees the space.
+    if (disk.getFreeBytes() < snapshot.getState().length + 2L * disk.getBlockLength()) {
+      return 0;
+    }
     snapshot.storeAsOwn(disk);
     tail.adoptSnapshot(snapshot);
     return 1;
