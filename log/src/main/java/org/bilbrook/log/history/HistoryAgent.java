@@ -34,6 +34,7 @@ public final class HistoryAgent implements Agent {
   private final List<HistoryLink> links = new ArrayList<>();
   private final long chunkIntervalNs;
   private final ScrubSchedule scrubSchedule;
+  private final UnverifiedSegments unverifiedSegments;
 
   private @Nullable HistoryTask task;
   private long nextStepNs;
@@ -69,6 +70,7 @@ public final class HistoryAgent implements Agent {
     nextFetchNs = nextStepNs;
     nextRetentionNs = nextStepNs;
     nextRecheckNs = nextStepNs;
+    unverifiedSegments = new UnverifiedSegments(context);
     scrubSchedule = new ScrubSchedule(disk, nextStepNs);
   }
 
@@ -156,6 +158,7 @@ public final class HistoryAgent implements Agent {
 
   private @Nullable HistoryTask selectTask(long nowNs) {
     history.checkNextPresence();
+    unverifiedSegments.deleteUnusedFiles();
     long number = history.selectSegmentToFetch();
     if (number < 0 || nowNs - nextFetchNs < 0) {
       return createScrubTask(nowNs);
@@ -163,6 +166,7 @@ public final class HistoryAgent implements Agent {
     OptionalInt lastChecksum = history.findLastChecksum(number);
     Collections.rotate(links, 1);
     return lastChecksum.isEmpty()
+            || unverifiedSegments.adoptSegment(number, lastChecksum.getAsInt())
         ? null
         : new FetchTask(context, links, number, lastChecksum.getAsInt());
   }

@@ -27,6 +27,7 @@ import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.history.SegmentExporter;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.DurationHistogram;
 import org.bilbrook.transport.EventLoop;
@@ -169,9 +170,9 @@ public final class LogService implements AutoCloseable {
   }
 
   /** See {@link Consensus#forceRecovery}. */
-  public CompletableFuture<Void> forceRecovery(long epochId) {
+  public CompletableFuture<Void> forceRecovery(long epochId, LogVersion keptVersion) {
     return CompletableFuture.runAsync(
-        () -> replica.getConsensus().forceRecovery(epochId), consensusLoop);
+        () -> replica.getConsensus().forceRecovery(epochId, keptVersion), consensusLoop);
   }
 
   /** See {@link Consensus#declareLost}. */

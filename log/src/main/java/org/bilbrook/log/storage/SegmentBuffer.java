@@ -39,8 +39,13 @@ public final class SegmentBuffer {
 
   /** Reads a range of a segment to the same offset here; false if it is missing or unreadable. */
   public boolean readSegment(Disk disk, long segmentNumber, int offset, int length) {
+    return readFile(disk, LogFiles.getSegmentName(segmentNumber), offset, length);
+  }
+
+  /** Like {@link #readSegment}, for the file {@code name}. */
+  public boolean readFile(Disk disk, String name, int offset, int length) {
     try {
-      return loadSegment(disk, segmentNumber, offset, length);
+      return loadFile(disk, name, offset, length);
     } catch (UncheckedIOException e) {
       return false;
     }
@@ -48,7 +53,11 @@ public final class SegmentBuffer {
 
   /** Like {@link #readSegment}, but throws the error of an unreadable file. */
   boolean loadSegment(Disk disk, long segmentNumber, int offset, int length) {
-    try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(segmentNumber))) {
+    return loadFile(disk, LogFiles.getSegmentName(segmentNumber), offset, length);
+  }
+
+  private boolean loadFile(Disk disk, String name, int offset, int length) {
+    try (Disk.File file = disk.openForReading(name)) {
       if (file != null) {
         file.read(offset, content.slice(offset, length));
       }

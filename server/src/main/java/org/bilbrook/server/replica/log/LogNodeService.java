@@ -16,6 +16,7 @@ import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.log.replica.LogService;
 import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -83,7 +84,13 @@ public final class LogNodeService {
         RECOVER_COMMAND,
         arguments ->
             awaitStart(
-                service.forceRecovery(Long.parseLong(arguments.getOrDefault(EPOCH_ARGUMENT, "")))));
+                service.forceRecovery(
+                    Long.parseLong(arguments.getOrDefault(EPOCH_ARGUMENT, "")),
+                    new LogVersion(
+                        Long.parseLong(
+                            arguments.getOrDefault(LogOperations.KEPT_TERM_ARGUMENT, "")),
+                        Long.parseLong(
+                            arguments.getOrDefault(LogOperations.KEPT_POSITION_ARGUMENT, ""))))));
     context.addAdminCommand(
         DECLARE_LOST_COMMAND,
         arguments -> awaitStart(service.declareLost(arguments.getOrDefault(TARGET_ARGUMENT, ""))));
