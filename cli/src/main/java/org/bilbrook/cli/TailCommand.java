@@ -73,6 +73,9 @@ final class TailCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--from must be at least 1 and at most --to, but is " + fromSequence);
     }
+    if (toSequence < 1) {
+      throw new IllegalArgumentException("--to must be at least 1, but is " + toSequence);
+    }
     Credentials credentials = Credentials.load(credentialsFile);
     ParticipantSettings settings =
         ParticipantSettings.createDefault()
@@ -82,7 +85,7 @@ final class TailCommand implements Callable<Integer> {
       ParticipantClient client = ParticipantClient.start(credentials, settings, output);
       // Ctrl-C must not leave the end of the recording in a buffer.
       Runtime.getRuntime().addShutdownHook(new Thread(output::close));
-      try {
+      try (var _ = startEndProbe(credentials, client, output)) {
         output.completion.get();
       } finally {
         client.close();
@@ -93,8 +96,43 @@ final class TailCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * A feed from the live end of an idle market shows no sequence number, so a second one finds out
+   * whether {@code --to} has already passed. Returns null if none is needed.
+   */
+  private @Nullable ParticipantClient startEndProbe(
+      Credentials credentials, ParticipantClient client, Output output)
+      throws ExecutionException, InterruptedException {
+    if (fromSequence != null || toSequence == Long.MAX_VALUE) {
+      return null;
+    }
+    CompletableFuture.anyOf(output.liveEnd, output.completion).get();
+    if (client.getNextSequence() != ParticipantSettings.LIVE_END) {
+      return null;
+    }
+    return ParticipantClient.start(
+        credentials,
+        ParticipantSettings.createDefault().withStartSequence(toSequence),
+        new FeedListener() {
+          @Override
+          public void onBatch(Delivery delivery) {
+            if (delivery.getBatch().getBatchNumber() < client.getNextBatchNumber()) {
+              output.completion.complete(true);
+            }
+          }
+
+          @Override
+          public void onError(FeedException error) {
+            if (error.getReason() == FeedException.Reason.BEFORE_START) {
+              output.completion.complete(true);
+            }
+          }
+        });
+  }
+
   private final class Output implements FeedListener, AutoCloseable {
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    final CompletableFuture<Boolean> liveEnd = new CompletableFuture<>();
     volatile boolean hasUnrecordedBatch;
     private final FeedPrinter printer = new FeedPrinter(format, System.out);
     private @Nullable FeedRecordingWriter recording;
@@ -128,6 +166,8 @@ final class TailCommand implements Callable<Integer> {
     public void onStateChanged(FeedState state, String reason) {
       if (state == FeedState.LIVE && isStoppingAtLiveEnd) {
         completion.complete(true);
+      } else if (state == FeedState.LIVE) {
+        liveEnd.complete(true);
       } else if (state == FeedState.CONNECTING) {
         System.err.println("bilbrook: reconnecting: " + reason);
       }

@@ -80,6 +80,15 @@ class CommandOutputTest {
   }
 
   @Test
+  void tailEndsInIdleMarketIfLastSequenceHasPassed() throws Exception {
+    String credentials = addPublisher("idle");
+    assertEquals(0, createSubmit(credentials, 1).start().waitFor());
+    CommandResult.runSuccessfully("tail", credentials, "--from=1", "--to=1");
+
+    assertEquals(0, CommandResult.runCommand("tail", credentials, "--to=1").exitStatus());
+  }
+
+  @Test
   void otherCommandFailsIfOutputCannotBeWritten() throws Exception {
     String config = "--config=" + cluster.getConfig().getFile();
 

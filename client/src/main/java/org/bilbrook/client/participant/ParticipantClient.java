@@ -51,6 +51,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private volatile @Nullable EventLoop eventLoop;
   private volatile FeedState state = FeedState.CONNECTING;
   private volatile long nextSequence;
+  private volatile long nextBatchNumber;
   private volatile Endpoint relay;
   private volatile boolean isStopped;
 
@@ -145,6 +146,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** Returns the sequence number from which a new client would continue this one's feed. */
   public long getNextSequence() {
     return nextSequence;
+  }
+
+  /** Returns the first batch that the listener has not processed, or 0 before the stream starts. */
+  public long getNextBatchNumber() {
+    return nextBatchNumber;
   }
 
   /** Returns the name of the relay in use, or of the one being tried. */
@@ -432,6 +438,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
           isUndoingMove = false;
           earliestMoveTimeNs = lastCloseTimeNs + FAILED_MOVE_BACKOFF_NS;
         }
+      }
+      if (!isStopped) {
+        nextBatchNumber = context.history().getNextBatchNumber();
       }
       FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
       if (newState != state && streaming.equals(session)) {
