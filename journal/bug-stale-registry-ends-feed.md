@@ -12,7 +12,8 @@ rejection end a healthy feed.
 
 ## Fix
 
-A cut-off relay answers `UNAVAILABLE` instead, and a candidate's rejection ends only that candidate.
+A relay that has no leader, or reaches no majority of the replicas, answers `UNAVAILABLE` instead,
+and a candidate's rejection ends only that candidate.
 
 ## Cost
 

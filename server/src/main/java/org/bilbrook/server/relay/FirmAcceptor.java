@@ -116,7 +116,7 @@ final class FirmAcceptor implements ConnectionHandler {
 
   /** {@code UNAUTHORIZED} is final, so only a relay with a current registry may send it. */
   private void rejectCredentials(Connection connection, String reason) {
-    if (state.hasLeader) {
+    if (state.hasLeader && !registrySupplier.get().isStale()) {
       rejectConnection(connection, Status.UNAUTHORIZED, reason);
     } else {
       rejectConnection(

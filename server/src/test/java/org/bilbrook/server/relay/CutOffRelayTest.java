@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,17 @@ class CutOffRelayTest {
     tree.freezeRegistry("relay-1");
     tree.simulation.partitionHosts("relay-1", "replica-1");
     tree.simulation.runFor(500 * MILLISECOND_NS);
+
+    RecordingParticipant participant = tree.addParticipant(tree.addFirm(), FROM_START);
+
+    tree.assertPromisesHold();
+    assertEquals(50, participant.getLastBatchNumber());
+  }
+
+  /** As for a relay that follows the leader through its parents, but reaches no replica itself. */
+  @Test
+  void acceptsNewTokenAtAnotherRelayIfRegistryIsStale() {
+    tree.frozenRegistriesByRelay.put("relay-1", TestRegistries.STALE_AND_EMPTY);
 
     RecordingParticipant participant = tree.addParticipant(tree.addFirm(), FROM_START);
 

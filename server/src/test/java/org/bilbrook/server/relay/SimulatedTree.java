@@ -70,7 +70,7 @@ final class SimulatedTree {
   QueuedBatchDistributor leader;
 
   private final Map<String, List<SimulatedNetwork>> networksByNode = new HashMap<>();
-  private final Map<String, FirmRegistry> frozenRegistriesByRelay = new HashMap<>();
+  final Map<String, FirmRegistry> frozenRegistriesByRelay = new HashMap<>();
   private final TlsMaterial tlsMaterial;
   private final X509Certificate caCertificate;
   private final List<Firm> firms = new ArrayList<>();
