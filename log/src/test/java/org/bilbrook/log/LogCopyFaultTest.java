@@ -64,6 +64,22 @@ class LogCopyFaultTest {
   }
 
   @Test
+  void refusesEmptySegmentAfterInstalledSnapshot() {
+    cluster.setProposalIntervalMs(0);
+    cluster.wipeDisk(replica);
+    cluster.runForMs(100);
+    cluster.startReplica(replica);
+    cluster.runUntil(() -> cluster.getStatus(replica).restored());
+    MemoryDisk disk = replica.getDisk();
+    assertTrue(disk.hasFile("installed.snapshot"));
+    long lastNumber = (cluster.getStatus(replica).lastIndex() - 1) / SEGMENT_LENGTH;
+
+    disk.replaceFile(LogFiles.getSegmentName(lastNumber), new byte[0]);
+
+    assertEquals(REFUSED, countEntries(disk));
+  }
+
+  @Test
   void repeatedBackupRepairsOrRefusesDamagedTarget() {
     MemoryDisk backup = cluster.createBackup(replica);
     cluster.awaitConvergence();

@@ -62,10 +62,8 @@ final class CommitScanner {
     lastRecord = snapshot.getLastRecord();
     lastCommittedRecord = lastRecord;
     requiredPosition = metadata.commitPosition();
-    // A replica stores its own snapshot only after it has stored the next record.
-    if (metadata.epoch().isCommitted()
-        && snapshot.getSegmentNumber()
-            > loadSnapshot(disk, LogFiles.SNAPSHOT_NAMES.getLast()).getSegmentNumber()) {
+    // A snapshot is taken when the next record is committed, and an epoch with its first record.
+    if (metadata.epoch().isCommitted()) {
       requiredPosition = snapshot.getEndPosition() + 1;
     }
   }
