@@ -19,6 +19,9 @@ public final class ProbeSampler {
   private long previousBoundNs;
   private int coveredStepCount;
 
+  /** The steps that certainly precede the last probe's reading. */
+  private int probedStepCount;
+
   public ProbeSampler(ClockSource source, NanoClock monotonicClock) {
     this.source = source;
     this.monotonicClock = monotonicClock;
@@ -51,6 +54,7 @@ public final class ProbeSampler {
     // The frame's orders were stamped since the previous probe, possibly under a larger bound.
     long frameBoundNs = combineBounds(boundNs, previousBoundNs);
     previousBoundNs = boundNs;
+    probedStepCount = source.getStepCount();
     // The monotonic clock is read first, so that a stall cannot overstate the held time. A stall
     // would still look like jitter, so the pair is read again and the fastest attempt is kept.
     long monotonicNs = 0;
@@ -82,13 +86,14 @@ public final class ProbeSampler {
     long boundNs = source.getBoundNs();
     // Between two steps the clock had an error for which no bound was read.
     int newStepCount = source.getStepCount() - coveredStepCount;
-    boolean isObserved = Integer.compareUnsigned(newStepCount, 1) <= 0;
+    long frameBoundNs = combineBounds(boundNs, probe.getReportedBoundNs());
+    // Without a bound, only the probe's reading can show the size of a step.
+    boolean isObserved =
+        Integer.compareUnsigned(newStepCount, 1) <= 0
+            && (frameBoundNs > 0 || stepCount == probedStepCount);
     coveredStepCount = stepCount;
     previousBoundNs = combineBounds(boundNs, previousBoundNs);
-    probe.setReportedBoundNs(
-        hasOrders && !isObserved
-            ? UNOBSERVED_BOUND_NS
-            : combineBounds(boundNs, probe.getReportedBoundNs()));
+    probe.setReportedBoundNs(hasOrders && !isObserved ? UNOBSERVED_BOUND_NS : frameBoundNs);
     return newStepCount != 0;
   }
 

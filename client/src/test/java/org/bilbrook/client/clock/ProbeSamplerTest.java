@@ -65,6 +65,26 @@ class ProbeSamplerTest {
   }
 
   @Test
+  void ordersWithoutBoundAreUnobservedOnlyIfStepFollowsProbe() {
+    var unbounded =
+        new ProbeSampler(
+            new SystemClockSource(host.clocks, Probe.NO_BOUND), host.clocks.monotonicClock());
+    host.offsetNs += 3_000_000;
+    Probe probe = unbounded.sampleProbe();
+    unbounded.coverOrders(true);
+    assertEquals(Probe.NO_BOUND, probe.getReportedBoundNs());
+
+    probe = unbounded.sampleProbe();
+    host.offsetNs += 3_000_000;
+    unbounded.coverOrders(true);
+    assertEquals(ProbeSampler.UNOBSERVED_BOUND_NS, probe.getReportedBoundNs());
+
+    probe = unbounded.sampleProbe();
+    unbounded.coverOrders(true);
+    assertEquals(Probe.NO_BOUND, probe.getReportedBoundNs());
+  }
+
+  @Test
   void rejectsFixedBoundOfZero() {
     assertThrows(
         IllegalArgumentException.class,
