@@ -21,14 +21,25 @@ final class BackdatingDetector {
   /** A fresh order is stronger evidence, but a gateway that batches few orders rarely has one. */
   private static final int FRESH_INTERVAL_SCORE = 3;
 
+  /** One interval adds at most this, so that a flag ends only after several orders. */
+  private static final double MAX_INTERVAL_SCORE = 40;
+
   private final double maxAgeNs;
+
+  /** The age of the youngest order in each recent interval without a fresh one. */
+  private final SampleWindow recentAgesNs = new SampleWindow(16);
+
   private final double[] recentExcessesNs = new double[8];
   private int excessIndex;
   private long intervalStartNs;
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
   private int suspectCount;
-  private int recoveryScore;
+  private double recoveryScore;
+
+  /** The start of the last interval that contradicted the excess, if no suspect one followed. */
+  private long contradictionTimeNs = Long.MAX_VALUE;
+
   private double excessNs;
 
   /** Orders older than {@code maxAgeNs} are ignored, since their windows have closed. */
@@ -45,13 +56,20 @@ final class BackdatingDetector {
    * @param jitterTailNs how far jitter can exceed its deviation
    */
   void addFrame(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
-    if (nowNs - intervalStartNs >= INTERVAL_NS) {
-      closeInterval();
+    closeDueInterval(nowNs);
+    if (Double.isInfinite(minAgeNs)) {
       intervalStartNs = nowNs;
     }
     minAgeNs = Math.min(minAgeNs, ageNs);
     if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
       maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
+    }
+  }
+
+  /** Judges the open interval if it has ended, also if no further order follows. */
+  void closeDueInterval(long nowNs) {
+    if (Double.isFinite(minAgeNs) && nowNs - intervalStartNs >= INTERVAL_NS) {
+      closeInterval();
     }
   }
 
@@ -70,14 +88,21 @@ final class BackdatingDetector {
       suspectCount = 0;
       addRecoveryScore(FRESH_INTERVAL_SCORE);
     } else if (minAgeNs >= maxAgeNs || maxOverlapNs == 0) {
+      recentAgesNs.addValue(minAgeNs);
       addRecoveryScore(1);
     } else {
+      if (suspectCount == 0 && excessNs == 0) {
+        recentAgesNs.clear();
+      }
+      recentAgesNs.addValue(minAgeNs);
       recoveryScore = 0;
+      contradictionTimeNs = Long.MAX_VALUE;
       // The youngest order's age is the shift plus any wait; the overlap is the shift less a gap.
       recentExcessesNs[excessIndex++ & 7] =
           Math.min(minAgeNs, maxOverlapNs + TOLERANCE_NS) + TOLERANCE_NS / 2;
       if (++suspectCount >= FLAG_INTERVAL_COUNT || excessNs > 0) {
-        excessNs = 0;
+        // With few orders every gap can be long, and only the ages limit the shift from above.
+        excessNs = recentAgesNs.getQuantile(0) + TOLERANCE_NS / 2;
         for (int age = 1; age <= FLAG_INTERVAL_COUNT; age++) {
           excessNs = Math.max(excessNs, recentExcessesNs[(excessIndex - age) & 7]);
         }
@@ -88,7 +113,14 @@ final class BackdatingDetector {
   }
 
   private void addRecoveryScore(int score) {
-    recoveryScore += score;
+    // An order that is younger than the excess also speaks for the time since the last such order.
+    double weight = 1;
+    if (minAgeNs < excessNs - TOLERANCE_NS) {
+      double elapsedNs = (double) intervalStartNs - (double) contradictionTimeNs;
+      weight = Math.max(1, elapsedNs / INTERVAL_NS);
+      contradictionTimeNs = intervalStartNs;
+    }
+    recoveryScore += Math.min(weight * score, MAX_INTERVAL_SCORE);
     if (recoveryScore >= RECOVERY_SCORE) {
       recoveryScore = 0;
       suspectCount = 0;

@@ -81,6 +81,13 @@ final class Baseline {
     return share;
   }
 
+  /** Adds {@code distanceNs} to the offset of every block so far. */
+  void moveOffset(double distanceNs) {
+    counted.offset += counted.weight * distanceNs;
+    previousPeriod.offset += previousPeriod.weight * distanceNs;
+    currentPeriod.offset += currentPeriod.weight * distanceNs;
+  }
+
   long getBlockCount() {
     return blockCount;
   }

@@ -21,6 +21,7 @@ import org.agrona.DirectBuffer;
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
  *     it
+ * @param isPenaltyWaived whether strict_reported_bounds forbids a race penalty
  * @param path the evidence for the leader's {@link MarketFit}
  * @param history the faults from which the next session resumes
  */
@@ -34,11 +35,12 @@ public record ClockSummary(
     int outlierDeviationNs,
     double ordersPerSecond,
     int backdatingExcessNs,
+    boolean isPenaltyWaived,
     PathEvidence path,
     ClockHistory history) {
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
-      27 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH + ClockHistory.ENCODED_LENGTH;
+      28 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH + ClockHistory.ENCODED_LENGTH;
   private static final byte VERSION = 5;
 
   public ClockSummary {
@@ -66,6 +68,7 @@ public record ClockSummary(
         0,
         ordersPerSecond,
         backdatingExcessNs,
+        false,
         path,
         ClockHistory.createForStatus(status, backdatingExcessNs));
   }
@@ -87,6 +90,7 @@ public record ClockSummary(
         outlierDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
+        isPenaltyWaived,
         path,
         newHistory);
   }
@@ -98,6 +102,7 @@ public record ClockSummary(
     output.putInt(gatewayId);
     output.putInt(offsetDeviationNs).putInt(outlierDeviationNs);
     output.putDouble(ordersPerSecond).putInt(backdatingExcessNs);
+    output.put((byte) (isPenaltyWaived ? 1 : 0));
     for (int knotNs : jitterKnotsNs) {
       output.putInt(knotNs);
     }
@@ -116,6 +121,7 @@ public record ClockSummary(
     int outlierDeviationNs = input.getInt();
     double ordersPerSecond = input.getDouble();
     int backdatingExcessNs = input.getInt();
+    boolean isPenaltyWaived = input.get() != 0;
     int[] knotsNs = new int[KNOT_COUNT];
     for (int index = 0; index < KNOT_COUNT; index++) {
       knotsNs[index] = input.getInt();
@@ -129,6 +135,7 @@ public record ClockSummary(
         outlierDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
+        isPenaltyWaived,
         PathEvidence.decode(input),
         ClockHistory.decode(
             buffer, offset + length - ClockHistory.ENCODED_LENGTH, ClockHistory.ENCODED_LENGTH));

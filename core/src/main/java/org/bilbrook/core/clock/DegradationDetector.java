@@ -130,9 +130,11 @@ final class DegradationDetector {
         Numbers.clamp(
             deviationScore + Math.min(ratio, MAX_DEVIATION_INCREMENT) - 1, 0, DEVIATION_THRESHOLD);
     double deviationNs = estimator.jitter.getRecentDeviationNs();
-    if (deviationNs > RECOVERY_DEVIATION_SHARE * maxDeviationNs) {
+    double outlierDeviationNs = estimator.readings.outliers.getDeviationNs();
+    if (Math.max(deviationNs, outlierDeviationNs) > RECOVERY_DEVIATION_SHARE * maxDeviationNs) {
       lastNoisyTimeNs = nowNs;
       isNoisy |= deviationScore == DEVIATION_THRESHOLD && deviationNs > maxDeviationNs;
+      isNoisy |= outlierDeviationNs > maxDeviationNs;
     } else {
       isNoisy &= nowNs - lastNoisyTimeNs < RECOVERY_NS;
     }

@@ -84,6 +84,7 @@ public final class GatewayClockEstimator {
     ClockHistory history = summary.history();
     degradation.restoreState(history);
     backdating.restoreState(history.backdatingExcessNs());
+    estimator.readings.outliers.restoreState(history);
     estimator.inheritError(summary.path().errorNs(), history.knownError());
     if (summary.status() == ClockStatus.COLD) {
       return;
@@ -116,6 +117,7 @@ public final class GatewayClockEstimator {
     worker.recordProbe(this);
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted());
+    backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);
 
     boolean isFirstProbe = estimator.getProbeCount() == 1;
@@ -260,6 +262,7 @@ public final class GatewayClockEstimator {
         (int) Math.min(estimator.getOutlierDeviationNs(), (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
+        isPenaltyWaived(),
         estimator.createEvidence(firmId),
         createHistory());
   }
@@ -268,14 +271,24 @@ public final class GatewayClockEstimator {
     return estimator.shift;
   }
 
+  /** A penalty moves a time beyond its report, which strict mode allows only for a false one. */
+  private boolean isPenaltyWaived() {
+    return settings.strictReportedBounds()
+        && Double.isFinite(estimator.getReportedBoundNs())
+        && !degradation.isRefuted()
+        && backdating.getExcessNs() == 0;
+  }
+
   private ClockHistory createHistory() {
+    OutlierModel outliers = estimator.readings.outliers;
+    boolean hasOutliers = outliers.hasRecurringOutliers();
     return new ClockHistory(
         degradation.isRefuted(),
         degradation.isNoisy(),
         degradation.getRefutationTimeNs(),
         (int) backdating.getExcessNs(),
-        0,
-        0,
+        hasOutliers ? (int) outliers.getMaxSizeNs() : 0,
+        hasOutliers ? (int) Math.ceil(outliers.getReadingsPerOutlier()) : 0,
         estimator.createKnownError());
   }
 
@@ -411,9 +424,14 @@ public final class GatewayClockEstimator {
     boolean isReportComparable =
         hasReport && isMarketOffsetConfirmed && worker.areReportsComparable();
     if (!isReportComparable || degradation.isReportUntrusted() || status.isFlagged()) {
+      // A stamp and the reading that restarted the filter can be outliers on opposite sides.
+      double outlierNs =
+          Math.max(
+              3 * estimator.readings.getOutlierNs(),
+              2 * estimator.readings.outliers.getMaxSizeNs());
       double jitterNs =
           1.5 * getExtentNs()
-              + 3 * Math.min(estimator.readings.getOutlierNs(), (double) settings.maxWindowNs())
+              + Math.min(outlierNs, 3.0 * settings.maxWindowNs())
               + Math.abs(estimator.getReadingJitterNs());
       radiusNs =
           Math.max(

@@ -164,6 +164,7 @@ final class JitterModel {
     double[] scores = new double[ClockSummary.KNOT_COUNT];
     double lowTailMean = 0;
     double highTailMean = 0;
+    double mean = 0;
     double variance = 0;
     double cumulative = 0;
     int knotIndex = 1;
@@ -171,6 +172,7 @@ final class JitterModel {
       double share = binWeights[bin] * INTERVAL_COUNT / histogramWeight;
       double lowScore = bin * BIN_WIDTH - RANGE;
       double next = cumulative + share;
+      mean += share / INTERVAL_COUNT * (lowScore + BIN_WIDTH / 2);
       variance += share / INTERVAL_COUNT * Numbers.square(lowScore + BIN_WIDTH / 2);
       lowTailMean += Math.max(0, Math.min(next, 1) - cumulative) * (lowScore + BIN_WIDTH / 2);
       highTailMean +=
@@ -184,11 +186,11 @@ final class JitterModel {
     scores[INTERVAL_COUNT] = 2 * highTailMean - scores[INTERVAL_COUNT - 1];
 
     // Scores are too large while the scale lags behind a growing jitter, so they give only the
-    // shape.
+    // shape. Their mean is the lag of the tracked offset, and no property of the jitter.
     double scaleNs = Math.min(deviationNs / Math.sqrt(variance), 1e7);
     int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
     for (int index = 0; index < knotsNs.length; index++) {
-      int knotNs = (int) Math.round(scores[index] * scaleNs);
+      int knotNs = (int) Math.round((scores[index] - mean) * scaleNs);
       knotsNs[index] = index == 0 ? knotNs : Math.max(knotNs, knotsNs[index - 1] + 1);
     }
     return knotsNs;

@@ -21,6 +21,8 @@ final class ReadingTracker {
   private static final double CHANGE_ALLOWANCE = 0.6;
   private static final double CHANGE_THRESHOLD = 14;
 
+  final OutlierModel outliers = new OutlierModel();
+
   private final JitterModel jitter;
   private boolean hasReading;
   private double timeNs;
@@ -67,6 +69,11 @@ final class ReadingTracker {
       return;
     }
     predictState(elapsedNs);
+    double previousSizeNs = Math.abs(residualNs);
+    double previousOutlierNs =
+        wasOutlier || outliers.isRecurrence(previousSizeNs, jitter.getDeviationNs())
+            ? previousSizeNs
+            : 0;
     residualNs = differenceNs - offsetNs;
     double residualVariance = offsetVariance + Numbers.square(jitter.getDeviationNs());
     double score = residualNs / Math.sqrt(residualVariance);
@@ -81,6 +88,7 @@ final class ReadingTracker {
     wasOutlier = isOutlier;
     jitter.addDifference(changeNs, elapsedNs);
     if (!isOutlier) {
+      outliers.addReading(previousOutlierNs);
       jitter.addResidual(residualNs, score);
       correctState(residualVariance);
       detectChange(Numbers.clampMagnitude(score, 3), residualVariance);

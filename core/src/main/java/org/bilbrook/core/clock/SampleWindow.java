@@ -41,6 +41,10 @@ final class SampleWindow {
     return sortedValues[(int) (share * size)];
   }
 
+  double getMax() {
+    return sortedValues[size - 1];
+  }
+
   double getMedian() {
     return getQuantile(0.5);
   }

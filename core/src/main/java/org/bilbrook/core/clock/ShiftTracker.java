@@ -34,6 +34,9 @@ final class ShiftTracker {
   private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
 
+  /** A clock that never stops slewing still gets a baseline. */
+  private static final int MAX_SETTLING_RESTART_COUNT = 4;
+
   final ProbeBlock block = new ProbeBlock();
   final Baseline baseline = new Baseline();
   final Envelope envelope = new Envelope();
@@ -44,6 +47,7 @@ final class ShiftTracker {
   private final SampleWindow recentDelaysNs = new SampleWindow(16);
   private final StandbyFlow standby = new StandbyFlow();
 
+  private int settlingRestartCount;
   private long startTimeNs;
   private long nowNs;
   private double localOffsetNs;
@@ -90,6 +94,11 @@ final class ShiftTracker {
   /** Sets the stamping clock's offset from the clock on which the block's transits are measured. */
   void setLocalOffset(long timeNs, double offsetNs) {
     boolean isStep = Math.abs(offsetNs - localOffsetNs) > MIN_SHIFT_NS;
+    if (isStep && !isSettled()) {
+      // The two baselines weight their blocks differently, and so would disagree about a mixture.
+      baseline.moveOffset(offsetNs - localOffsetNs);
+      envelope.baseline.moveOffset(offsetNs - localOffsetNs);
+    }
     nowNs = timeNs;
     localOffsetNs = offsetNs;
     if (isSettled()) {
@@ -161,6 +170,11 @@ final class ShiftTracker {
   private void addBlock(long timeNs, CommonShift common) {
     recentDelaysNs.addValue(block.getHalfRoundTripNs());
     if (canRestart() && (common.wereBaselinesCongested() || wasBaselineCongested())) {
+      reset(nowNs);
+      return;
+    }
+    if (hasMovedWhileSettling() && settlingRestartCount < MAX_SETTLING_RESTART_COUNT) {
+      settlingRestartCount++;
       reset(nowNs);
       return;
     }
@@ -270,6 +284,13 @@ final class ShiftTracker {
     double recentNs = getRecentDelayNs();
     return recentNs < (baseline.getMedianDelayNs() + baseline.getCommonDelayNs()) / 2
         && baseline.getOffsetVariance() * baseline.getBlockCount() > Numbers.square(recentNs / 2);
+  }
+
+  /**
+   * Returns whether the clock slewed before a shift could be judged, and so entered the baselines.
+   */
+  private boolean hasMovedWhileSettling() {
+    return isSignificant && !isLocalShift && baseline.getBlockCount() < 1.5 * SETTLING_BLOCK_COUNT;
   }
 
   /** A new baseline would hide a shift, but one from a young baseline means little. */

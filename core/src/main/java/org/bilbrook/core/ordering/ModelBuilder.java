@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.bilbrook.core.clock.ClockStatus;
@@ -49,6 +50,9 @@ public final class ModelBuilder {
 
   private static final int MIN_PENALTY_ERROR_NS = 500;
 
+  /** Limits a shape offset less its penalty, because every batch waits for the largest one. */
+  private static final int MAX_EARLY_SHIFT_NS = 250_000;
+
   private final Map<Integer, Residual> residualByGateway = new HashMap<>();
 
   /**
@@ -61,6 +65,12 @@ public final class ModelBuilder {
    */
   public Optional<PreparedModel> buildModel(
       PreparedModel current, Collection<ClockSummary> summaries) {
+    return buildModel(current, summaries, Set.of());
+  }
+
+  /** Builds a model that also drops the entries of {@code departedIds}, which have no summaries. */
+  public Optional<PreparedModel> buildModel(
+      PreparedModel current, Collection<ClockSummary> summaries, Set<Integer> departedIds) {
     Model model = current.getModel();
     SortedMap<Integer, Residual> residuals = new TreeMap<>();
     for (ClockSummary summary : summaries) {
@@ -71,7 +81,8 @@ public final class ModelBuilder {
     residuals.forEach(
         (gatewayId, residual) ->
             distances.put(gatewayId, computeDistance(residual, model.getEntry(gatewayId))));
-    if (!hasNewGatewayOrFlag(residuals.values(), model)
+    if (departedIds.isEmpty()
+        && !hasNewGatewayOrFlag(residuals.values(), model)
         && !hasMaterialDistance(distances, weights)
         && !hasMaterialPenaltyChange(residuals.values(), model)) {
       return Optional.empty();
@@ -79,6 +90,7 @@ public final class ModelBuilder {
 
     SortedMap<Integer, int[]> quantiles = new TreeMap<>();
     model.getEntries().forEach((gatewayId, entry) -> quantiles.put(gatewayId, getQuantiles(entry)));
+    quantiles.keySet().removeAll(departedIds);
     residuals.forEach(
         (gatewayId, residual) -> {
           if (!quantiles.containsKey(gatewayId)
@@ -122,24 +134,53 @@ public final class ModelBuilder {
    * status is the one that also keeps the reported bound untrusted.
    */
   public static Optional<ClockSummary> recoverSummary(Model model, int gatewayId) {
-    GatewayModel entry = model.getEntry(gatewayId);
-    int[] quantilesNs = getQuantiles(entry);
-    boolean isBeyondWindow =
-        entry.getPenaltyNs() == 0
-            && Arrays.equals(quantilesNs, getQuantiles(model.getDefaultEntry()));
-    if (entry.getFlags() == 0 || isBeyondWindow) {
+    if (!isDegraded(model, gatewayId)) {
       return Optional.empty();
     }
+    GatewayModel entry = model.getEntry(gatewayId);
     boolean isBackdating = (entry.getFlags() & GatewayModel.FLAG_BACKDATING) != 0;
     return Optional.of(
         new ClockSummary(
             gatewayId,
             isBackdating ? ClockStatus.BACKDATING : ClockStatus.BOUND_REFUTED,
-            quantilesNs,
+            getQuantiles(entry),
             0,
             0,
             isBackdating ? entry.getPenaltyNs() : 0,
             PathEvidence.NONE));
+  }
+
+  /** Returns whether {@code model} flags a gateway for more than being beyond the window. */
+  public static boolean isDegraded(Model model, int gatewayId) {
+    GatewayModel entry = model.getEntry(gatewayId);
+    return entry.getFlags() != 0
+        && (entry.getPenaltyNs() > 0
+            || !Arrays.equals(getQuantiles(entry), getQuantiles(model.getDefaultEntry())));
+  }
+
+  /**
+   * Returns {@code model} with only the entries of degraded gateways. Those beyond the first {@code
+   * maxShapeCount} keep their flags and penalties, but take the default shape.
+   */
+  public static Model retainDegradedEntries(Model model, int maxShapeCount) {
+    Map<Integer, GatewayModel> entries = new HashMap<>();
+    model
+        .getEntries()
+        .forEach(
+            (gatewayId, entry) -> {
+              if (isDegraded(model, gatewayId)) {
+                GatewayModel source =
+                    entries.size() < maxShapeCount ? entry : model.getDefaultEntry();
+                entries.put(
+                    gatewayId,
+                    new GatewayModel(
+                        entry.getFlags(),
+                        source.getShapeOffsetNs(),
+                        entry.getPenaltyNs(),
+                        source.copyKnotsNs()));
+              }
+            });
+    return new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries);
   }
 
   private static PreparedModel solveModel(
@@ -192,19 +233,25 @@ public final class ModelBuilder {
         new RacePenalty(
             competitorKnotsNs, RacePenalty.JITTER_RACE_SIZE, RacePenalty.MAX_JITTER_SHARE);
     for (Residual residual : all) {
-      if (residual.isDegraded() || residual.summary().status() == ClockStatus.HEALTHY) {
-        entries.computeIfPresent(
-            residual.summary().gatewayId(),
-            (gatewayId, entry) ->
-                new GatewayModel(
-                    entry.getFlags(),
-                    entry.getShapeOffsetNs(),
-                    residual.isDegraded()
-                        ? residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs())
-                        : residual.computeJitterPenaltyNs(jitterPenalty, entry.getShapeOffsetNs()),
-                    entry.copyKnotsNs()));
-      }
+      entries.computeIfPresent(
+          residual.summary().gatewayId(),
+          (gatewayId, entry) ->
+              new GatewayModel(
+                  entry.getFlags(),
+                  entry.getShapeOffsetNs(),
+                  limitEarlyShift(
+                      entry.getShapeOffsetNs(),
+                      residual.isDegraded()
+                          ? residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs())
+                          : residual.computeJitterPenaltyNs(
+                              jitterPenalty, entry.getShapeOffsetNs())),
+                  entry.copyKnotsNs()));
     }
+  }
+
+  /** Returns {@code penaltyNs}, raised as far as {@link #MAX_EARLY_SHIFT_NS} requires. */
+  private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs) {
+    return Math.max(penaltyNs, shapeOffsetNs - MAX_EARLY_SHIFT_NS);
   }
 
   private static RacePenalty createRacePenalty(List<int[]> competitorKnotsNs) {
@@ -222,7 +269,10 @@ public final class ModelBuilder {
       int flags, int penaltyNs, int[] quantilesNs, int locationNs) {
     int shapeOffsetNs = quantilesNs[Shape.MEDIAN_INDEX] - locationNs;
     return new GatewayModel(
-        flags, shapeOffsetNs, penaltyNs, shiftKnots(quantilesNs, -shapeOffsetNs));
+        flags,
+        shapeOffsetNs,
+        limitEarlyShift(shapeOffsetNs, penaltyNs),
+        shiftKnots(quantilesNs, -shapeOffsetNs));
   }
 
   private Residual deriveResidual(ClockSummary summary, Model model) {
@@ -260,7 +310,9 @@ public final class ModelBuilder {
   private static boolean hasNewGatewayOrFlag(Collection<Residual> residuals, Model model) {
     for (Residual residual : residuals) {
       GatewayModel entry = model.getEntries().get(residual.summary().gatewayId());
-      if (entry == null || entry.getFlags() != residual.getFlags()) {
+      if (entry == null
+          || entry.getFlags() != residual.getFlags()
+          || (residual.summary().isPenaltyWaived() && entry.getPenaltyNs() > 0)) {
         return true;
       }
     }
@@ -290,7 +342,10 @@ public final class ModelBuilder {
     for (Residual residual : degraded) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
       int errorNs =
-          residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs()) - entry.getPenaltyNs();
+          limitEarlyShift(
+                  entry.getShapeOffsetNs(),
+                  residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs()))
+              - entry.getPenaltyNs();
       double maxErrorNs = MAX_PENALTY_ERROR_RATIO * residual.shape().getDeviationNs();
       if (Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
         return true;

@@ -18,8 +18,9 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
 
   static Residual deriveFrom(ClockSummary summary, Model model) {
     // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
+    // A degraded one keeps its shape and penalty, because its next frame can be in range.
     int[] quantilesNs =
-        summary.status().isBeyondWindow()
+        summary.status().isBeyondWindow() && !summary.underlyingStatus().isDegraded()
             ? getQuantiles(model.getDefaultEntry())
             : ResidualQuantiles.extendTails(
                 ResidualQuantiles.computeQuantiles(
@@ -40,12 +41,12 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
   }
 
   boolean isDegraded() {
-    return summary.status().isDegraded();
+    return summary.underlyingStatus().isDegraded();
   }
 
   int getFlags() {
     return (summary.status().isFlagged() ? GatewayModel.FLAG_DEGRADED : 0)
-        | (summary.status() == ClockStatus.BACKDATING ? GatewayModel.FLAG_BACKDATING : 0);
+        | (summary.underlyingStatus() == ClockStatus.BACKDATING ? GatewayModel.FLAG_BACKDATING : 0);
   }
 
   /** Returns a positive, finite rate whatever the summary holds. */
@@ -59,8 +60,10 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
    * jitter. An unresolved offset does not count, since a firm cannot draw it again for each order.
    */
   int computeJitterPenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
-    if (racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
-        <= WAIVED_PENALTY_NS) {
+    if (summary.isPenaltyWaived()
+        || summary.status() != ClockStatus.HEALTHY
+        || racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
+            <= WAIVED_PENALTY_NS) {
       return 0;
     }
     int[] jitterNs =
@@ -74,6 +77,9 @@ record Residual(ClockSummary summary, int[] quantilesNs, Shape shape) {
    * about two deviations of a large one are added.
    */
   int computePenaltyNs(RacePenalty racePenalty, int shapeOffsetNs) {
+    if (summary.isPenaltyWaived()) {
+      return 0;
+    }
     long penaltyNs =
         (long) racePenalty.computePenaltyNs(shiftKnots(quantilesNs, -shapeOffsetNs))
             + Math.max(

@@ -47,6 +47,9 @@ final class SimulatedGateway {
   /** The share of each frame interval, from its start, in which the order occurs. */
   double maxOrderPhase = 1;
 
+  /** The probability that a frame carries its order. */
+  double orderProbability = 1;
+
   double monotonicRateError = 37e-6;
   long monotonicOriginNs = 123_456_789_000L;
 
@@ -228,6 +231,9 @@ final class SimulatedGateway {
       double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
       estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
       standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
+    }
+    if (orderProbability < 1 && random.nextDouble() >= orderProbability) {
+      return;
     }
     estimator.observeOrders(1, stampNs, stampNs);
     recordOrder(orderTimeS, stampNs - estimator.getCorrectionNs());

@@ -4,6 +4,7 @@ import static org.bilbrook.core.clock.SimulatedGateway.toNs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -38,7 +39,7 @@ final class SimulatedMarket {
     workers =
         IntStream.range(0, workerCount)
             .mapToObj(workerId -> new WorkerClocks(workerId, ClockSettings.DEFAULTS))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Logs a new firm's gateway on. A negative {@code boundUs} reports no bound. */
@@ -65,6 +66,21 @@ final class SimulatedMarket {
 
   void logOff(SimulatedGateway gateway) {
     gateways.remove(gateway);
+  }
+
+  /** Loses the fit that some workers have not received yet. */
+  void replaceLeader() {
+    fit = MarketFit.NONE;
+  }
+
+  /** Replaces a worker with one that has no fit, to which its gateways log on again. */
+  void restartWorker(int workerIndex) {
+    workers.set(workerIndex, new WorkerClocks(workerIndex, ClockSettings.DEFAULTS));
+    for (SimulatedGateway gateway : List.copyOf(gateways)) {
+      if (gateway.worker.workerId == workerIndex) {
+        logOn(gateway, workerIndex);
+      }
+    }
   }
 
   double getTimeS() {

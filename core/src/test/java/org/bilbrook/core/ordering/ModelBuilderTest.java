@@ -261,6 +261,7 @@ class ModelBuilderTest {
             max,
             1e18,
             max,
+            false,
             path,
             ClockHistory.NONE));
     summaries.add(new ClockSummary(41, ClockStatus.COLD, flatKnotsNs, -1, Double.NaN, -1, path));

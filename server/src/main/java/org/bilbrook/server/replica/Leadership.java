@@ -83,6 +83,7 @@ final class Leadership {
     entry = entryBuffer;
     model = models.getModel();
     sessions = new LeaderSessions(state.copySessions());
+    models.setSessionLookup(gatewayId -> sessions.getSourceOf(gatewayId) != null);
     merger =
         new OrderMerger(
             state.getHorizonNs(),

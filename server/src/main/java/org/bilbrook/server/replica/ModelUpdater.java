@@ -3,13 +3,16 @@ package org.bilbrook.server.replica;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.core.clock.ClockSummary;
@@ -31,6 +34,14 @@ final class ModelUpdater {
   private static final long URGENT_INTERVAL_NS = 20_000_000;
   private static final long FOLLOWER_INTERVAL_NS = 1_000_000_000;
 
+  /** Preparing a larger model would stall the sequencer's thread, so it is built again instead. */
+  private static final int MAX_ADOPTED_ENTRY_COUNT = 700;
+
+  private static final long SESSION_CHECK_INTERVAL_NS = 1_000_000_000;
+
+  /** A gateway that is not degraded leaves the model after this many checks without a session. */
+  private static final int DEPARTURE_CHECK_COUNT = 10;
+
   private final Executor executor;
   private final long intervalNs;
   private final ModelBuilder builder = new ModelBuilder();
@@ -43,6 +54,10 @@ final class ModelUpdater {
   /** The summaries that have revised the model since the pending computation started. */
   private final Map<Integer, ClockSummary> revisionsByGateway = new HashMap<>();
 
+  private final int[] absenceCountsByGateway = new int[Limits.MAX_GATEWAY_COUNT];
+  private final Set<Integer> departedIds = new HashSet<>();
+  private IntPredicate hasSession = _ -> true;
+  private long lastSessionCheckNs = Long.MIN_VALUE / 2;
   private SummarySchedule schedule = new SummarySchedule();
   private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
   private IntFunction<ClockHistory> historyLookup = _ -> ClockHistory.NONE;
@@ -62,7 +77,14 @@ final class ModelUpdater {
     historyLookup = newHistoryLookup;
   }
 
+  /** Sets the test of whether a gateway identifier has a session. */
+  void setSessionLookup(IntPredicate newHasSession) {
+    hasSession = newHasSession;
+  }
+
   void onLeadershipGained() {
+    Arrays.fill(absenceCountsByGateway, 0);
+    departedIds.clear();
     Arrays.fill(summaries, null);
     Arrays.fill(latestSummaries, null);
     revisionsByGateway.clear();
@@ -80,7 +102,11 @@ final class ModelUpdater {
     computation = null;
     followedModel = loggedModel;
     if (loggedModel.length > 0 && !Arrays.equals(loggedModel, model.encoded())) {
-      model = decodeModel(loggedModel, model.prepared());
+      Model decoded = Model.decode(new UnsafeBuffer(loggedModel), 0, loggedModel.length);
+      if (decoded.getEntries().size() > MAX_ADOPTED_ENTRY_COUNT) {
+        decoded = ModelBuilder.retainDegradedEntries(decoded, MAX_ADOPTED_ENTRY_COUNT);
+      }
+      model = new PublishableModel(model.prepared().prepareNext(decoded));
     }
   }
 
@@ -142,6 +168,10 @@ final class ModelUpdater {
    * @param loggedModel the committed model, or an empty array
    */
   void updateModel(long nowNs, boolean isLeader, byte[] loggedModel) {
+    if (isLeader && nowNs - lastSessionCheckNs >= SESSION_CHECK_INTERVAL_NS) {
+      lastSessionCheckNs = nowNs;
+      findDepartedGateways();
+    }
     if (computation != null) {
       collectResult(computation, nowNs);
     } else if (!isLeader) {
@@ -164,9 +194,26 @@ final class ModelUpdater {
             flagged.orElseGet(() -> ClockSummary.createCold(gatewayId)).replaceHistory(history));
   }
 
+  private void findDepartedGateways() {
+    Model current = model.prepared().getModel();
+    for (int gatewayId : current.getEntries().keySet()) {
+      if (hasSession.test(gatewayId)) {
+        absenceCountsByGateway[gatewayId] = 0;
+      } else if (!ModelBuilder.isDegraded(current, gatewayId)
+          && ++absenceCountsByGateway[gatewayId] >= DEPARTURE_CHECK_COUNT) {
+        summaries[gatewayId] = null;
+        departedIds.add(gatewayId);
+        hasNewSummary = true;
+      }
+    }
+  }
+
   private void storeSummary(ClockSummary summary) {
+    absenceCountsByGateway[summary.gatewayId()] = 0;
+    departedIds.remove(summary.gatewayId());
     ClockSummary previous = summaries[summary.gatewayId()];
-    hasStatusChange |= previous != null && previous.status() != summary.status();
+    hasStatusChange |=
+        previous == null ? summary.status().isDegraded() : previous.status() != summary.status();
     hasNewSummary = true;
     summaries[summary.gatewayId()] = summary;
   }
@@ -198,13 +245,15 @@ final class ModelUpdater {
     hasStatusChange = false;
     revisionsByGateway.clear();
     @Nullable ClockSummary[] copy = summaries.clone();
+    Set<Integer> removedIds = Set.copyOf(departedIds);
+    departedIds.clear();
     PublishableModel current = model;
     computation =
         CompletableFuture.supplyAsync(
             () -> {
               List<ClockSummary> latest = Arrays.stream(copy).filter(Objects::nonNull).toList();
               return builder
-                  .buildModel(current.prepared(), latest)
+                  .buildModel(current.prepared(), latest, removedIds)
                   .map(PublishableModel::new)
                   .orElse(current);
             },

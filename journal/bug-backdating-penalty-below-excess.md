@@ -1,0 +1,13 @@
+# The backdating penalty was below the excess
+
+**Found** by an independent model tester of the clocks.
+
+**Symptom.** A flagged gateway that stamped 20 orders a second 1 ms early won 53% of six-way races.
+
+**Cause.** The excess came from how far stamps predate the previous frame, which is the backdating less a random gap.
+
+**Fix.** It is now at least the smallest age at sending over the last 16 intervals with orders, which is the backdating plus a wait.
+
+**Cost.** With few orders, the penalty exceeds the backdating by the shortest of those waits.
+
+**Test.** `ClockPenaltyTest.backdatingPenaltyCoversExcessAtAnyOrderRate`.
