@@ -1,0 +1,99 @@
+package org.bilbrook.core.clock;
+
+import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Set;
+import org.bilbrook.core.ordering.ModelBuilder;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.GatewayModel;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. Each starts from twelve right clocks that report 45 us, on equal paths. */
+class KnownClockIssuesTest {
+  private final SimulatedMarket market = new SimulatedMarket(3, 2);
+  private final SimulatedGateway gateway = market.addGateway(0, 0, 45, 245);
+
+  KnownClockIssuesTest() {
+    for (int index = 0; index < 11; index++) {
+      market.addGateway(0, 0, 45, 245);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
+  void quietDriftStaysWithinDeclaredBounds() {
+    runWarmUp();
+    gateway.offsetUs = createRamp(0, -500, 8, 8);
+    market.gateways.forEach(each -> each.uplinkQueueingUs = timeS -> 1_000);
+    market.runFor(12);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
+  void errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport() {
+    market.logOn(gateway, 1);
+    gateway.nodeBoundNs = 300_000;
+    runWarmUp();
+    gateway.nodeErrorNs = 300_000;
+    market.runFor(4);
+
+    assertTrue(gateway.maxResidualUs <= 45, "residual " + gateway.maxResidualUs);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
+  void publishedDistributionCoversErrorOnUnevenPath() {
+    for (int index = 0; index < 48; index++) {
+      market.addGateway(0, index - 24, 45, 245);
+    }
+    gateway.uplinkUs = timeS -> 270;
+    gateway.downlinkUs = timeS -> 220;
+    runWarmUp();
+    GatewayModel entry = buildEntry();
+
+    long residualNs = -gateway.estimator.getErrorNs() - entry.getShapeOffsetNs();
+    assertTrue(
+        entry.getKnotNs(1) <= residualNs && residualNs <= entry.getKnotNs(31),
+        "residual " + residualNs);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-good-clocks-are-flagged.md")
+  void goodClockIsNotFlaggedWhenPeersDriftTogether() {
+    runWarmUp();
+    market.gateways.subList(1, 12).forEach(peer -> peer.offsetUs = createRamp(0, 200, 7, 2));
+    market.runFor(6);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-unflagged-backdating.md")
+  void backdatingBy45MicrosecondsIsPenalized() {
+    gateway.backdatingUs = timeS -> -45;
+    runWarmUp();
+
+    assertTrue(buildEntry().getPenaltyNs() >= 45_000);
+  }
+
+  private void runWarmUp() {
+    market.runFor(6);
+    gateway.clearStatistics();
+  }
+
+  private GatewayModel buildEntry() {
+    List<ClockSummary> summaries =
+        market.gateways.stream().map(each -> each.estimator.createSummary()).toList();
+    return new ModelBuilder()
+        .buildModel(PreparedModel.createInitial(), summaries)
+        .orElseThrow()
+        .getModel()
+        .getEntry(gateway.gatewayId);
+  }
+}
