@@ -9,6 +9,9 @@
 **Fix.** The [history](bug-logons-clear-clock-flag.md) has the path's asymmetry, so the new baseline shows how far the clock has
 moved between the sessions. A change of the half round trip explains as much of that movement, so a slowed downlink does not pass for a repair.
 
+**Failed attempt.** The tolerance for a repair first included the market offset's uncertainty. An independent model tester of the fix showed that peers' reports of 500 µs
+then cleared a clock that was still 400 µs slow. It is now the error that is never flagged, and up to twice that where market time is uncertain.
+
 **What remains.** If the clock is repaired and the half round trip also changes by about the error or more, both explanations fit the
 probes. The flag then stays unless peers at the new distance show the repair.
 

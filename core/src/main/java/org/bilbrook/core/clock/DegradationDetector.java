@@ -4,6 +4,9 @@ package org.bilbrook.core.clock;
  * Decides whether a clock has left its reported bound or become too noisy, and when it recovers.
  */
 final class DegradationDetector {
+  /** An estimated error below this many times max_clock_deviation is not flagged. */
+  static final double HARMLESS_DEVIATION_COUNT = 1.5;
+
   /** Allowance for the estimate's own error before a reading counts as outside the bound. */
   private static final double MIN_SLACK_NS = 10_000;
 
@@ -107,7 +110,7 @@ final class DegradationDetector {
     }
     // The estimated error is an inference. It is corrected for whether or not it is flagged, so an
     // error that is harmless by the market's standard is not worth the risk of a false flag.
-    double harmlessNs = 1.5 * maxDeviationNs;
+    double harmlessNs = HARMLESS_DEVIATION_COUNT * maxDeviationNs;
     double errorNs = estimator.getErrorNs();
     boolean isShifted = estimator.shift.isShiftConfirmed();
     if (Double.isInfinite(boundNs)) {

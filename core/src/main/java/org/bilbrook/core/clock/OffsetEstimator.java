@@ -241,11 +241,13 @@ final class OffsetEstimator {
       inferredBaselineId = shift.getStartTimeNs();
       baselineCommonErrorNs = getCommonErrorNs();
     }
+    double harmlessNs =
+        DegradationDetector.HARMLESS_DEVIATION_COUNT * worker.settings.maxClockDeviationNs();
     inferredErrorNs =
         inherited.inferErrorNs(
             shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs,
             getBaselineDelayNs(),
-            (double) (worker.settings.maxClockDeviationNs() + fit.getBoundMarginNs()));
+            harmlessNs + Math.min(2 * marketBoundNs, harmlessNs));
     if (inferredErrorNs == 0) {
       inherited = KnownError.NONE;
       baselineErrorNs = 0;

@@ -85,6 +85,17 @@ class ClockHistoryTest {
   }
 
   @Test
+  void widePeerReportsDoNotMakePartialRepairComplete() {
+    market.gateways.subList(1, 9).forEach(peer -> peer.reportedBoundUs = timeS -> 500);
+    refuteClock(-1_000);
+    gateway.offsetUs = timeS -> -400;
+    market.logOn(gateway, 0);
+    market.runFor(5);
+
+    assertRefutedWithError(-400);
+  }
+
+  @Test
   void driftAccumulatesOverSessions() {
     gateway.offsetUs = createRamp(0, -250, 5, 75);
     for (int index = 0; index < 5; index++) {
