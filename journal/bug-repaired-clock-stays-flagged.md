@@ -13,6 +13,7 @@ moved between the sessions. A change of the half round trip explains as much of 
 then cleared a clock that was still 400 µs slow. It is now the error that is never flagged, and up to twice that where market time is uncertain.
 
 **What remains.** If the clock is repaired and the half round trip also changes by about the error or more, both explanations fit the
-probes. The flag then stays unless peers at the new distance show the repair.
+probes. Without peers at the new distance, the service takes the one that gives no lead: a slow clock stays flagged, and a fast one counts as repaired.
+Keeping both, as the fix first did, gave a right clock on a distant standby host a lasting lead of 1 ms, which the same tester showed.
 
 **Test.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers`.

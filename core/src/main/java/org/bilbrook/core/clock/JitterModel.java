@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** The scale and shape of a clock's reading-to-reading noise. */
 final class JitterModel {
+  /** Normal jitter practically never exceeds this many standard deviations. */
+  static final double EXTENT_SCORE = 4.2;
+
   private static final double MIN_VARIANCE = 50 * 50;
   private static final double INITIAL_VARIANCE = 5_000 * 5_000;
   private static final int MAX_STABLE_SAMPLE_COUNT = 8192;
@@ -143,7 +146,7 @@ final class JitterModel {
 
   /** Returns a magnitude that the noise practically never exceeds. */
   double getExtentNs() {
-    return Math.max(4.2 * deviationNs, peakNs);
+    return Math.max(EXTENT_SCORE * deviationNs, peakNs);
   }
 
   /** Returns how far after the median the latest readings fall. */

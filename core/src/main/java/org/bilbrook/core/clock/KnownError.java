@@ -26,6 +26,8 @@ public record KnownError(double errorNs, double asymmetryNs, double halfRoundTri
         Math.abs(nearestErrorNs - errorNs) > limitNs
             && Math.abs(Numbers.clamp(0, minErrorNs, maxErrorNs)) <= toleranceNs
             && Math.abs(nearestErrorNs) < Math.abs(errorNs);
-    return isRepaired ? 0 : nearestErrorNs;
+    // Correcting a fast clock moves its orders earlier, which a right clock must never gain.
+    boolean isUnconfirmedLead = errorNs > 0 && minErrorNs <= 0 && maxErrorNs >= 0;
+    return isRepaired || isUnconfirmedLead ? 0 : nearestErrorNs;
   }
 }

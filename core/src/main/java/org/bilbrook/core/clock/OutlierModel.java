@@ -7,7 +7,6 @@ final class OutlierModel {
 
   private static final int WINDOW_SIZE = 32;
   private static final int MIN_RECURRING_COUNT = 2;
-  private static final double MIN_RECURRENCE_SCORE = 4.2;
 
   /** Fewer outliers can be stalls between two clock reads, and give no deviation. */
   private static final int MIN_DEVIATION_COUNT = 8;
@@ -26,8 +25,11 @@ final class OutlierModel {
   private double maxSizeNs;
   private double deviationNs;
 
-  /** Adds a reading that is no outlier; {@code precedingOutlierNs} is 0 unless it follows one. */
-  void addReading(double precedingOutlierNs) {
+  /**
+   * Adds a reading that is no outlier; {@code precedingOutlierNs} is 0 unless it follows one.
+   * Outliers within {@code jitterExtentNs} were the start of a wider jitter, and are dropped.
+   */
+  void addReading(double precedingOutlierNs, double jitterExtentNs) {
     readingCountSinceOutlier++;
     if (precedingOutlierNs >= MIN_OUTLIER_NS) {
       addOutlier(
@@ -36,7 +38,8 @@ final class OutlierModel {
               ? Math.min(readingCountSinceOutlier, MAX_FIRST_INTERVAL_READING_COUNT)
               : readingCountSinceOutlier);
     } else if (maxSizeNs > 0
-        && readingCountSinceOutlier > EXPIRY_INTERVAL_COUNT * readingsPerOutlier) {
+        && (maxSizeNs < jitterExtentNs
+            || readingCountSinceOutlier > EXPIRY_INTERVAL_COUNT * readingsPerOutlier)) {
       sizesNs.clear();
       readingsPerOutlier = 0;
       maxSizeNs = 0;
@@ -56,10 +59,9 @@ final class OutlierModel {
     return maxSizeNs;
   }
 
-  /** Frequent outliers inflate {@code jitterDeviationNs}, so a known size needs a lower score. */
-  boolean isRecurrence(double sizeNs, double jitterDeviationNs) {
-    return maxSizeNs > 0
-        && sizeNs > Math.max(maxSizeNs / 2, MIN_RECURRENCE_SCORE * jitterDeviationNs);
+  /** Frequent outliers inflate the jitter's scale, so a known size needs a lower score. */
+  boolean isRecurrence(double sizeNs, double jitterExtentNs) {
+    return maxSizeNs > 0 && sizeNs > Math.max(maxSizeNs / 2, jitterExtentNs);
   }
 
   boolean hasRecurringOutliers() {

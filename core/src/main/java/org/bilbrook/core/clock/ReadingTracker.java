@@ -69,11 +69,10 @@ final class ReadingTracker {
       return;
     }
     predictState(elapsedNs);
+    double jitterExtentNs = JitterModel.EXTENT_SCORE * jitter.getDeviationNs();
     double previousSizeNs = Math.abs(residualNs);
     double previousOutlierNs =
-        wasOutlier || outliers.isRecurrence(previousSizeNs, jitter.getDeviationNs())
-            ? previousSizeNs
-            : 0;
+        wasOutlier || outliers.isRecurrence(previousSizeNs, jitterExtentNs) ? previousSizeNs : 0;
     residualNs = differenceNs - offsetNs;
     double residualVariance = offsetVariance + Numbers.square(jitter.getDeviationNs());
     double score = residualNs / Math.sqrt(residualVariance);
@@ -88,7 +87,7 @@ final class ReadingTracker {
     wasOutlier = isOutlier;
     jitter.addDifference(changeNs, elapsedNs);
     if (!isOutlier) {
-      outliers.addReading(previousOutlierNs);
+      outliers.addReading(previousOutlierNs, jitterExtentNs);
       jitter.addResidual(residualNs, score);
       correctState(residualVariance);
       detectChange(Numbers.clampMagnitude(score, 3), residualVariance);

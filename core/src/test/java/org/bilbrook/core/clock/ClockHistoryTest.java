@@ -96,6 +96,18 @@ class ClockHistoryTest {
   }
 
   @Test
+  void rightClockOnAnotherPathInheritsNoLead() {
+    setPath(30, 30);
+    refuteClock(1_000);
+    gateway.offsetUs = timeS -> 0;
+    setPath(1_500, 1_500);
+    market.runFor(4);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, (double) gateway.estimator.getErrorNs(), 10_000);
+  }
+
+  @Test
   void driftAccumulatesOverSessions() {
     gateway.offsetUs = createRamp(0, -250, 5, 75);
     for (int index = 0; index < 5; index++) {
