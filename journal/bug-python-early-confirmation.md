@@ -17,6 +17,9 @@ The confirmation follows eight iterations of the event loop later: one for the c
 the gateway. Confirming only once `result()` is called was rejected: a program may hold its futures for longer than the
 5 s in which the ingress requires a confirmation.
 
+A second independent model tester then lost 9 of 600 outcomes under `asyncio.timeout`: the task was cancelled after its
+future was resolved, but before it resumed. Cancelling a future with an unread outcome now also reports that as missed.
+
 ## Cost
 
 Eight iterations of the event loop for each message with outcomes.

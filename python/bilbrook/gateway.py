@@ -132,7 +132,7 @@ class Gateway:
             )
         if len(self._outstanding) >= _MAX_OUTSTANDING_COUNT:
             raise asyncio.QueueFull(f"{_MAX_OUTSTANDING_COUNT} orders have no outcome yet")
-        future = OutcomeFuture(self._stop_on_failure)
+        future = OutcomeFuture(self._stop_on_failure, self._report_missed_outcome)
         stamp_ns, _ = self._clock.read_times_ns()
         order = Order(stamp_ns, bytes(payload), self._clock.step_count)
         self._outstanding[self._next_sequence] = (order, future)
@@ -258,11 +258,14 @@ class Gateway:
         self._delivered_sequence = outcome.gateway_sequence
         _, future = self._outstanding.pop(outcome.gateway_sequence, (None, None))
         if future is None or future.cancelled():
-            # The guard has stopped the client with the exception as the cause.
-            with contextlib.suppress(Exception):
-                self._on_missed_outcome(outcome)
+            self._report_missed_outcome(outcome)
         else:
             future.set_result(outcome)
+
+    def _report_missed_outcome(self, outcome: Outcome) -> None:
+        # The guard has stopped the client with the exception as the cause.
+        with contextlib.suppress(Exception):
+            self._on_missed_outcome(outcome)
 
     def _stop_on_failure(self, cause: BaseException) -> None:
         if self._error is None:

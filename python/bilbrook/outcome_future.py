@@ -1,4 +1,4 @@
-"""A future that reports the exceptions of its callbacks, which asyncio would only log."""
+"""A future that reports when its outcome does not reach the application."""
 
 import asyncio
 import contextvars
@@ -25,11 +25,32 @@ class GuardedCallback:
 
 
 class OutcomeFuture(asyncio.Future[Outcome]):
-    """Calls `on_failure` with the exception of any done callback."""
+    """Calls `on_failure` with the exception of any done callback.
 
-    def __init__(self, on_failure: Callable[[BaseException], None]) -> None:
+    Calls `on_missed` with an outcome that is still unread when the future is cancelled.
+    """
+
+    def __init__(
+        self, on_failure: Callable[[BaseException], None], on_missed: Callable[[Outcome], None]
+    ) -> None:
         super().__init__(loop=asyncio.get_running_loop())
         self._on_failure = on_failure
+        self._on_missed = on_missed
+        self._has_unread_outcome = False
+
+    def set_result(self, outcome: Outcome, /) -> None:
+        super().set_result(outcome)
+        self._has_unread_outcome = True
+
+    def result(self) -> Outcome:
+        self._has_unread_outcome = False
+        return super().result()
+
+    def cancel(self, msg: object = None) -> bool:
+        # A task that is cancelled between the resolution and its wake-up never gets the outcome.
+        if self._has_unread_outcome:
+            self._on_missed(self.result())
+        return super().cancel(msg)
 
     def add_done_callback(
         self, callback: Callable[[Self], object], /, *, context: contextvars.Context | None = None

@@ -1,6 +1,7 @@
 """The gateway confirms only outcomes that the application has, and ends when its scope does."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -81,6 +82,31 @@ def test_reports_outcome_of_cancelled_future_as_missed() -> None:
     asyncio.run(acknowledge_cancelled_order(on_missed_outcome))
 
     on_missed_outcome.assert_called_once_with(Acknowledgement(1, 70, 1000))
+
+
+@pytest.mark.parametrize("iteration_count", range(5))
+def test_delivers_outcome_once_if_awaiting_task_is_cancelled(iteration_count: int) -> None:
+    received = []
+
+    async def receive_outcome(gateway: Gateway) -> None:
+        received.append(await gateway.submit(b"order"))
+
+    async def script(cluster: ScriptedCluster) -> None:
+        task = asyncio.create_task(receive_outcome(cluster.gateway))
+        await cluster.active.read_order()
+        cluster.active.send_acknowledgement(1, 70)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        task.cancel()
+
+        later = cluster.gateway.submit(b"order")
+        cluster.active.send_acknowledgement(2, 71)
+        await later
+        later.cancel()
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
+        run_script(script)
+    assert received == [Acknowledgement(1, 70, 1000)]
 
 
 def test_raises_on_exit_if_missed_outcome_callback_raised() -> None:
