@@ -2,7 +2,7 @@
 
 Open. Known from the [design of suspension](suspension.md).
 
-**Symptom.** C is suspended, A fails, and C returns. B and C elect no leader until A returns or is declared lost.
+**Symptom.** C is suspended, A fails, and C returns. B and C elect no leader until A returns.
 
 **No automatic fix keeps the other promises.** Suppose that B and C commit an order. Then C stops, B is put back to its disk
 from before that commit, and A returns. Only one disk is damaged, so the order must survive. But A and B hold exactly what
@@ -11,8 +11,7 @@ would lose the order.
 
 Without suspension B and C could trade, but no replica could restart while another is down. That is the commoner case.
 
-**Remedy.** [`log declare-lost`](bug-declare-lost-beside-suspension.md) for A lets B and C continue without loss: it names
-the one damaged disk, which rules out B's rollback.
+**Remedy.** Bring A back, or force a recovery. [`log declare-lost` does not help](bug-declare-lost-beside-suspension.md).
 
 **Not explained.** In one of four runs, a leader that was paused for 1.9 s was not replaced. That was not reproduced. A
 suspended follower or the [priority among pre-votes](bug-pre-vote-priority.md) would each cause it.

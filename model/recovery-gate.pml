@@ -20,9 +20,8 @@
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
  * RESTARTS, ENTRIES (at most 6), SUSPENDED (replicas whose suspension is committed at the start),
- * CHANGES (suspensions and resumptions that begin), DECLARE_LOST (1 lets the operator declare one
- * replica lost) and WRITE_DELAY (1 makes the leader's write a separate step). A BUG_ macro plants
- * a bug.
+ * CHANGES (suspensions and resumptions that begin) and WRITE_DELAY (1 makes the leader's write a
+ * separate step). A BUG_ macro plants a bug.
  */
 
 #ifndef SUSPENDED
@@ -30,9 +29,6 @@
 #endif
 #ifndef CHANGES
 #define CHANGES 0
-#endif
-#ifndef DECLARE_LOST
-#define DECLARE_LOST 0
 #endif
 #ifndef WRITE_DELAY
 #define WRITE_DELAY 0
@@ -61,8 +57,6 @@ typedef Replica {
   byte gate;
   byte floor;
   byte isDamaged;
-  byte isDeclaredLost;
-  byte hasDeclaration;      /* 1 if it was told of isDeclaredLost, 2 if it has stood since */
   byte current[CAMPAIGNS + 1]; /* by term, bit n: in that set of the entry that ends length n */
   byte previous[CAMPAIGNS + 1];
   byte campaign;            /* 1 + the campaign that it runs, or 0 */
@@ -84,7 +78,6 @@ Campaign campaigns[CAMPAIGNS];
 byte campaignCount = 1;
 byte restartCount;
 byte changeCount;
-byte declarationCount;
 short committedLog;
 byte commitTerm; /* the term in which committedLog was reached */
 
@@ -136,20 +129,9 @@ inline findExcludedSet(entries) {
   }
 }
 
-/* A majority, in which an excluded replica counts only in place of one that is declared lost. */
 inline checkQuorum(isMember) {
-  countReplicas(replicas[j].campaign == c + 1 && replicas[j].hasDeclaration == 2);
-  isPermitted = count;
-#ifdef BUG_DECLARATION_ENDS_SUSPENSIONS
-  excludedSet = (isPermitted -> 0 : excludedSet);
-#endif
-  countReplicas(!((excludedSet >> j) & 1) &&
-                ((isMember) || (isPermitted && replicas[j].isDeclaredLost)));
-  isQuorum = count >= MAJORITY;
-#ifndef BUG_LOST_REPLICA_COUNTS
-  countReplicas(isMember);
-#endif
-  isQuorum = isQuorum && count >= MAJORITY
+  countReplicas(!((excludedSet >> j) & 1) && (isMember));
+  isQuorum = count >= MAJORITY
 }
 
 /*
@@ -245,7 +227,6 @@ inline standForElection() {
     endCampaign();
     c = campaignCount; campaignCount++;
     R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
-    R.hasDeclaration = (R.hasDeclaration -> 2 : 0);
     C.term = R.term; C.log = R.log; C.isActive = 1; C.changeLength = 1
   :: else
   fi
@@ -287,7 +268,7 @@ inline winElection() {
 inline handleAppend() {
   observeTerm(C.term);
   endCampaign();
-  R.isVoteSpent = 1; R.hasDeclaration = 0;
+  R.isVoteSpent = 1;
   do
   :: !IS_PREFIX(R.log, C.log) -> R.log = R.log >> 2
   :: else -> break
@@ -359,7 +340,7 @@ inline restartReplica() {
   endCampaign();
   clearAdmissions();
   restartCount++;
-  R.floor = 0; R.hasDeclaration = 0;
+  R.floor = 0;
   R.isVoteSpent = 0; /* The vote is not on disk. */
 #ifdef BUG_NO_GATE
   R.gate = RESTRICTED
@@ -379,38 +360,9 @@ inline restartOnOldDisk() {
   fi
 }
 
-/* The replica is down, and its disk counts as damaged. It may still return, with any disk. */
-inline declareLost() {
-  declarationCount++;
-  R.isDeclaredLost = 1;
-  clearAdmissions();
-  for (j : 0 .. REPLICAS - 1) {
-#ifdef BUG_DECLARATION_IN_CURRENT_TERM
-    replicas[j].hasDeclaration = 2 * (j != i)
-#else
-    replicas[j].hasDeclaration = j != i
-#endif
-  }
-}
-
-/* The replica of this step has connected to the one with index. */
-inline endDeclaration(index) {
-#ifdef BUG_DECLARATION_OUTLASTS_RETURN
-  skip
-#else
-  replicas[index].hasDeclaration = (R.isDeclaredLost -> 0 : replicas[index].hasDeclaration)
-#endif
-}
-
 /* The first rule: a leader commits a marker without the restarted replica. */
 
 inline hearIncarnation() {
-  for (j : 0 .. REPLICAS - 1) {
-    if
-    :: replicas[j].campaign == c + 1 -> endDeclaration(j)
-    :: else
-    fi
-  }
   R.counted[c] = 0;
 #ifdef BUG_NO_FRESH_MARKER
   R.admission[c] = C.commitLength
@@ -477,7 +429,7 @@ inline collectReports() {
     R.gate = RESTRICTED; R.floor = VERSION(bestLog);
     for (j : 0 .. REPLICAS - 1) {
       if
-      :: IS_REPORTING -> R.term = MAX(R.term, replicas[j].term); endDeclaration(j)
+      :: IS_REPORTING -> R.term = MAX(R.term, replicas[j].term)
       :: else
       fi
     }
@@ -548,7 +500,6 @@ init {
       if
       :: STEP(R.gate == OPEN && campaignCount < CAMPAIGNS, standForElection())
       :: STEP(restartCount < RESTARTS, restartReplica())
-      :: STEP(declarationCount < DECLARE_LOST && R.gate == CLOSED && R.isDamaged, declareLost())
       :: R.gate != OPEN ->
 #if SUSPENDED + CHANGES > 0
         selectCount(knownLength, LENGTH(committedLog));

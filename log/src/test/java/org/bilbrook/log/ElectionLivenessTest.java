@@ -33,81 +33,6 @@ class ElectionLivenessTest {
     cluster.verifyCompleteHistory();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void replicasThatStoppedOneAtATimeRestartWithoutLostLeader(int replicaCount) {
-    startReplicas(replicaCount);
-    followers.forEach(this::stopForThreeSeconds);
-    cluster.wipeDisk(leader);
-    followers.forEach(cluster::startReplica);
-    cluster.assertNoLeader();
-
-    declareLeaderLost();
-
-    assertTrue(cluster.awaitCommits(30) < 2000);
-    cluster.startReplica(leader);
-    cluster.verifyCompleteHistory();
-  }
-
-  @Test
-  void suspendedReplicaWithLongestLogReplacesLostLeader() {
-    startReplicas(3);
-    SimulatedReplica suspended = followers.getLast();
-    stopForThreeSeconds(suspended);
-    followers.getFirst().setWriteLatencyNs(toNanos(100));
-    cluster.startReplica(suspended);
-    cluster.runUntil(() -> cluster.getStatus(suspended).role() == LogStatus.Role.FOLLOWER);
-    followers.getFirst().crash();
-    followers.getFirst().setWriteLatencyNs(0);
-    cluster.runForMs(50);
-    cluster.wipeDisk(leader);
-    cluster.startReplica(followers.getFirst());
-    cluster.assertNoLeader();
-    assertTrue(
-        cluster.getStatus(suspended).lastIndex()
-            > cluster.getStatus(followers.getFirst()).lastIndex());
-
-    declareLeaderLost();
-
-    assertTrue(cluster.awaitCommits(30) < 2000);
-  }
-
-  @Test
-  void oneLostReplicaIsReplacedByOnlyOneSuspendedReplica() {
-    startReplicas(5);
-    List<SimulatedReplica> suspended = followers.subList(0, 2);
-    suspended.forEach(replica -> replica.setPaused(true));
-    cluster.runForMs(3000);
-    leader.crash();
-    followers.getLast().setPaused(true);
-    suspended.forEach(replica -> replica.setPaused(false));
-    cluster.runForMs(1000);
-
-    followers.subList(0, 3).forEach(this::declareLeaderLost);
-
-    cluster.assertNoLeader();
-    followers.getLast().setPaused(false);
-    cluster.awaitCommits(30);
-  }
-
-  @Test
-  void declarationEndsWhenLostReplicaReturns() {
-    startReplicas(3);
-    SimulatedReplica suspended = followers.getLast();
-    suspended.setPaused(true);
-    cluster.runForMs(3000);
-    stopForThreeSeconds(leader);
-    declareLeaderLost(followers.getFirst());
-    cluster.wipeDisk(leader);
-    cluster.startReplica(leader);
-    cluster.awaitCommits(30);
-
-    leader.crash();
-    suspended.setPaused(false);
-
-    cluster.assertNoLeader();
-  }
-
   @Test
   void followersElectWhenOnlySuspendedReplicaStoredItsSuspension() {
     startReplicas(3);
@@ -195,13 +120,5 @@ class ElectionLivenessTest {
   private void stopForThreeSeconds(SimulatedReplica replica) {
     replica.crash();
     cluster.runForMs(3000);
-  }
-
-  private void declareLeaderLost() {
-    followers.forEach(this::declareLeaderLost);
-  }
-
-  private void declareLeaderLost(SimulatedReplica recipient) {
-    recipient.getLog().getConsensus().declareLost(leader.getName());
   }
 }

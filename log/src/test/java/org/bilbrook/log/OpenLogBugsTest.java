@@ -31,24 +31,14 @@ class OpenLogBugsTest {
 
   @Test
   @ExpectedFailure("journal/bug-declare-lost-beside-suspension.md")
-  void suspendedReplicaWithLaterTermReplacesLostLeader() {
-    SimulatedReplica survivor = leader;
-    SimulatedReplica lost = followers.getFirst();
-    SimulatedReplica suspended = followers.getLast();
-    cluster.setProposalIntervalMs(0);
-    suspended.setPaused(true);
-    cluster.runForMs(3000);
-    survivor.getLog().getConsensus().transferLeadership(lost.getName());
-    long oldTerm = cluster.getStatus(survivor).lastTerm();
-    cluster.runUntil(() -> cluster.getStatus(lost).lastTerm() > oldTerm);
-    survivor.setDiskHung(true);
-    suspended.setPaused(false);
-    cluster.runForMs(800);
-    cluster.wipeDisk(lost);
-    cluster.restartReplica(suspended);
-    cluster.restartReplica(survivor);
-    List.of(survivor, suspended)
-        .forEach(r -> r.getLog().getConsensus().declareLost(lost.getName()));
+  void replicasThatStoppedOneAtATimeRestartWithoutLostLeader() {
+    for (SimulatedReplica follower : followers) {
+      follower.crash();
+      cluster.runForMs(3000);
+    }
+    cluster.wipeDisk(leader);
+    followers.forEach(cluster::startReplica);
+    followers.forEach(replica -> replica.getLog().getConsensus().declareLost(leader.getName()));
 
     cluster.runForMs(5000);
 

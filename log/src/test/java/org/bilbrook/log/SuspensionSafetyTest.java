@@ -14,7 +14,6 @@ import org.bilbrook.log.SuspensionTest.DiskState;
 import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.Suspensions;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,19 +119,10 @@ class SuspensionSafetyTest {
     assertTrue(cluster.getStatus(leader).detail().contains("only a suspended replica holds"));
   }
 
-  @Test
-  void returnedLostReplicaWaitsBesideEmptyDisk() {
-    verifyReturnOfLostReplica(DiskState.EMPTY);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-return-of-lost-replica.md")
-  void returnedLostReplicaWaitsBesideRolledBackDisk() {
-    verifyReturnOfLostReplica(DiskState.OLD);
-  }
-
-  /** The log of the replica that was declared lost still suspends one that has replaced it. */
-  private void verifyReturnOfLostReplica(DiskState diskState) {
+  /** Fails if a declaration lets the others end a suspension that the declared log still shows. */
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY", "OLD"})
+  void keepsCommitsWhenLostReplicaReturns(DiskState diskState) {
     startReplicas(3);
     SimulatedReplica damaged = followers.getFirst();
     SimulatedReplica resumed = followers.getLast();
@@ -143,14 +133,14 @@ class SuspensionSafetyTest {
     cluster.startReplica(resumed);
     cluster.assertNoLeader();
     followers.forEach(replica -> replica.getLog().getConsensus().declareLost(leader.getName()));
-    cluster.awaitCommits(30);
+    cluster.runForMs(2000);
     followers.forEach(SimulatedReplica::crash);
     damaged.setDisk(diskState == DiskState.OLD ? oldDisks.get(damaged) : damaged.createEmptyDisk());
 
     cluster.startReplica(leader);
     cluster.startReplica(damaged);
 
-    cluster.assertNoLeader();
+    cluster.runForMs(2000);
     cluster.startReplica(resumed);
     cluster.verifyCompleteHistory();
   }

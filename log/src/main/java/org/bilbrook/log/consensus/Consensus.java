@@ -201,8 +201,7 @@ public final class Consensus implements Agent {
 
   /**
    * Counts the replica {@code name} as an empty disk until it reports, so that this replica's
-   * recovery gate need not wait for it, and a suspended replica can count in its place. Its process
-   * must have ended.
+   * recovery gate need not wait for it. Its process must have ended.
    *
    * @throws IllegalArgumentException if that replica is connected
    */

@@ -43,29 +43,6 @@ record ConsensusContext(
     return (Suspensions.getExcludedSet(getSuspensions()) & localBit) != 0;
   }
 
-  /** Returns the peers that were declared lost in a term below {@code term}. */
-  int getLostSetBefore(long term) {
-    int lostSet = 0;
-    for (int index = 0; index < peers.size(); index++) {
-      Peer peer = peers.get(index);
-      lostSet |= peer.lostTerm < term ? peer.bit : 0;
-    }
-    return lostSet;
-  }
-
-  /**
-   * Returns whether the replicas in {@code replicaSet} can elect or commit in {@code term}.
-   *
-   * <p>They must be a majority, and include an undamaged disk outside {@code excludedSet}, whose
-   * report every recovery gate awaits. A lost replica is one of the damaged minority, so each one
-   * lets an excluded replica count. That begins with the term after the declaration, because the
-   * lost replica may have won a later term than any that was contested before.
-   */
-  boolean isQuorum(int replicaSet, int excludedSet, long term) {
-    int countedSet = (replicaSet | getLostSetBefore(term)) & ~excludedSet;
-    return Integer.bitCount(replicaSet) >= quorumSize && Integer.bitCount(countedSet) >= quorumSize;
-  }
-
   /** Returns the latest report of each connected peer. */
   List<ReplicaReport> listPeerReports() {
     return peers.stream().map(peer -> peer.report).filter(Objects::nonNull).toList();

@@ -90,12 +90,12 @@ final class Election {
       isCandidate = false;
       return 0;
     }
-    if (isCandidate && isMajority(voters, state.getTerm()) && state.isTermDurable()) {
+    if (isCandidate && isMajority(voters) && state.isTermDurable()) {
       isCandidate = false;
       leader.startTerm();
       return 1;
     }
-    if (isPreVoting && isMajority(preVoters, state.getTerm() + 1)) {
+    if (isPreVoting && isMajority(preVoters)) {
       startElection();
       return 1;
     }
@@ -217,15 +217,14 @@ final class Election {
         || (follower.getLiveLeader() != null && state.getTerm() != suspectedTerm);
   }
 
-  private boolean isMajority(int peerSet, long term) {
-    return context.isQuorum(
-        peerSet | context.localBit(), Suspensions.getExcludedSet(context.getSuspensions()), term);
+  private boolean isMajority(int peerSet) {
+    int countedSet = peerSet & ~Suspensions.getExcludedSet(context.getSuspensions());
+    return Integer.bitCount(countedSet) + 1 >= context.quorumSize();
   }
 
   /**
-   * A suspended replica cannot stand, so it must not block the others with records that it does not
-   * know to be committed. It still requires its last term, whose leader may have counted it in
-   * place of a lost replica.
+   * A suspended replica cannot stand, so it must not block the others with records of its last term
+   * that it does not know to be committed.
    */
   private boolean isLogSufficient(LogVersion candidateVersion) {
     LogTail tail = context.tail();

@@ -117,8 +117,6 @@ final class Follower {
     }
     state.setEpoch(state.getEpoch().isCommitted() ? epoch.asCommitted() : epoch);
     LOGGER.info("Following {} in term {} from {}", peer.name, term, tail.getVersion());
-    // A lost replica can return through this leader without contacting this replica.
-    context.peers().forEach(other -> other.lostTerm = Peer.NOT_LOST);
     leader = peer;
     connection = source;
     lastMessageNs = clock.getNowNs();

@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Another replica: the streams to and from it, and its latest report. */
 final class Peer {
-  static final long NOT_LOST = Long.MAX_VALUE;
-
   final String name;
   final int index;
 
@@ -26,9 +24,6 @@ final class Peer {
   @Nullable ReplicaReport report;
 
   long lastReportNs;
-
-  /** The term in which the operator declared the peer lost. Any message from it ends that. */
-  long lostTerm = NOT_LOST;
 
   /** How the peer's cluster or replica set differed in its last hello; empty if it did not. */
   String refusal = "";

@@ -193,7 +193,6 @@ final class PeerNetwork {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      peer.lostTerm = Peer.NOT_LOST;
       if (isOutbound) {
         dispatchReply(peer, buffer, offset, length);
       } else {

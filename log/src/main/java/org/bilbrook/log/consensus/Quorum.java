@@ -1,16 +1,19 @@
 package org.bilbrook.log.consensus;
 
+import java.util.Arrays;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.Suspensions;
 
-/** The leader's majorities, as {@link ConsensusContext#isQuorum} defines them. */
+/** The leader's majorities, in which a suspended replica never counts. */
 final class Quorum {
   private final ConsensusContext context;
   private final Replicator[] replicators;
+  private final long[] matchPositions;
 
   Quorum(ConsensusContext context, Replicator[] replicators) {
     this.context = context;
     this.replicators = replicators;
+    matchPositions = new long[replicators.length + 1];
   }
 
   /**
@@ -21,41 +24,37 @@ final class Quorum {
   long findDurablePosition(int ignoredSet) {
     LogTail tail = context.tail();
     int excludedSet = getExcludedSet() | ignoredSet;
-    long position = findQuorumPosition(excludedSet, ignoredSet);
+    long position = findMajorityPosition(excludedSet);
     if (position <= tail.getCommitPosition()) {
       return position;
     }
     int resumedSet = Suspensions.getExcludedSet(tail.getSuspensionsAt(position)) & ~excludedSet;
-    return resumedSet == 0 ? position : findQuorumPosition(excludedSet | resumedSet, ignoredSet);
+    return resumedSet == 0 ? position : findMajorityPosition(excludedSet | resumedSet);
+  }
+
+  private long findMajorityPosition(int excludedSet) {
+    for (int index = 0; index < replicators.length; index++) {
+      Replicator replicator = replicators[index];
+      matchPositions[index] =
+          (replicator.getPeer().bit & excludedSet) == 0 ? replicator.getMatchPosition() : 0;
+    }
+    matchPositions[replicators.length] = context.tail().getDurablePosition();
+    Arrays.sort(matchPositions);
+    return matchPositions[matchPositions.length - context.quorumSize()];
   }
 
   boolean hasRepliedSince(long timeNs) {
-    int liveSet = context.localBit();
+    int liveCount = 1;
     for (Replicator replicator : replicators) {
-      liveSet |= replicator.getLastReplyNs() > timeNs ? replicator.getPeer().bit : 0;
+      if (replicator.getLastReplyNs() > timeNs
+          && (replicator.getPeer().bit & getExcludedSet()) == 0) {
+        liveCount++;
+      }
     }
-    return context.isQuorum(liveSet, getExcludedSet(), context.state().getTerm());
+    return liveCount >= context.quorumSize();
   }
 
   int getExcludedSet() {
     return Suspensions.getExcludedSet(context.tail().getSuspensions());
-  }
-
-  private long findQuorumPosition(int excludedSet, int ignoredSet) {
-    long localPosition = context.tail().getDurablePosition();
-    long quorumPosition = 0;
-    for (int index = 0; index <= replicators.length; index++) {
-      long position =
-          index < replicators.length ? replicators[index].getMatchPosition() : localPosition;
-      int holderSet = localPosition >= position ? context.localBit() : 0;
-      for (Replicator replicator : replicators) {
-        holderSet |= replicator.getMatchPosition() >= position ? replicator.getPeer().bit : 0;
-      }
-      if (position > quorumPosition
-          && context.isQuorum(holderSet & ~ignoredSet, excludedSet, context.state().getTerm())) {
-        quorumPosition = position;
-      }
-    }
-    return quorumPosition;
   }
 }

@@ -29,6 +29,9 @@ final class Recovery {
 
   private boolean hasNewReport = true;
 
+  /** The replicas that the operator has declared lost, and that have not reported since. */
+  private int lostSet;
+
   private String refusal = "";
 
   Recovery(ConsensusContext context, Follower follower, Supplier<ReplicaReport> ownReport) {
@@ -46,14 +49,14 @@ final class Recovery {
     if (gate.tryOpen(context.tail().getDurableVersion())) {
       LOGGER.info("Caught up to {}; this replica now votes", gate.getFloor());
       context.state().markIntact();
+      lostSet = 0;
       return 1;
     }
     if (!hasNewReport && !context.peers().isEmpty()) {
       return 0;
     }
     hasNewReport = false;
-    ReportSet reports =
-        gate.pollStableReports(ownReport.get(), context.getLostSetBefore(Peer.NOT_LOST));
+    ReportSet reports = gate.pollStableReports(ownReport.get(), lostSet);
     if (reports == null
         || context.clock().getNowNs() < nextDecisionNs
         || follower.getLiveLeader() != null
@@ -72,6 +75,7 @@ final class Recovery {
 
   void onReport(Peer peer, long round, ReplicaReport report) {
     gate.addReport(peer.index, round, report);
+    lostSet &= ~peer.bit;
     hasNewReport = true;
   }
 
@@ -87,7 +91,9 @@ final class Recovery {
       throw new IllegalArgumentException(
           name + " is running, and connected to " + context.membership().localName());
     }
-    lost.lostTerm = Math.min(lost.lostTerm, context.state().getTerm());
+    if (!gate.isOpen()) {
+      lostSet |= lost.bit;
+    }
   }
 
   /** See {@link Consensus#forceRecovery}. */
@@ -135,7 +141,7 @@ final class Recovery {
     }
     List<String> missingNames =
         context.peers().stream()
-            .filter(p -> p.report == null && p.lostTerm == Peer.NOT_LOST)
+            .filter(p -> p.report == null && (p.bit & lostSet) == 0)
             .map(p -> p.name)
             .toList();
     return "waiting for a leader" + (missingNames.isEmpty() ? "" : ", or for " + missingNames);

@@ -104,8 +104,7 @@ final class RecoveryGate {
   @Nullable ReportSet pollStableReports(ReplicaReport own, int lostSet) {
     List<ReplicaReport> reports = Arrays.stream(roundReports).filter(Objects::nonNull).toList();
     var reportSet = new ReportSet(own, reports);
-    int quorumSize = (roundReports.length + 1) / 2 + 1;
-    int coveredSet = reportSet.getReporterSet() | reportSet.getSuspendedSet(quorumSize) | lostSet;
+    int coveredSet = reportSet.getReporterSet() | reportSet.getSuspendedSet() | lostSet;
     if (Integer.bitCount(coveredSet) <= roundReports.length) {
       return null;
     }

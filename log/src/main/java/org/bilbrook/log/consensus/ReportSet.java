@@ -39,15 +39,9 @@ final class ReportSet {
     return reporterSet;
   }
 
-  /**
-   * Returns the replicas whose reports are not needed, because the best log suspends them. A log
-   * that was declared lost can have missed their resumption. So unless a majority of intact disks
-   * has reported, this takes a replica that already votes.
-   */
-  int getSuspendedSet(int quorumSize) {
-    return countIntactDisks() >= quorumSize || members.stream().anyMatch(ReplicaReport::isVoter)
-        ? Suspensions.getCommittedSet(findBestReport().suspensions())
-        : 0;
+  /** Returns the replicas whose reports are not needed, because the best log suspends them. */
+  int getSuspendedSet() {
+    return Suspensions.getCommittedSet(findBestReport().suspensions());
   }
 
   RecoveryGate.Decision decideRecovery(int quorumSize) {
@@ -70,9 +64,16 @@ final class ReportSet {
       return "an ingress or a stored record has seen a commit beyond position "
           + (observedPosition - 1);
     }
-    // No commit depends on a suspended replica's disk.
+    // No commit depends on a suspended replica's disk. A log in term 0 beside a committed epoch
+    // may have been created in place of a lost one.
     long intactCount =
-        Integer.bitCount(getSuspendedSet(quorumSize) & ~reporterSet) + countIntactDisks();
+        Integer.bitCount(getSuspendedSet() & ~reporterSet)
+            + members.stream()
+                .filter(
+                    report ->
+                        report.isIntact()
+                            && (report.term() > 0 || !reference.epoch().isCommitted()))
+                .count();
     if (intactCount < quorumSize) {
       return "only " + intactCount + " disks are intact, and a majority is " + quorumSize;
     }
@@ -80,14 +81,6 @@ final class ReportSet {
             .anyMatch(report -> !report.isSuspended() && report.version().isAtLeast(floor))
         ? ""
         : "only a suspended replica holds the commits up to " + floor;
-  }
-
-  /** A log in term 0 beside a committed epoch may have been created in place of a lost one. */
-  private long countIntactDisks() {
-    return members.stream()
-        .filter(
-            report -> report.isIntact() && (report.term() > 0 || !reference.epoch().isCommitted()))
-        .count();
   }
 
   private ReplicaReport findBestReport() {
