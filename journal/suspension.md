@@ -46,14 +46,15 @@ replica whose report is skipped, one of its undamaged disks has reported the com
 record of that replica's resumption was committed earlier, so the best report has it, and skips nobody
 on the strength of the old suspension.
 
-| Replicas | Campaigns | Restarts | Entries | Suspended at the start | Changes | Declared lost | States, no violation |
-|---|---|---|---|---|---|---|---|
-| 3 | 2 | 1 | 4 | 1 | 2 | 0 | 1,772,044 |
-| 3 | 3 | 1 | 2 | 0 | 1 | 1 | 2,410,869 |
-| 3 | 2 | 2 | 3 | 1 | 2 | 1 | 6,402,747 |
-| 3 | 3 | 2 | 2 | 1 | 1 | 1 | 6,689,624 |
-| 5 | 2 | 1 | 2 | 1 | 1 | 0 | 2,330,169 |
-| 5 | 2 | 2 | 1 | 2 | 1 | 1 | 2,106,162 |
+| Replicas | Campaigns | Restarts | Entries | Suspended at the start | Changes | States, no violation |
+|---|---|---|---|---|---|---|
+| 3 | 1 | 1 | 5 | 0 | 3 | 297,522 |
+| 3 | 2 | 1 | 4 | 1 | 2 | 1,772,044 |
+| 3 | 3 | 1 | 2 | 0 | 1 | 1,060,412 |
+| 5 | 2 | 1 | 2 | 1 | 1 | 2,330,169 |
+
+Within their bounds, the planted bugs `SUSPENDED_STANDS` and `SUSPEND_NEEDED_REPLICA` lose no commit
+under rule 4, which ignores no report. They produce a floor that no electable replica reaches.
 
 Searches with five replicas and three entries, or two entries and two restarts, were stopped unfinished,
 without a violation. `SuspensionSafetyTest` covers five replicas with two damaged disks at each step.
