@@ -100,8 +100,10 @@ class Gateway:
 
     async def __aenter__(self) -> Self:
         self._error = self._callback_error = None
-        if self._next_sequence == 0:
-            self._has_logged_on.clear()
+        # Each entry is a new client, which receives the unconfirmed outcomes of the previous one.
+        self._instance_id = secrets.randbits(63)
+        self._next_sequence = self._epoch = 0
+        self._has_logged_on.clear()
         self._task = asyncio.create_task(self._run_connector())
         try:
             with contextlib.suppress(TimeoutError):
@@ -239,14 +241,16 @@ class Gateway:
         for outcome in messages.decode_outcomes(message.data):
             if outcome.gateway_sequence > self._delivered_sequence and self._error is None:
                 self._deliver_outcome(outcome)
-        self._confirm_outcomes(self._delivered_sequence, _DELIVERY_ITERATION_COUNT)
+        self._confirm_outcomes(
+            self._instance_id, self._delivered_sequence, _DELIVERY_ITERATION_COUNT
+        )
 
-    def _confirm_outcomes(self, last_sequence: int, iteration_count: int) -> None:
+    def _confirm_outcomes(self, instance_id: int, last_sequence: int, iteration_count: int) -> None:
         """Lets frames confirm `last_sequence` after `iteration_count` event loop iterations."""
         if iteration_count > 0:
             loop = asyncio.get_running_loop()
-            loop.call_soon(self._confirm_outcomes, last_sequence, iteration_count - 1)
-        elif self._error is None:
+            loop.call_soon(self._confirm_outcomes, instance_id, last_sequence, iteration_count - 1)
+        elif self._error is None and instance_id == self._instance_id:
             self._confirmed_sequence = last_sequence
 
     def _deliver_outcome(self, outcome: Outcome) -> None:

@@ -133,6 +133,8 @@ async def read_feed(
                             yield delivery
                         if batch or session.is_live:
                             deadline = None
+                        elif session.is_stalled and deadline and time.monotonic() > deadline:
+                            raise ConnectionError("the relay has no leader, or lacks the batch")
             except (*CONNECTION_ERRORS, BeyondEndError) as error:
                 # Within one epoch a delivered batch is committed, so another relay will have it.
                 if isinstance(error, BeyondEndError):

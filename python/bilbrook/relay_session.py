@@ -89,6 +89,7 @@ class RelaySession:
         self.epoch = 0
         self.is_results_only = False
         self.is_live = False
+        self.is_stalled = False
         self.endpoints: list[Endpoint] = []
         self._cleanup = cleanup
         self._next_batch_number = 0
@@ -215,6 +216,7 @@ class RelaySession:
         if isinstance(received, Exception):
             raise received
         message, is_from_data_connection = received
+        self.is_stalled = False
         template_id = _check_reject(message).template_id
         if template_id == _CIPHERTEXT:
             self._add_ciphertext(message.unpack_fields("q")[0], message.data)
@@ -257,6 +259,7 @@ class RelaySession:
         (flags,) = message.unpack_fields("24xB")
         self._record_relay_state(message, flags)
         self.is_live = not flags & _FLAG_REPLAYED
+        self.is_stalled = not self.is_live
         if self._next_batch_number in self._keys:
             self._stalled_heartbeat_count += 1
             if (

@@ -1,6 +1,7 @@
 """The gateway confirms only outcomes that the application has, and ends when its scope does."""
 
 import asyncio
+import struct
 from functools import partial
 from unittest import mock
 
@@ -107,6 +108,41 @@ def test_delivers_outcome_once_if_awaiting_task_is_cancelled(iteration_count: in
     with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
         run_script(script)
     assert received == [Acknowledgement(1, 70, 1000)]
+
+
+def test_logs_on_as_new_client_when_entered_again() -> None:
+    on_missed_outcome = mock.Mock()
+
+    async def script(cluster: ScriptedCluster) -> None:
+        cluster.gateway.submit(b"order").add_done_callback(mock.Mock(side_effect=OSError("full")))
+        cluster.active.send_acknowledgement(1, 70)
+        await cluster.active.is_closed.wait()
+        with pytest.raises(ServiceError):
+            await cluster.gateway.__aexit__()
+
+        logon = asyncio.create_task(cluster.gateway.__aenter__())
+        connection = await cluster.accept_connection("a1")
+        connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 2, 1, 1))
+        connection.send_acknowledgement(1, 70)
+        await logon
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=on_missed_outcome)):
+        run_script(script)
+    on_missed_outcome.assert_called_once_with(Acknowledgement(1, 70, 1000))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-gather.md")
+def test_confirms_no_outcome_of_incomplete_gather() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        futures = [cluster.gateway.submit(b"order") for _ in range(2)]
+        asyncio.gather(*futures, return_exceptions=True)
+        cluster.active.send_acknowledgement(1, 70)
+        for _ in range(ITERATION_COUNT):
+            await asyncio.sleep(0)
+
+        assert read_confirmed_sequence(cluster.gateway, cluster.active) == 0
+
+    run_script(script)
 
 
 def test_raises_on_exit_if_missed_outcome_callback_raised() -> None:

@@ -20,7 +20,7 @@ from bilbrook.wire import Connection, decode_message, encode_message, encode_tex
 
 LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
 UNAVAILABLE, UNAUTHORIZED = 1, 2
-FLAG_HOLD, FLAG_DEGRADED = 2, 4
+FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED = 2, 4, 8
 SECRET = bytes(16)
 
 
@@ -170,6 +170,17 @@ def test_tries_each_node_before_second_worker(is_gateway: bool) -> None:
 
     hosts = [call.args[1] for call in open_connection.call_args_list]
     assert hosts[:4] == ["b1", "a1", "a2", "b2"]
+
+
+def test_times_out_if_no_relay_confirms_live_end() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        await asyncio.sleep(1.05)
+        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_REPLAYED | FLAG_DEGRADED
+        preferred._data.set_exception(ConnectionResetError())
+        await asyncio.sleep(32)
+
+    with pytest.raises(TimeoutError, match="has no leader"):
+        read_batch_during(script)
 
 
 def test_reconnects_after_pause_longer_than_timeout() -> None:

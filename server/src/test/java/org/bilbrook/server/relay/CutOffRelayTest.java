@@ -13,6 +13,7 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +69,20 @@ class CutOffRelayTest {
 
     tree.assertPromisesHold();
     assertEquals(50, participant.getLastBatchNumber());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-stale-live-start.md")
+  void startsAtLiveEndOfLeader() {
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(20);
+    tree.simulation.runFor(1500 * MILLISECOND_NS);
+
+    RecordingParticipant participant =
+        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault());
+    tree.simulation.runFor(3 * SECOND_NS);
+
+    assertEquals(0, participant.deliveries.size());
   }
 
   @Test
