@@ -34,6 +34,12 @@
     <field name="epoch" id="1" type="int64"/>
     <field name="isHalted" id="2" type="uint8"/>
   </sbe:message>
+  <sbe:message name="FeedHaltRecord" id="45" sinceVersion="3" description="Whether trading is halted because no edge relay reports">
+    <field name="isHalted" id="1" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="StampExtensionRecord" id="46" sinceVersion="3" description="Present if an order's stamp minus corrected time reaches the limits of an int32. For each order of the batch, an int32 whose product with 2^32 is added to the entry's signed stamp offset">
+    <data name="extensions" id="1" type="bytes"/>
+  </sbe:message>
   <sbe:message name="ClockHistoryRecord" id="49" description="Replaces the known faults of a gateway's clock">
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="history" id="2" type="bytes"/>

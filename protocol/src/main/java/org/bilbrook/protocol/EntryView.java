@@ -5,6 +5,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flyweight over a log entry: an optional public batch, followed by private sections that never
@@ -22,7 +25,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 48 i64 utcOffsetNs: UTC minus market time
  * 56 i64 utcVariationNs: see {@link #getUtcVariationNs}
  * 64 the batch;
- *    for each of its orders, i32 stamp minus corrected time;
+ *    for each of its orders, i32 stamp minus corrected time (see StampExtensionRecord);
  *    {@link OutcomeBlock}s;
  *    control records, each an i32 length and a message of control-record.xml
  * </pre>
@@ -56,6 +59,9 @@ public final class EntryView {
   private int offset;
   private int headerLength;
   private int batchLength;
+
+  /** Null until the control records have been searched; empty if the entry has no extensions. */
+  private @Nullable DirectBuffer stampExtensions;
 
   /** Writes the header of an entry that starts at offset 0 of {@code buffer}. */
   public static void writeHeader(
@@ -98,6 +104,7 @@ public final class EntryView {
         };
     this.buffer = buffer;
     this.offset = offset;
+    stampExtensions = null;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
     if ((batchLength | getOutcomesLength() | getControlLength()) < 0
         || (long) batchLength + getOutcomesLength() + getControlLength() > length - headerLength) {
@@ -193,10 +200,46 @@ public final class EntryView {
     }
   }
 
-  /** Returns the stamp that the gateway gave the order at {@code index} of the batch. */
+  /** Returns whether an entry with {@code stampOffsetNs} must have a StampExtensionRecord. */
+  public static boolean needsStampExtension(long stampOffsetNs) {
+    return stampOffsetNs <= Integer.MIN_VALUE || stampOffsetNs >= Integer.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether the stamp of the order at {@code index} is known. Releases up to 0.2.0 did not
+   * store a stamp that was more than 2.147 s from its corrected time.
+   */
+  public boolean hasStamp(int index) {
+    return !needsStampExtension(getStampOffsetNs(index)) || findStampExtensions().capacity() > 0;
+  }
+
+  /** Returns the stamp that the gateway gave the order at {@code index}, if {@link #hasStamp}. */
   public long getStampNs(int index) {
-    return batch.getCorrectedTimeNs(index)
-        + buffer.getInt(getStampsOffset() + index * Integer.BYTES, LITTLE_ENDIAN);
+    DirectBuffer extensions = findStampExtensions();
+    long extension =
+        extensions.capacity() == 0 ? 0 : extensions.getInt(index * Integer.BYTES, LITTLE_ENDIAN);
+    return batch.getCorrectedTimeNs(index) + getStampOffsetNs(index) + (extension << Integer.SIZE);
+  }
+
+  private int getStampOffsetNs(int index) {
+    return buffer.getInt(getStampsOffset() + index * Integer.BYTES, LITTLE_ENDIAN);
+  }
+
+  private DirectBuffer findStampExtensions() {
+    if (stampExtensions == null) {
+      var extensions = new UnsafeBuffer(new byte[0]);
+      visitControlRecords(
+          (records, recordOffset, length) -> {
+            if (MessageSchema.CONTROL_RECORD.readTemplateId(records, recordOffset, length)
+                == StampExtensionRecordDecoder.TEMPLATE_ID) {
+              new StampExtensionRecordDecoder()
+                  .wrapAndApplyHeader(records, recordOffset, new MessageHeaderDecoder())
+                  .wrapExtensions(extensions);
+            }
+          });
+      stampExtensions = extensions;
+    }
+    return stampExtensions;
   }
 
   public int getOutcomesOffset() {

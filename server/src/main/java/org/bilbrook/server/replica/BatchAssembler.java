@@ -8,8 +8,10 @@ import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 
@@ -35,7 +37,10 @@ final class BatchAssembler {
 
   // By batch index.
   private final short[] slots = new short[Limits.MAX_BATCH_RECORD_COUNT];
-  private final int[] stampOffsetsNs = new int[Limits.MAX_BATCH_RECORD_COUNT];
+  private final long[] stampOffsetsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
+  private final UnsafeBuffer stampExtensions =
+      new UnsafeBuffer(new byte[Limits.MAX_BATCH_RECORD_COUNT * Integer.BYTES]);
+  private int stampExtensionCount;
 
   // By gateway.
   private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
@@ -140,8 +145,7 @@ final class BatchAssembler {
       int slot = takeSlot(gatewayId, batchIndex);
       long correctedTimeNs =
           baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[batchIndex]) - penaltiesNs[gatewayId];
-      stampOffsetsNs[batchIndex] =
-          Math.clamp(stampsNs[slot] - correctedTimeNs, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      stampOffsetsNs[batchIndex] = stampsNs[slot] - correctedTimeNs;
       batch.addRecordHeader(
           gatewayId, correctedTimeNs, declaredBoundsNs[gatewayId], (int) payloadLocations[slot]);
     }
@@ -183,9 +187,24 @@ final class BatchAssembler {
 
   /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
   int writeStampOffsets(MutableDirectBuffer buffer, int offset, int orderCount) {
+    boolean needsExtensions = false;
     for (int i = 0; i < orderCount; i++) {
-      buffer.putInt(offset + i * Integer.BYTES, stampOffsetsNs[i], LITTLE_ENDIAN);
+      needsExtensions |= EntryView.needsStampExtension(stampOffsetsNs[i]);
+      buffer.putInt(offset + i * Integer.BYTES, (int) stampOffsetsNs[i], LITTLE_ENDIAN);
     }
+    stampExtensionCount = needsExtensions ? orderCount : 0;
     return offset + orderCount * Integer.BYTES;
+  }
+
+  /** Writes the part of the last stamp offsets that exceeds 32 bits, if there is any. */
+  void writeStampExtensions(ControlWriter control) {
+    for (int i = 0; i < stampExtensionCount; i++) {
+      long extension = (stampOffsetsNs[i] - (int) stampOffsetsNs[i]) >> Integer.SIZE;
+      stampExtensions.putInt(i * Integer.BYTES, (int) extension, LITTLE_ENDIAN);
+    }
+    if (stampExtensionCount > 0) {
+      control.writeStampExtensions(stampExtensions, stampExtensionCount * Integer.BYTES);
+      stampExtensionCount = 0;
+    }
   }
 }

@@ -2,15 +2,18 @@ package org.bilbrook.server.replica;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
+import org.bilbrook.protocol.sbe.control.FeedHaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 
@@ -55,6 +58,18 @@ final class ControlWriter {
   void writeHalt(boolean isHalted) {
     var encoder = new HaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeFeedHalt(boolean isHalted) {
+    var encoder =
+        new FeedHaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeStampExtensions(DirectBuffer extensions, int length) {
+    var encoder =
+        new StampExtensionRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.putExtensions(extensions, 0, length).limit());
   }
 
   void writeTradingDecision(TradingDecision decision) {

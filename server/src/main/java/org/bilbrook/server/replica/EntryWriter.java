@@ -80,6 +80,7 @@ final class EntryWriter {
   boolean writeControlRecords(
       HaltSwitch halt, ClockHistories histories, @Nullable Document document) {
     control.startAt(controlOffset);
+    merger.writeStampExtensions(control);
     sessions.writeChanges(control);
     halt.writeChanges(control, merger.hasOrders());
     if (document != null) {

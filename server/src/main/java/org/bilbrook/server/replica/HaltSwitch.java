@@ -17,6 +17,7 @@ final class HaltSwitch {
   private final ProposalTracker proposals;
   private boolean isSpaceExhausted;
   private long feedOutageNs;
+  private boolean isFeedHaltLogged;
   private TradingDecision decision;
   private boolean isDecisionUnwritten;
   private @Nullable CompletableFuture<Boolean> pendingFuture;
@@ -25,6 +26,8 @@ final class HaltSwitch {
     this.log = log;
     this.proposals = proposals;
     isSpaceExhausted = state.isHalted();
+    isFeedHaltLogged = state.isFeedHalted();
+    feedOutageNs = isFeedHaltLogged ? FEED_TIMEOUT_NS : 0;
     decision = state.getTradingDecision();
     HaltCause cause = decision.findHaltCause(log);
     if (cause != null) {
@@ -40,7 +43,7 @@ final class HaltSwitch {
     return feedOutageNs >= FEED_TIMEOUT_NS;
   }
 
-  /** Records the feed's state during the last {@code elapsedNs}. Only the refusals are logged. */
+  /** Records the feed's state during the last {@code elapsedNs}. */
   void recordFeedState(boolean isReachable, long elapsedNs) {
     boolean wasFeedDown = isFeedDown();
     feedOutageNs = isReachable ? 0 : feedOutageNs + elapsedNs;
@@ -74,6 +77,10 @@ final class HaltSwitch {
               ? "Halting: log space is exhausted"
               : "Resuming: log space is available");
       control.writeHalt(isSpaceExhausted);
+    }
+    if (isFeedDown() != isFeedHaltLogged) {
+      isFeedHaltLogged = isFeedDown();
+      control.writeFeedHalt(isFeedHaltLogged);
     }
     CompletableFuture<Boolean> future = pendingFuture;
     if (isDecisionUnwritten && future != null && !(decision.isHalted() && hasAcceptedOrders)) {

@@ -310,6 +310,10 @@ final class OrderMerger {
     return limit;
   }
 
+  void writeStampExtensions(ControlWriter control) {
+    assembler.writeStampExtensions(control);
+  }
+
   /** Frees the finished runs, and derives bounds and retained fragments from the others. */
   private void scanRuns() {
     scanNumber++;

@@ -16,10 +16,12 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.RegistryCodec;
@@ -51,6 +53,7 @@ final class ReplicatedState {
   private byte[] encodedModel = new byte[0];
   private @Nullable SegmentContext unloggedContext;
   private boolean isHalted;
+  private boolean isFeedHalted;
   private TradingDecision tradingDecision = TradingDecision.NONE;
   private Document document = Document.EMPTY;
 
@@ -107,6 +110,7 @@ final class ReplicatedState {
       }
     }
     control.writeHalt(isHalted);
+    control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
     control.writeConfiguration(document);
     int entryLength = control.getLimit();
@@ -197,6 +201,11 @@ final class ReplicatedState {
     return isHalted;
   }
 
+  /** Returns whether trading is halted because no edge relay reports. */
+  boolean isFeedHalted() {
+    return isFeedHalted;
+  }
+
   Document getDocument() {
     return document;
   }
@@ -240,6 +249,11 @@ final class ReplicatedState {
       case HaltRecordDecoder.TEMPLATE_ID ->
           isHalted =
               new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
+      case FeedHaltRecordDecoder.TEMPLATE_ID ->
+          isFeedHalted =
+              new FeedHaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted()
+                  != 0;
+      case StampExtensionRecordDecoder.TEMPLATE_ID -> {}
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);

@@ -45,6 +45,7 @@ final class ScriptedSource implements ConnectionHandler {
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
   HandoverCause handoverCause = HandoverCause.NONE;
   boolean cancelsOnDisconnect;
+  long correctionNs = 7;
   int maxLatenessNs = 500_000;
   long lastHandoverFragmentNumber;
   private final Map<Integer, Long> sessionIds = new HashMap<>();
@@ -116,7 +117,8 @@ final class ScriptedSource implements ConnectionHandler {
     var records = new ExpandableArrayBuffer();
     OrderId first = startRun(gatewayId, count);
     int length = writeRecords(records, first, count, payloadLength);
-    fragment.addOrders(count, timeNs + 7, 7, boundNs, maxLatenessNs, records, 0, length);
+    fragment.addOrders(
+        count, timeNs + correctionNs, correctionNs, boundNs, maxLatenessNs, records, 0, length);
     return first;
   }
 

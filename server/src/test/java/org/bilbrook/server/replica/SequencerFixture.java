@@ -29,6 +29,7 @@ final class SequencerFixture implements BatchDistributor {
   final List<ScriptedSource> sources = new ArrayList<>();
   Sequencer sequencer;
   boolean isReleasing = true;
+  boolean isFeedReachable = true;
   long minBatchIntervalNs;
   private final HostMarketClock marketClock;
   private SimulatedNetwork network;
@@ -157,6 +158,11 @@ final class SequencerFixture implements BatchDistributor {
   @Override
   public long getReleasedBatchNumber() {
     return releasedBatchNumber;
+  }
+
+  @Override
+  public boolean isFeedReachable() {
+    return isFeedReachable;
   }
 
   @Override
