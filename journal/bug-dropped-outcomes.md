@@ -18,7 +18,7 @@ as `THROTTLED`. It does not refuse the orders, because a refusal is one more out
 refused. The client logs on again, receives its outcomes, confirms them and resends.
 
 The quota is a quarter of the free part of 40 MiB, so firms that never confirm always leave room for the others. The
-allowance of 256 orders lets a confirmation reach the log, which records it only with a later outcome. It also keeps a
+allowance of 256 orders lets a gateway that has confirmed its outcomes continue at once. It also keeps a
 stopped gateway from locking out its firm's other gateways.
 
 ## Cost

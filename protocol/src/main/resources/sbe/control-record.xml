@@ -40,6 +40,10 @@
   <sbe:message name="StampExtensionRecord" id="46" sinceVersion="3" description="Present if an order's stamp minus corrected time reaches the limits of an int32. For each order of the batch, an int32 whose product with 2^32 is added to the entry's signed stamp offset">
     <data name="extensions" id="1" type="bytes"/>
   </sbe:message>
+  <sbe:message name="ConfirmationRecord" id="47" sinceVersion="3" description="A gateway's confirmation of its outcomes, for which no later outcome block is due">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="confirmedGatewaySequence" id="2" type="int64"/>
+  </sbe:message>
   <sbe:message name="ClockHistoryRecord" id="49" description="Replaces the known faults of a gateway's clock">
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="history" id="2" type="bytes"/>

@@ -95,6 +95,9 @@ final class GatewaySession {
 
   long confirmedGatewaySequence;
 
+  /** The last confirmation that the current leader was sent because no run followed it. */
+  long reportedConfirmationSequence;
+
   /** The gateway must confirm the outcomes below this by {@link #confirmationDueTimeNs}. */
   long requiredConfirmationSequence;
 

@@ -290,6 +290,7 @@ public final class IngressWorker implements Agent {
         session.connection.setReadEnabled(true);
       }
     }
+    sessions.reportFinalConfirmation(session);
     if (nowNs - session.lastReplyTimeNs >= MAX_REPLY_INTERVAL_NS) {
       replies.sendReply(session, nowNs);
     }

@@ -47,6 +47,9 @@ final class SessionTable {
   /** The most bytes that a node queues for all gateways, divided among its workers. */
   private static final long MAX_QUEUED_BYTES = 96 << 20;
 
+  /** The outcomes of fewer orders may stay in the replicas until the gateway's next order. */
+  private static final int MIN_REPORTED_CONFIRMATION_COUNT = 256;
+
   private final IngressConfig config;
   private final WorkerClocks clocks;
   private final SlotCloser closer;
@@ -245,7 +248,19 @@ final class SessionTable {
         closeSession(session, CloseReason.EVICTED, nowNs);
       } else {
         session.handover.markSettled();
+        session.reportedConfirmationSequence = 0;
       }
+    }
+  }
+
+  /** Tells the leader if {@code session} has confirmed all outcomes, since no run may follow. */
+  void reportFinalConfirmation(GatewaySession session) {
+    long confirmedSequence = session.confirmedGatewaySequence;
+    if (confirmedSequence == session.nextGatewaySequence - 1
+        && confirmedSequence - session.reportedConfirmationSequence
+            >= MIN_REPORTED_CONFIRMATION_COUNT) {
+      session.reportedConfirmationSequence = confirmedSequence;
+      leader.sendConfirmations(List.of(session));
     }
   }
 
@@ -338,6 +353,7 @@ final class SessionTable {
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
       session.limits.endSession(session.nextGatewaySequence);
+      reportFinalConfirmation(session);
     }
     if (session.cancelsOnDisconnect) {
       admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());

@@ -8,6 +8,7 @@ import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
+import org.bilbrook.protocol.sbe.control.ConfirmationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
@@ -58,6 +59,12 @@ final class ControlWriter {
   void writeHalt(boolean isHalted) {
     var encoder = new HaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeConfirmation(int gatewayId, long confirmedSequence) {
+    var encoder =
+        new ConfirmationRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.gatewayId(gatewayId).confirmedGatewaySequence(confirmedSequence).limit());
   }
 
   void writeFeedHalt(boolean isHalted) {

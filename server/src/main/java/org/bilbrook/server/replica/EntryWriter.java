@@ -81,6 +81,7 @@ final class EntryWriter {
       HaltSwitch halt, ClockHistories histories, @Nullable Document document) {
     control.startAt(controlOffset);
     merger.writeStampExtensions(control);
+    merger.writeConfirmations(control);
     sessions.writeChanges(control);
     halt.writeChanges(control, merger.hasOrders());
     if (document != null) {

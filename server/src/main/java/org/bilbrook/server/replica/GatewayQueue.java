@@ -62,6 +62,10 @@ final class GatewayQueue {
     timelySequenceLimit = 0;
   }
 
+  long getConfirmedSequence() {
+    return confirmedSequence;
+  }
+
   int getMaxPayloadLength() {
     return maxPayloadLength;
   }

@@ -3,6 +3,7 @@ package org.bilbrook.server.replica;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
@@ -44,6 +45,7 @@ final class OrderMerger {
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
+  private final BitSet unloggedConfirmationGatewayIds = new BitSet();
   private final RunBuffer runs = new RunBuffer();
   private final PayloadLengthReader payloadLengths = new PayloadLengthReader(queues, runs);
   private final RunScanner scanner = new RunScanner();
@@ -150,6 +152,19 @@ final class OrderMerger {
   /** Notes a confirmation, which the gateway's next outcome block logs. */
   void confirmOutcomes(int gatewayId, long gatewaySequence) {
     queues[gatewayId].confirmOutcomes(gatewaySequence);
+  }
+
+  /** Makes the next entry log the gateway's confirmation, even without an outcome block. */
+  void scheduleConfirmationRecord(int gatewayId) {
+    unloggedConfirmationGatewayIds.set(gatewayId);
+  }
+
+  void writeConfirmations(ControlWriter control) {
+    while (!unloggedConfirmationGatewayIds.isEmpty()) {
+      int gatewayId = unloggedConfirmationGatewayIds.nextSetBit(0);
+      unloggedConfirmationGatewayIds.clear(gatewayId);
+      control.writeConfirmation(gatewayId, queues[gatewayId].getConfirmedSequence());
+    }
   }
 
   long getUnconfirmedCount(int gatewayId) {

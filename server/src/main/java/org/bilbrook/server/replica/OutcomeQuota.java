@@ -20,6 +20,9 @@ final class OutcomeQuota {
   private static final int FREE_LENGTH_DIVISOR = 4;
   private static final long MIN_FIRM_LENGTH = 32 * 1024;
 
+  /** A confirmation that releases less is not worth its own record. */
+  private static final long MIN_RELEASED_LENGTH = 1024;
+
   /**
    * A gateway's blocks in two generations. The older is released once all of it is confirmed, so
    * their sum is an upper bound that needs no state for each block.
@@ -29,6 +32,7 @@ final class OutcomeQuota {
     long olderLength;
     long olderLastSequence;
     long newerLength;
+    long lastSequence;
   }
 
   private final GatewayUsage[] usages = new GatewayUsage[Limits.MAX_GATEWAY_COUNT];
@@ -54,18 +58,35 @@ final class OutcomeQuota {
 
   /** Charges a committed block, and releases the blocks that it confirms. */
   void addBlock(OutcomeBlock block) {
+    releaseBlocks(block.getGatewayId(), block.getConfirmedGatewaySequence());
     GatewayUsage usage = usages[block.getGatewayId()];
-    long previousLength = usage.olderLength + usage.newerLength;
-    long confirmedSequence = block.getConfirmedGatewaySequence();
+    int length = OutcomeQueue.SECTION_HEADER_LENGTH + block.getLength();
+    usage.lastSequence = block.getNextGatewaySequence() - 1;
+    usage.newerLength += length;
+    addLength(usage, length);
+  }
+
+  void releaseBlocks(int gatewayId, long confirmedSequence) {
+    GatewayUsage usage = usages[gatewayId];
     if (confirmedSequence >= usage.olderLastSequence) {
-      usage.olderLastSequence = block.getFirstGatewaySequence() - 1;
-      usage.olderLength = confirmedSequence >= usage.olderLastSequence ? 0 : usage.newerLength;
+      long remainingLength = confirmedSequence >= usage.lastSequence ? 0 : usage.newerLength;
+      addLength(usage, remainingLength - usage.olderLength - usage.newerLength);
+      usage.olderLastSequence = usage.lastSequence;
+      usage.olderLength = remainingLength;
       usage.newerLength = 0;
     }
-    usage.newerLength += OutcomeQueue.SECTION_HEADER_LENGTH + block.getLength();
-    long addedLength = usage.olderLength + usage.newerLength - previousLength;
-    usage.firmLength.addAndGet(addedLength);
-    totalLength += addedLength;
+  }
+
+  /** Returns whether a confirmation releases so much that it must not wait for a later block. */
+  boolean shouldLogConfirmation(int gatewayId, long confirmedSequence) {
+    GatewayUsage usage = usages[gatewayId];
+    return confirmedSequence >= usage.lastSequence
+        && usage.olderLength + usage.newerLength >= MIN_RELEASED_LENGTH;
+  }
+
+  private void addLength(GatewayUsage usage, long length) {
+    usage.firmLength.addAndGet(length);
+    totalLength += length;
   }
 
   /**

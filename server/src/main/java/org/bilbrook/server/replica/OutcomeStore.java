@@ -61,6 +61,15 @@ final class OutcomeStore {
     quota.applyRegistry(registry);
   }
 
+  /** Applies a confirmation that no block carries. The gateway's last block stays. */
+  void confirmOutcomes(int gatewayId, long confirmedSequence) {
+    quota.releaseBlocks(gatewayId, confirmedSequence);
+    confirmedSequences[gatewayId] =
+        Math.max(
+            confirmedSequences[gatewayId],
+            Math.min(confirmedSequence, nextSequences[gatewayId] - 2));
+  }
+
   OutcomeQuota getQuota() {
     return quota;
   }
@@ -80,7 +89,7 @@ final class OutcomeStore {
 
   /**
    * Visits each gateway's unconfirmed blocks in sequence. They include its last block, because a
-   * confirmation is logged only with a later one.
+   * snapshot derives its next sequence number from it.
    */
   void forEachUnconfirmed(BlockConsumer consumer) {
     BlockConsumer filter =

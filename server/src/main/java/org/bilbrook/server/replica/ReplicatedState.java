@@ -16,6 +16,7 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
@@ -253,6 +254,10 @@ final class ReplicatedState {
           isFeedHalted =
               new FeedHaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted()
                   != 0;
+      case ConfirmationRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
+      }
       case StampExtensionRecordDecoder.TEMPLATE_ID -> {}
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

@@ -239,6 +239,10 @@ final class SourceManager {
   void onConfirmations(ConfirmationsDecoder message) {
     for (var gateway : message.gateways()) {
       merger.confirmOutcomes(gateway.gatewayId(), gateway.confirmedGatewaySequence());
+      OutcomeQuota quota = dispatcher.getQuota();
+      if (quota.shouldLogConfirmation(gateway.gatewayId(), gateway.confirmedGatewaySequence())) {
+        merger.scheduleConfirmationRecord(gateway.gatewayId());
+      }
     }
   }
 

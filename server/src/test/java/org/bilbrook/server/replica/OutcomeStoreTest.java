@@ -44,6 +44,16 @@ class OutcomeStoreTest {
   }
 
   @Test
+  void releasesQuotaButKeepsLastBlockOnFinalConfirmation() {
+    store.applyRegistry(createRegistry(false));
+    addOutcomesWhileAdmitted();
+    store.confirmOutcomes(0, store.getNextGatewaySequence(0) - 1);
+
+    assertTrue(store.getQuota().admitsRun(1, Long.MAX_VALUE));
+    assertEquals(BLOCK_LENGTH, sumLengths(id -> id == 0));
+  }
+
+  @Test
   void neverLimitsGatewayWhoseConfirmationsLag() {
     var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
     int lagCount = 10_000;
