@@ -57,6 +57,11 @@ interface BatchCursor extends Closeable {
   /** Returns the stamp of the current batch's order at {@code index}; the feed has no stamps. */
   OptionalLong getStampNs(int index);
 
+  /** Returns UTC minus market time at the current batch, which the feed does not have. */
+  default OptionalLong getUtcOffsetNs() {
+    return OptionalLong.empty();
+  }
+
   /** Returns the current batch's model, or empty if retention has deleted it. Does not move. */
   Optional<Model> readModel() throws IOException;
 }

@@ -26,7 +26,9 @@ public record Explanation(
   /**
    * An order or a publisher's result as it was logged.
    *
-   * @param stampNs empty for a result, and in a recording, because stamps are not public
+   * @param stampNs empty for a result, and in a recording, because stamps are not public. Also
+   *     empty if the log has not kept the stamp
+   * @param utcOffsetNs UTC minus market time; empty in a recording
    */
   public record SequencedRecord(
       long sequence,
@@ -35,6 +37,7 @@ public record Explanation(
       int gatewayId,
       boolean isResult,
       OptionalLong stampNs,
+      OptionalLong utcOffsetNs,
       long correctedTimeNs,
       int declaredBoundNs,
       GatewayModel entry) {

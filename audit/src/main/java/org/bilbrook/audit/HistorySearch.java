@@ -2,6 +2,7 @@ package org.bilbrook.audit;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
@@ -216,7 +217,9 @@ public final class HistorySearch implements AutoCloseable {
                 batch.getFirstSequence() + index,
                 batch.getBatchNumber(),
                 getKind(batch, index),
-                isResult ? 0 : entry.getStampNs(index),
+                isResult || !entry.hasStamp(index)
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(entry.getStampNs(index)),
                 batch.getDeclaredBoundNs(index),
                 payload));
       }

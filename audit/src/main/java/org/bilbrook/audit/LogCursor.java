@@ -71,7 +71,15 @@ final class LogCursor implements BatchCursor {
 
   @Override
   public OptionalLong getStampNs(int index) {
-    return OptionalLong.of(Objects.requireNonNull(entry, "no current batch").getStampNs(index));
+    EntryView current = Objects.requireNonNull(entry, "no current batch");
+    return current.hasStamp(index)
+        ? OptionalLong.of(current.getStampNs(index))
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public OptionalLong getUtcOffsetNs() {
+    return OptionalLong.of(Objects.requireNonNull(entry, "no current batch").getUtcOffsetNs());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.bilbrook.audit;
 
+import java.util.OptionalLong;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public sealed interface LoggedOutcome {
       long sequence,
       long batchNumber,
       Kind kind,
-      long stampNs,
+      OptionalLong stampNs,
       int declaredBoundNs,
       byte[] payload)
       implements LoggedOutcome {}

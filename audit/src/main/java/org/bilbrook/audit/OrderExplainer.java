@@ -77,6 +77,7 @@ public final class OrderExplainer {
         batch.getGatewayId(index),
         isResult,
         isResult ? OptionalLong.empty() : cursor.getStampNs(index),
+        cursor.getUtcOffsetNs(),
         batch.getCorrectedTimeNs(index),
         batch.getDeclaredBoundNs(index),
         model.getEntry(batch.getGatewayId(index)));

@@ -48,6 +48,15 @@ class LogCursorTest {
     }
   }
 
+  @Test
+  void hasNoStampWhoseStoredOffsetIsSaturated() {
+    try (var cursor = new LogCursor(createReader(1))) {
+      assertTrue(cursor.moveToFirst());
+
+      assertTrue(cursor.getStampNs(4).isEmpty());
+    }
+  }
+
   /** Returns a log with sparse indexes, in which an entry without a batch precedes each batch. */
   private LogReader createReader(int firstBatchNumber) {
     NavigableMap<Long, DirectBuffer> entries = new TreeMap<>();
@@ -61,6 +70,7 @@ class LogCursorTest {
       EntryView.writeHeader(entry, number, batch.getFirstSequence(), 0, batch.getLength(), 0, 0);
       entry.putBytes(EntryView.HEADER_LENGTH, batch.getBuffer(), 0, batch.getLength());
       entry.putInt(stampsOffset + 3 * Integer.BYTES, STAMP_OFFSET_NS);
+      entry.putInt(stampsOffset + 4 * Integer.BYTES, Integer.MIN_VALUE);
       entries.put(1000L * number + 100, entry);
     }
     return new MapLogReader(entries);

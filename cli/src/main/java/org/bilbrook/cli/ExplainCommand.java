@@ -65,18 +65,32 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   private static void printTimes(Explanation explanation) {
-    if (explanation.first().stampNs().isPresent()) {
-      printRow(explanation, "stamp", order -> formatTime(order.stampNs().orElseThrow()));
+    boolean isLog = explanation.first().utcOffsetNs().isPresent();
+    if (isLog) {
+      printRow(
+          explanation,
+          "stamp",
+          order ->
+              order.stampNs().isEmpty() ? "unknown" : formatTime(order.stampNs().orElseThrow()));
       printRow(
           explanation,
           "correction",
-          order -> formatDuration(order.correctedTimeNs() - order.stampNs().orElseThrow()));
+          order ->
+              order.stampNs().isEmpty()
+                  ? "unknown"
+                  : formatDuration(order.correctedTimeNs() - order.stampNs().orElseThrow()));
     }
     printRow(
         explanation,
         "shape offset (included)",
         order -> formatDuration(-order.entry().getShapeOffsetNs()));
     printRow(explanation, "corrected time", order -> formatTime(order.correctedTimeNs()));
+    if (isLog) {
+      printRow(
+          explanation,
+          "the same in UTC",
+          order -> formatTime(order.correctedTimeNs() + order.utcOffsetNs().orElseThrow()));
+    }
     printRow(explanation, "declared bound", order -> formatDuration(order.declaredBoundNs()));
     printRow(explanation, "race penalty", order -> formatDuration(order.entry().getPenaltyNs()));
     printRow(explanation, "sort key", order -> formatTime(order.getSortKeyNs()));

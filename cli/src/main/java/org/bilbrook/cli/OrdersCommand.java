@@ -103,7 +103,8 @@ final class OrdersCommand implements Callable<Integer> {
       case LoggedOutcome.Sequenced record -> {
         output.append(record.sequence()).append(',').append(record.batchNumber()).append(',');
         if (record.kind() == LoggedOutcome.Kind.ORDER) {
-          times.appendTime(output, record.stampNs()).append(',').append(record.declaredBoundNs());
+          record.stampNs().ifPresent(stampNs -> times.appendTime(output, stampNs));
+          output.append(',').append(record.declaredBoundNs());
         } else {
           output.append(',');
         }
