@@ -14,6 +14,7 @@ ever had market time, so the leader hands its gateways over.
 **Cost.** With a single ingress, gateways are logged off until it has market time again.
 
 **Still open.** A node detects its own jump only from the next probes, within about 15 ms. A gateway's three readings in that
-time flag its clock. No fix has been tried.
+time flag its clock, and its orders are placed by the wrong time. An independent model tester of the fix counted 5, 0 and 11 pairs
+beyond their declared bounds in three runs, and saw the gateways move only after 400 ms. No fix has been tried.
 
 **Tests.** `LostMarketTimeTest.ingressSendsItsGatewaysElsewhere`. `flagsNoClockBeforeIngressDetectsItsJump` is expected to fail.
