@@ -104,7 +104,8 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
 
   @Override
   public void onRefused(long gatewaySequence, RefusalReason reason) {
-    if (resubmission.test(gatewaySequence, reason)) {
+    // A hidden refusal that stayed unconfirmed would be printed by the next 'submit --unconfirmed'.
+    if (getConfirmationLimit() >= gatewaySequence && resubmission.test(gatewaySequence, reason)) {
       return;
     }
     if (gatewaySequence >= firstOwnSequence) {

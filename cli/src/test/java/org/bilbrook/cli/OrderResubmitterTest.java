@@ -2,6 +2,7 @@ package org.bilbrook.cli;
 
 import static org.bilbrook.protocol.RefusalReason.RATE_LIMITED;
 import static org.bilbrook.protocol.RefusalReason.WINDOW_CLOSED;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -42,6 +43,24 @@ class OrderResubmitterTest {
     assertEquals(
         "{\"gateway_sequence\":3,\"outcome\":\"acknowledged\",\"sequence\":70,\"declared_bound_ns\":5}\n",
         output.toString());
+  }
+
+  @Test
+  void hidesNoRefusalThatCannotBeConfirmed() {
+    var output = new StringWriter();
+    try (var printer =
+        new OutcomePrinter(new PrintWriter(output), false, resubmitter::tryResubmitOrder)) {
+      printer.onRefused(1, WINDOW_CLOSED);
+      // Holding the buffer's monitor blocks the printer's writes.
+      synchronized (output.getBuffer()) {
+        printer.onAcknowledged(2, 70, 5);
+        assertDoesNotThrow(() -> resubmitter.trySubmitOrder(this::recordOrder, payload));
+        printer.onRefused(3, WINDOW_CLOSED);
+      }
+    }
+
+    assertEquals(3, submittedPayloads.size());
+    assertEquals(2, output.toString().lines().count());
   }
 
   @Test
