@@ -1,4 +1,4 @@
-# The paused target of an expired transfer deposed the leader
+# The paused target of an expired transfer deposes the leader (open)
 
 Found by an independent model tester of the log, by reading, and reproduced in the simulation.
 
@@ -6,8 +6,10 @@ Found by an independent model tester of the log, by reading, and reproduced in t
 
 **Cause.** It obeyed a `TimeoutNow` of any age.
 
-**Fix.** It first asks the leader for a pre-vote, which the leader grants only during the transfer.
+**Failed attempt.** The target first asked the leader for a pre-vote, which the leader granted only during the transfer. An
+independent model tester of that change found that a transfer over a round trip of 60 ms then always timed out. A leader
+without space that accepted no inbound connections also retried for ever, with its appends blocked. Both are worse than one
+needless election, so we undid it.
 
-**Cost.** A transfer takes one more round trip.
-
-**Test.** `ElectionLivenessTest.pausedTargetOfExpiredTransferDeposesNobody`.
+**Test.** `ElectionLivenessTest.pausedTargetOfExpiredTransferDeposesNobody` is expected to fail.
+`transfersToFollowerWhoseRoundTripExceedsElectionTimeout` guards against the failed attempt.

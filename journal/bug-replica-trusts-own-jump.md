@@ -12,4 +12,8 @@ the other kept its time, and still counted as synchronized again.
 for a loss of 3 s: the links time out meanwhile, and a new connection cannot show which end has jumped. So the ingresses and relays
 now also decide between two replicas that disagree, and permit the step. The cost is a pass over the peers for each replica, every 10 ms.
 
+**Still open.** An independent model tester of this fix ran a replica, an ingress and a relay on each host. With one host down, the
+other two both take a jump for their own, and every node can adopt it, after an outage of 3 to 4 s. The hosts' wall clocks could
+tell them apart, but are not consulted. `jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost` is expected to fail.
+
 **Test.** `TimeSynchronizerTest.replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica`.

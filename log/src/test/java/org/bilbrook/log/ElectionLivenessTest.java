@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.storage.Suspensions;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +92,25 @@ class ElectionLivenessTest {
   }
 
   @Test
+  void transfersToFollowerWhoseRoundTripExceedsElectionTimeout() {
+    startReplicas(3);
+    stopLoad();
+    SimulatedReplica target = followers.getFirst();
+    long delayNs = toNanos(SimulatedLogCluster.SETTINGS.electionTimeoutMs()) * 6 / 10;
+    for (int step = 1; step <= 10; step++) {
+      cluster.simulation.setDelay(leader.getName(), target.getName(), delayNs * step / 10, 0);
+      cluster.simulation.setDelay(target.getName(), leader.getName(), delayNs * step / 10, 0);
+      cluster.runForMs(500);
+    }
+
+    leader.getLog().getConsensus().transferLeadership(target.getName());
+
+    cluster.runForMs(1000);
+    assertEquals(target, cluster.findLeader());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-expired-transfer.md")
   void pausedTargetOfExpiredTransferDeposesNobody() {
     startReplicas(3);
     stopLoad();

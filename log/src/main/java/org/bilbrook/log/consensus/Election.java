@@ -37,9 +37,6 @@ final class Election {
   /** Has this replica's vote, which is sent once the term is durable. */
   private @Nullable Peer pendingGrantee;
 
-  /** The leader that has told this replica to stand in the current term. */
-  private @Nullable Peer transferSource;
-
   Election(ConsensusContext context, Leader leader, Follower follower) {
     this.context = context;
     this.leader = leader;
@@ -66,7 +63,6 @@ final class Election {
     isPreVoting = false;
     isCandidate = false;
     pendingGrantee = null;
-    transferSource = null;
     // The first attempt is postponed by up to one election timeout.
     priorityDeadlineNs = clock.getNowNs() + 2 * clock.getElectionTimeoutNs();
     postponeAttempt(clock.getElectionTimeoutNs() / 2);
@@ -112,11 +108,9 @@ final class Election {
     return 0;
   }
 
-  /** Asks {@code source} for a pre-vote, since its transfer may have timed out meanwhile. */
-  void onTimeoutNow(Peer source, long term) {
-    if (term == state.getTerm()) {
-      transferSource = source;
-      requestVote(source, VoteKind.PRE_VOTE, term + 1);
+  void onTimeoutNow(long term) {
+    if (term == state.getTerm() && isEligible && !context.isLocalReplicaSuspended()) {
+      startElection();
     }
   }
 
@@ -140,7 +134,7 @@ final class Election {
           isAcceptable
               && !isVotePending
               && term > state.getTerm()
-              && (!hasLiveLeader() || leader.isAwaitingElectionOf(candidate))
+              && !hasLiveLeader()
               && !hasPriority;
       if (isGranted) {
         yieldToCandidate();
@@ -163,9 +157,6 @@ final class Election {
     }
     if (reply.kind() == VoteKind.PRE_VOTE && reply.requestTerm() == state.getTerm() + 1) {
       preVoters |= voter.bit;
-      if (voter.equals(transferSource) && isEligible && !context.isLocalReplicaSuspended()) {
-        startElection();
-      }
     } else if (reply.kind() == VoteKind.VOTE && reply.requestTerm() == state.getTerm()) {
       voters |= voter.bit;
     }
@@ -196,14 +187,10 @@ final class Election {
   }
 
   private void requestVotes(VoteKind kind, long term) {
-    for (Peer peer : context.peers()) {
-      requestVote(peer, kind, term);
-    }
-  }
-
-  private void requestVote(Peer peer, VoteKind kind, long term) {
     LogVersion version = context.tail().getVersion();
-    context.messages().sendVoteRequest(peer.outbound, kind, state.getEpoch().id(), term, version);
+    for (Peer peer : context.peers()) {
+      context.messages().sendVoteRequest(peer.outbound, kind, state.getEpoch().id(), term, version);
+    }
   }
 
   private void sendReply(Peer candidate, VoteKind kind, long requestTerm, boolean isGranted) {

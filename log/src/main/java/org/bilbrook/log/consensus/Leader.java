@@ -118,11 +118,6 @@ final class Leader {
     tail.setAppendBlocked(true);
   }
 
-  /** Returns whether {@code peer} was told to stand in a transfer that has not timed out. */
-  boolean isAwaitingElectionOf(Peer peer) {
-    return transferTarget != null && isTimeoutNowSent && transferTarget.getPeer().equals(peer);
-  }
-
   /** Starts a transfer if one is possible now, and resigns if it times out. */
   void startUrgentTransfer(String targetName) {
     for (Replicator replicator : replicators) {

@@ -125,7 +125,7 @@ final class PeerNetwork {
       case TimeoutNowDecoder.TEMPLATE_ID ->
           receiver
               .getElection()
-              .onTimeoutNow(peer, timeoutNow.wrapAndApplyHeader(buffer, offset, header).term());
+              .onTimeoutNow(timeoutNow.wrapAndApplyHeader(buffer, offset, header).term());
       default -> throw new FormatException("template " + header.templateId() + " is no request");
     }
   }

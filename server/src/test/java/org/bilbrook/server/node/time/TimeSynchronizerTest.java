@@ -349,6 +349,26 @@ class TimeSynchronizerTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-replica-trusts-own-jump.md")
+  void jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost() {
+    for (Node node : nodes) {
+      node.originNs = nodes.get(node.index % REPLICA_COUNT).originNs;
+      node.rateError = 0;
+      node.kernelId = node.index % REPLICA_COUNT + 1L;
+    }
+    startNodes();
+    List.of(2, 5, 6).forEach(index -> nodes.get(index).network.close());
+    simulation.runFor(SECOND_NS);
+
+    for (int hostIndex = 0; hostIndex < 2; hostIndex++) {
+      nodes.get(hostIndex).originNs += 200 * MILLISECOND_NS;
+      nodes.get(hostIndex + REPLICA_COUNT).originNs += 200 * MILLISECOND_NS;
+      simulation.runFor(5 * SECOND_NS);
+      assertAllNearTrueTime(List.of(1 - hostIndex, 1 - hostIndex + REPLICA_COUNT));
+    }
+  }
+
+  @Test
   @ExpectedFailure("journal/bug-market-time-starts-off.md")
   void startsAtHostMedianBehindOneWayDelay() {
     simulation.setDelay("node0", "node1", 3 * MILLISECOND_NS, 20_000);
@@ -405,6 +425,11 @@ class TimeSynchronizerTest {
 
     assertAllAgree(50_000);
     assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
+  }
+
+  private void assertAllNearTrueTime(List<Integer> indexes) {
+    indexes.forEach(
+        index -> assertEquals(0, (double) nodes.get(index).getErrorNs(), MILLISECOND_NS));
   }
 
   private void shareKernel() {
