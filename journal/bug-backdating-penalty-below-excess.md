@@ -11,3 +11,6 @@
 **Cost.** With few orders, the penalty exceeds the backdating by the shortest of those waits.
 
 **Test.** `ClockPenaltyTest.backdatingPenaltyCoversExcessAtAnyOrderRate`.
+
+**Unexplained.** In one of four runs of the fixed service, on an overloaded host, only 338 of the backdater's 530 acknowledged orders
+were flagged, and it won 192 of 664 races. It won none in the other three.

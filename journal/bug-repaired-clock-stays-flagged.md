@@ -17,3 +17,6 @@ probes. Without peers at the new distance, the service takes the one that gives 
 Keeping both, as the fix first did, gave a right clock on a distant standby host a lasting lead of 1 ms, which the same tester showed.
 
 **Test.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers`.
+
+**Still open.** A clock that is still fast counts as repaired if its new path can explain the error.
+`ClockHistoryTest.fastClockOnLongerPathKeepsItsFlag` is expected to fail.

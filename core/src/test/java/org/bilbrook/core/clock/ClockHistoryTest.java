@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +106,17 @@ class ClockHistoryTest {
 
     assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
     assertEquals(0, (double) gateway.estimator.getErrorNs(), 10_000);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-repaired-clock-stays-flagged.md")
+  void fastClockOnLongerPathKeepsItsFlag() {
+    setPath(30, 30);
+    refuteClock(1_000);
+    setPath(1_500, 1_500);
+    market.runFor(4);
+
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
   }
 
   @Test
