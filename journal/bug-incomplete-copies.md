@@ -34,8 +34,7 @@ Testing every kind of file led to further changes:
 One disk cannot show whether its last entries were committed. Calling them acknowledged would be wrong on a deposed
 leader, and omitting them is wrong after a kill. So `orders` lists them as `in_doubt`, and it and `log backup` exit with 2.
 
-No single directory can reveal a log that was rolled back to an idle moment, or an export that lacks its first or last
-segments. Each equals an undamaged directory with a shorter range, which `verify` and `log backup` print.
+A [truncation at an idle point and an export without its ends](bug-truncated-sources.md) needed further evidence.
 
 ## Cost
 

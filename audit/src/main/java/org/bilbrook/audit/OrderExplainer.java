@@ -54,7 +54,8 @@ public final class OrderExplainer {
     if (!cursor.moveToSequence(sequence)) {
       throw new IllegalArgumentException(
           "sequence number %d is not in %s, which holds %s"
-              .formatted(sequence, source, SequenceRange.readRange(cursor)));
+                  .formatted(sequence, source, SequenceRange.readRange(cursor))
+              + new HistorySource(source).describeEntriesInDoubt().map("; "::concat).orElse(""));
     }
     long modelVersion = cursor.getBatch().getModelVersion();
     return cursor

@@ -50,12 +50,21 @@ public final class OrderVerifier {
     return verifyHistory(source, threadCount, MIN_RANGE_LENGTH);
   }
 
+  /** Like {@link #verifyHistory(Path, int)}, for a source that is already inspected. */
+  public static Result verifyHistory(HistorySource source, int threadCount) throws IOException {
+    return verifyHistory(source.getCommittedCursors(), threadCount, MIN_RANGE_LENGTH);
+  }
+
   static Result verifyHistory(Path source, int threadCount, long minRangeLength)
       throws IOException {
+    return verifyHistory(BatchCursor.createFactory(source), threadCount, minRangeLength);
+  }
+
+  private static Result verifyHistory(
+      BatchCursor.Factory cursors, int threadCount, long minRangeLength) throws IOException {
     if (threadCount < 1) {
       throw new IllegalArgumentException("thread count must be positive: " + threadCount);
     }
-    BatchCursor.Factory cursors = BatchCursor.createFactory(source);
     long[] boundaries;
     try (BatchCursor cursor = cursors.openCursor()) {
       if (!cursor.moveToFirst()) {

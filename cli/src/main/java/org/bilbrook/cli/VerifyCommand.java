@@ -2,9 +2,10 @@ package org.bilbrook.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.bilbrook.audit.HistorySource;
 import org.bilbrook.audit.OrderVerifier;
-import org.bilbrook.audit.SequenceRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,8 +36,13 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    System.out.println(source + " holds " + SequenceRange.readRange(source) + ".");
-    OrderVerifier.Result result = OrderVerifier.verifyHistory(source, threadCount);
+    var history = new HistorySource(source);
+    System.out.println(source + " holds " + history.readCommittedRange() + ".");
+    if (history.lacksManifest()) {
+      System.out.println("It has no manifest, so missing first or last segments are not detected.");
+    }
+    Optional<String> entriesInDoubt = history.describeEntriesInDoubt();
+    OrderVerifier.Result result = OrderVerifier.verifyHistory(history, threadCount);
     System.out.printf(
         "Verified %,d orders in %,d batches, which carry %,d models.%n",
         result.orderCount(), result.batchCount(), result.modelCount());
@@ -52,10 +58,13 @@ final class VerifyCommand implements Callable<Integer> {
           "the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds"
               .formatted(result.skippedBatchCount(), source));
     }
-    if (result.batchCount() == 0) {
+    if (result.batchCount() == 0 && entriesInDoubt.isEmpty()) {
       throw new IOException(source + " holds no batch to verify");
     }
     System.out.println("No difference.");
+    if (entriesInDoubt.isPresent()) {
+      throw new IOException(source + " is only partly verified, because " + entriesInDoubt.get());
+    }
     return 0;
   }
 }

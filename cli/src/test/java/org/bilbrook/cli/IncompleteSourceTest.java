@@ -81,6 +81,8 @@ class IncompleteSourceTest {
     Path backup = directory.resolve("backup");
 
     assertFails(",in_doubt," + lastSequence + ",", "orders", log);
+    assertFails(lastSequence + ", are in doubt", "verify", log);
+    assertFails(lastSequence + ", are in doubt", "explain", 1, lastSequence, "--source", log);
     assertFails("may lack the last", "log", "backup", configOption, "replica-1", backup);
     runSuccessfully("log", "restore", configOption, "replica-2", backup);
   }

@@ -181,6 +181,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public long getFileLength(String name) {
+    return hasFile(name) ? files.get(name).content.length : -1;
+  }
+
+  @Override
   public boolean hasOtherLinks(String name) {
     return Collections.frequency(files.values(), requireFile(name)) > 1;
   }

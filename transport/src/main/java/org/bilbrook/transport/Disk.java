@@ -58,6 +58,9 @@ public interface Disk {
 
   boolean hasFile(String name);
 
+  /** Returns the length of the file in bytes, or -1 if it does not exist. */
+  long getFileLength(String name);
+
   /** Returns whether the existing file has a second name, such as a hard link in a backup. */
   boolean hasOtherLinks(String name);
 

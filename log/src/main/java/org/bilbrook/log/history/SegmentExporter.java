@@ -6,6 +6,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.storage.ExportManifest;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentBuffer;
 import org.bilbrook.transport.Disk;
@@ -103,6 +104,7 @@ public final class SegmentExporter implements Agent {
               .formatted(name, target);
       throw new UncheckedIOException(message, new IOException(message));
     }
+    ExportManifest.addSegment(target, replicaName, number, expected.getAsInt());
     return Result.EXPORTED;
   }
 

@@ -131,6 +131,10 @@ final class CommitScanner {
         && loadLatestSnapshot(disk).getSegmentNumber() == snapshot.getSegmentNumber()) {
       throw new CorruptLogException("the latest snapshot file is missing from " + disk);
     }
+    if (!isAtEndOfBackup()
+        && SegmentLengths.isTruncatedAt(disk, lastRecord.endPosition(), segmentLength)) {
+      requiredPosition = Long.MAX_VALUE;
+    }
   }
 
   /** Later records are left from an interrupted extension, and may lack their snapshot. */

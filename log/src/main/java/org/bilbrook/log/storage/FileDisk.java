@@ -192,6 +192,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public long getFileLength(String name) {
+    return Objects.requireNonNullElse(callIfPresent("inspect", name, Files::size), -1L);
+  }
+
+  @Override
   public boolean hasOtherLinks(String name) {
     return call("inspect", name, path -> (int) Files.getAttribute(path, "unix:nlink") > 1);
   }

@@ -36,7 +36,7 @@ public final class LogFiles {
   private static final int DIGIT_COUNT = 12;
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("\\d{" + DIGIT_COUNT + "}" + Pattern.quote(SEGMENT_SUFFIX));
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
 
   private LogFiles() {}
@@ -107,8 +107,7 @@ public final class LogFiles {
 
   /** Returns the number below which retention has deleted every segment. */
   public static long loadFirstRetainedNumber(Disk disk) {
-    byte[] content = disk.readAll(RETENTION_NAME);
-    ByteBuffer body = content == null ? null : openContent("the log in " + disk, content);
+    ByteBuffer body = loadBody(disk, RETENTION_NAME);
     return body == null ? 0 : body.getLong();
   }
 
@@ -156,6 +155,12 @@ public final class LogFiles {
           description + " has format version " + version + "; expected 1 to " + FORMAT_VERSION);
     }
     return buffer;
+  }
+
+  /** Returns the body of the file {@code name}, or null if it is missing or damaged. */
+  static @Nullable ByteBuffer loadBody(Disk disk, String name) {
+    byte[] content = disk.readAll(name);
+    return content == null ? null : openContent("the log in " + disk, content);
   }
 
   /** Returns the format version of a body from {@link #openContent}. */

@@ -55,13 +55,20 @@ public final class LogLoader {
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});
-    if (!isComplete) {
+    if (isComplete) {
+      // The metadata's format version implies full lengths, which earlier versions did not keep.
+      SegmentLengths.extendShortSegments(disk, tail.getSnapshot(), loader.segmentLength);
+    } else {
       LOGGER.warn("{} is damaged; the usable log ends at {}", disk, tail.getVersion());
     }
     Metadata metadata = loader.deriveMetadata(random);
     // Stored even if unchanged, since the last process may have failed to sync it.
     if (!metadata.equals(Metadata.WIPED)) {
       metadata.store(disk);
+    }
+    if (!isComplete) {
+      // The evidence of a truncation may go only after the metadata has recorded the damage.
+      SegmentLengths.extendShortSegments(disk, tail.getSnapshot(), loader.segmentLength);
     }
     loader.repeatLastWrite();
     loader.damagedSnapshotNames.forEach(disk::deleteFile);
@@ -146,7 +153,9 @@ public final class LogLoader {
         scanHeadersBeyondEnd(segment, segmentStart);
       }
     }
-    hasLostRecords |= stored.commitPosition() > tail.getEndPosition();
+    hasLostRecords |=
+        stored.commitPosition() > tail.getEndPosition()
+            || SegmentLengths.isTruncatedAt(disk, tail.getEndPosition(), segmentLength);
     tail.advanceCommit(commitPosition);
     tail.advanceCommit(Math.min(stored.commitPosition(), tail.getEndPosition()));
     tail.advanceDurable(tail.getGeneration(), tail.getEndPosition());

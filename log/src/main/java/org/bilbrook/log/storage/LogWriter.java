@@ -182,6 +182,7 @@ public final class LogWriter implements Agent {
   private Disk.File openSegment(long segmentNumber) {
     if (file == null || segmentNumber != fileSegmentNumber) {
       onClose();
+      SegmentLengths.createIfAbsent(disk, segmentNumber, tail.getSegmentLength());
       file = disk.openForWriting(LogFiles.getSegmentName(segmentNumber));
       fileSegmentNumber = segmentNumber;
     }

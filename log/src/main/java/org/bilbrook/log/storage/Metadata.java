@@ -24,8 +24,7 @@ public record Metadata(
   private static final int FIXED_LENGTH = 4 * Long.BYTES + 2;
 
   public static Metadata load(Disk disk) {
-    byte[] content = disk.readAll(LogFiles.METADATA_NAME);
-    ByteBuffer body = content == null ? null : LogFiles.openContent("the log in " + disk, content);
+    ByteBuffer body = LogFiles.loadBody(disk, LogFiles.METADATA_NAME);
     if (body == null) {
       return WIPED;
     }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * <p>The first write to a block also commits file system metadata, so a spare file is filled with
  * zeros beforehand, in small paced steps that delay no commit for long. When the log grows faster
  * than that pace, files are only allocated, and the disk's bandwidth goes to the log. If even that
- * falls behind, the writer creates a growing file. See journal/segment-writes.md.
+ * falls behind, the writer creates a sparse file. See journal/segment-writes.md.
  */
 public final class SegmentAllocator implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentAllocator.class);

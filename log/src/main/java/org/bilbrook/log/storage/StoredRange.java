@@ -1,5 +1,6 @@
 package org.bilbrook.log.storage;
 
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.storage.Snapshot.LastRecord;
@@ -35,11 +36,11 @@ public final class StoredRange implements SegmentReader.Range {
   }
 
   /**
-   * Inspects a directory. One with nothing but segments is an export directory, all of whose
-   * segments are complete.
+   * Inspects a directory. One with nothing but segments and manifests is an export directory, all
+   * of whose segments are complete.
    *
-   * @throws CorruptLogException if a segment is missing between two others or from a backup, or
-   *     committed records are missing at the end
+   * @throws CorruptLogException if a segment is missing between two others or from a backup or
+   *     export, or committed records are missing at the end
    */
   public static StoredRange load(Disk disk, int segmentLength) {
     if (LogFiles.isExport(disk)) {
@@ -65,6 +66,11 @@ public final class StoredRange implements SegmentReader.Range {
         last.endPosition() == 0 ? -1 : last.position(),
         missingNumber,
         scan);
+  }
+
+  /** Returns whether this is an export without a manifest, whose ends cannot be checked. */
+  public boolean lacksManifest() {
+    return scan == null && ExportManifest.loadManifests(disk).isEmpty();
   }
 
   /** Returns whether the last record is damaged, torn or being written. */
@@ -169,6 +175,8 @@ public final class StoredRange implements SegmentReader.Range {
   }
 
   private static StoredRange loadExport(Disk disk, int segmentLength) {
+    // An exporter stores a segment before its manifest, so they are read in the opposite order.
+    List<ExportManifest> manifests = ExportManifest.loadManifests(disk);
     LongSummaryStatistics numbers = LogFiles.summarizeSegmentNumbers(disk, Long.MAX_VALUE);
     if (numbers.getCount() == 0) {
       throw new IllegalArgumentException(disk + " holds no log");
@@ -183,12 +191,10 @@ public final class StoredRange implements SegmentReader.Range {
       throw new CorruptLogException(
           LogFiles.getSegmentName(lastNumber) + " in " + disk + " is damaged or incomplete");
     }
+    var actual =
+        new ExportManifest(findFirstNumber(disk, lastNumber), lastNumber, last.getChecksum());
+    manifests.forEach(manifest -> manifest.checkCoveredBy(actual, disk));
     return new StoredRange(
-        disk,
-        last.getLogId(),
-        findFirstNumber(disk, lastNumber) * segmentLength,
-        last.getPosition(),
-        -1,
-        null);
+        disk, last.getLogId(), actual.firstNumber() * segmentLength, last.getPosition(), -1, null);
   }
 }

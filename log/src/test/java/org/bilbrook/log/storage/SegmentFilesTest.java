@@ -90,9 +90,9 @@ class SegmentFilesTest {
     assertThrows(IllegalArgumentException.class, () -> LogDirectory.createLog(directory));
 
     disk.replaceFile(
-        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 3)));
+        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 4)));
     var error = assertThrows(CorruptLogException.class, () -> Metadata.load(disk));
-    assertTrue(error.getMessage().endsWith("has format version 3; expected 1 to 2"));
+    assertTrue(error.getMessage().endsWith("has format version 4; expected 1 to 3"));
   }
 
   @Test
