@@ -12,8 +12,13 @@ the other kept its time, and still counted as synchronized again.
 for a loss of 3 s: the links time out meanwhile, and a new connection cannot show which end has jumped. So the ingresses and relays
 now also decide between two replicas that disagree, and permit the step. The cost is a pass over the peers for each replica, every 10 ms.
 
-**Still open.** An independent model tester of this fix ran a replica, an ingress and a relay on each host. With one host down, the
-other two both take a jump for their own, and every node can adopt it, after an outage of 3 to 4 s. The hosts' wall clocks could
-tell them apart, but are not consulted. `jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost` is expected to fail.
+An independent model tester of that fix ran a replica, an ingress and a relay on each host. With one host down, the other two both
+took a jump for their own, and every node could adopt it. Each link now blames the end whose monotonic clock moved against its own
+wall clock. It compares with a sample that is at least 500 ms old, because the probes that queued during a pause still fit the old
+offset. Each probe costs three more readings of the wall clock.
 
-**Test.** `TimeSynchronizerTest.replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica`.
+**Limit.** If a host's two clocks jump together while only one other host runs, both hosts observe the same as if the other had
+jumped the opposite way. The larger group of nodes then decides.
+
+**Tests.** `TimeSynchronizerTest.replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica` and
+`jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost`.

@@ -16,6 +16,7 @@
     <field name="slew" id="9" type="double" description="The mapping's slope minus 1"/>
     <field name="stepFloorNs" id="10" type="int64" description="The latest logged time to which market time was stepped"/>
     <field name="medianLinkBoundNs" id="11" type="int64" description="The median error bound of the sender's links"/>
+    <field name="majorityBoundNs" id="21" type="int64" description="The error bound within which the sender reads a majority of the replicas"/>
     <field name="referenceOffsetNs" id="12" type="int64" description="The reference's market time, by the sender's direct link, minus the sender's"/>
     <field name="referenceSlew" id="13" type="double" description="The rate of the reference's market time against the sender's monotonic clock, minus 1"/>
     <field name="referenceBoundNs" id="14" type="int64" description="The error bound of referenceOffsetNs; -1 without a reference"/>

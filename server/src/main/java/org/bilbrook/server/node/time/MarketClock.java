@@ -25,6 +25,11 @@ public interface MarketClock {
    */
   long getUtcOffsetNs();
 
+  /** Returns a recent value of that UTC, or 0 before the first synchronization. */
+  default long getUtcTimeMs() {
+    return Math.floorDiv(getTimeNs() + getUtcOffsetNs(), 1_000_000);
+  }
+
   /** Converts a recent reading of this node's monotonic clock, such as a receive time. */
   long toMarketTimeNs(long monotonicNs);
 

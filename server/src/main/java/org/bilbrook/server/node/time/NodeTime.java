@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostSlew the rate at which {@code hostOffsetNs} grows
  * @param stepFloorNs the latest logged time to which its market time was stepped
  * @param medianLinkBoundNs the median error bound of its links
+ * @param majorityBoundNs the error bound within which it reads a majority of the replicas' clocks
  * @param reference the estimate over its direct link to the reference, or null without one
  */
 record NodeTime(
@@ -17,6 +18,7 @@ record NodeTime(
     double hostSlew,
     long stepFloorNs,
     long medianLinkBoundNs,
+    long majorityBoundNs,
     @Nullable ReferenceEstimate reference,
     boolean isSynchronized,
     boolean isDoubtful) {

@@ -28,6 +28,17 @@ final class PeerLink implements ConnectionHandler {
   private static final int MAX_QUEUED_BYTES = 16 * 1024;
   private static final ReferenceEstimate NO_REFERENCE = new ReferenceEstimate(0, 0, -1);
 
+  /** The end of a link whose monotonic clock has jumped. */
+  enum JumpSource {
+    NONE,
+    OWN,
+    PEER,
+    UNKNOWN
+  }
+
+  /** Each end's real time minus its monotonic time, at this node's {@code timeNs}. */
+  private record HostOffsets(long timeNs, long ownNs, long peerNs) {}
+
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final TimeProbeEncoder encoder = new TimeProbeEncoder();
@@ -51,7 +62,11 @@ final class PeerLink implements ConnectionHandler {
   private @Nullable OscillatorTracker tracker;
 
   private boolean isKernelShared;
-  private boolean hasClockJumped;
+  private JumpSource jumpSource = JumpSource.NONE;
+
+  // A jump can show only some probes later, so only the older sample is certain to precede it.
+  private HostOffsets latestOffsets = new HostOffsets(0, 0, 0);
+  private HostOffsets previousOffsets = latestOffsets;
 
   PeerLink(int peerIndex, String peerName, HostClock host, PeerTable peerTable) {
     this.peerName = peerName;
@@ -111,9 +126,9 @@ final class PeerLink implements ConnectionHandler {
         && nowNs - echoSendTimeNs <= STALE_NS;
   }
 
-  /** Returns whether the offset is being learned again because either monotonic clock jumped. */
-  boolean hasClockJumped() {
-    return hasClockJumped;
+  /** Returns whose jump is the reason that the offset is being learned again. */
+  JumpSource getJumpSource(long nowNs) {
+    return nowNs - receiveTimeNs > STALE_NS ? JumpSource.NONE : jumpSource;
   }
 
   @Override
@@ -154,7 +169,7 @@ final class PeerLink implements ConnectionHandler {
     if (probe.hasEcho() != 0) {
       boolean isNewEcho = echoSendTimeNs != probe.echoSendTimeNs();
       echoSendTimeNs = probe.echoSendTimeNs();
-      addExchange(probe.echoReceiveTimeNs());
+      addExchange(probe.echoReceiveTimeNs(), probe.hostOffsetNs());
       hasEcho = true;
       if (isNewEcho) {
         recordHealth(probe);
@@ -171,19 +186,42 @@ final class PeerLink implements ConnectionHandler {
         peerName, receiveTimeNs - echoSendTimeNs - heldNs, report, receiveTimeNs);
   }
 
-  private void addExchange(long echoReceiveTimeNs) {
+  private void addExchange(long echoReceiveTimeNs, long peerHostOffsetNs) {
     // Virtual machines restored from one snapshot share a boot id, so causality must agree too.
     isKernelShared &=
         echoReceiveTimeNs - echoSendTimeNs >= 0 && receiveTimeNs - remoteSendTimeNs >= 0;
     if (tracker != null
         && tracker.addExchange(
             echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
-      hasClockJumped &= !tracker.isSettled();
+      if (tracker.isSettled()) {
+        jumpSource = JumpSource.NONE;
+      }
     } else {
-      // In a connection's first exchange, a new offset only shows that the peer has rebooted.
-      hasClockJumped |= hasEcho && tracker != null && tracker.isSettled() && !isKernelShared;
+      if (tracker != null && tracker.isSettled() && !isKernelShared) {
+        long jumpNs = remoteSendTimeNs - tracker.toRemoteTimeNs(receiveTimeNs);
+        jumpSource = findJumpSource(jumpNs, peerHostOffsetNs);
+      }
       tracker = new OscillatorTracker(receiveTimeNs, remoteSendTimeNs);
     }
+    if (!tracker.isSettled() || receiveTimeNs - latestOffsets.timeNs() >= STALE_NS) {
+      previousOffsets = latestOffsets;
+      latestOffsets = new HostOffsets(receiveTimeNs, host.measureOffsetNs(), peerHostOffsetNs);
+    }
+  }
+
+  /**
+   * Returns the end whose monotonic clock has moved against its own real-time clock. The peer's
+   * monotonic clock has gained at least {@code jumpNs} on this node's.
+   */
+  private JumpSource findJumpSource(long jumpNs, long peerHostOffsetNs) {
+    int sign = Long.signum(jumpNs);
+    long ownChangeNs = sign * (host.measureOffsetNs() - previousOffsets.ownNs());
+    long peerChangeNs = sign * (previousOffsets.peerNs() - peerHostOffsetNs);
+    if (Math.max(ownChangeNs, peerChangeNs) > Math.abs(jumpNs) / 2) {
+      return ownChangeNs > peerChangeNs ? JumpSource.OWN : JumpSource.PEER;
+    }
+    // In a connection's first exchange, a new offset only shows that the peer has rebooted.
+    return hasEcho ? JumpSource.UNKNOWN : JumpSource.NONE;
   }
 
   private void encodeProbe(MutableDirectBuffer buffer, NodeTime time) {
@@ -193,13 +231,14 @@ final class PeerLink implements ConnectionHandler {
         .echoSendTimeNs(remoteSendTimeNs)
         .echoReceiveTimeNs(receiveTimeNs)
         .kernelId(host.kernelId())
-        .hostOffsetNs(time.hostOffsetNs())
+        .hostOffsetNs(host.measureOffsetNs())
         .hostSlew(time.hostSlew())
         .anchorMonotonicNs(time.mapping().anchorMonotonicNs())
         .anchorMarketNs(time.mapping().anchorMarketNs())
         .slew(time.mapping().slew())
         .stepFloorNs(time.stepFloorNs())
         .medianLinkBoundNs(time.medianLinkBoundNs())
+        .majorityBoundNs(time.majorityBoundNs())
         .referenceOffsetNs(reference.offsetNs())
         .referenceSlew(reference.slew())
         .referenceBoundNs(reference.boundNs())
@@ -220,6 +259,7 @@ final class PeerLink implements ConnectionHandler {
         probe.hostSlew(),
         probe.stepFloorNs(),
         probe.medianLinkBoundNs(),
+        probe.majorityBoundNs(),
         probe.referenceBoundNs() < 0
             ? null
             : new ReferenceEstimate(

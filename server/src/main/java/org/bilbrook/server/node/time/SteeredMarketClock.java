@@ -24,6 +24,7 @@ final class SteeredMarketClock implements MarketClock {
   private volatile boolean isDoubtful;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
   private volatile long utcOffsetNs;
+  private volatile long utcTimeMs;
 
   SteeredMarketClock(NanoClock monotonicClock, long hostOffsetNs) {
     this.monotonicClock = monotonicClock;
@@ -64,6 +65,12 @@ final class SteeredMarketClock implements MarketClock {
   @Override
   public long getUtcOffsetNs() {
     return utcOffsetNs;
+  }
+
+  /** Returns a sample, because a step of the mapping precedes the change of the offset. */
+  @Override
+  public long getUtcTimeMs() {
+    return utcTimeMs;
   }
 
   @Override
@@ -118,6 +125,10 @@ final class SteeredMarketClock implements MarketClock {
 
   void setUtcOffsetNs(long newUtcOffsetNs) {
     utcOffsetNs = newUtcOffsetNs;
+  }
+
+  void setUtcTimeMs(long newUtcTimeMs) {
+    utcTimeMs = newUtcTimeMs;
   }
 
   private long readTimeNs() {

@@ -131,7 +131,7 @@ public final class TimeMesh {
     return links.stream().anyMatch(link -> link.isPeerSynchronized(nowNs));
   }
 
-  long countClockJumps() {
-    return links.stream().filter(PeerLink::hasClockJumped).count();
+  long countClockJumps(PeerLink.JumpSource source, long nowNs) {
+    return links.stream().filter(link -> link.getJumpSource(nowNs) == source).count();
   }
 }

@@ -41,6 +41,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private static final long PARTIAL_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(2_000);
 
+  /** Time for the links between the other replicas to settle, in case they are tighter. */
+  private static final long WIDE_LINK_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(1_000);
+
   /** Without all replicas, market time starts only if their hosts' median is known this well. */
   private static final long MAX_BOOTSTRAP_SPREAD_NS = MILLISECONDS.toNanos(5);
 
@@ -74,6 +77,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private long updateTimeNs;
   private long stepFloorNs;
   private long medianLinkBoundNs;
+  private long majorityBoundNs = Long.MAX_VALUE;
+  private int maxTrackedReplicaCount;
+  private long replicaJoinTimeNs;
   private @Nullable ReferenceEstimate directEstimate;
   private NodeTime ownTime;
   private boolean hasReportedSpread;
@@ -151,6 +157,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
         wallClocks.measureHostSlew(nowNs),
         stepFloorNs,
         medianLinkBoundNs,
+        majorityBoundNs,
         directEstimate,
         clock.isSynchronized(),
         clock.isDoubtful());
@@ -176,7 +183,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
     boolean wasReference = referenceIndex == ownIndex;
     referenceIndex = reference == null ? -1 : reference.index();
     directEstimate = null;
-    if (mesh.countClockJumps() > peers.size()) {
+    updateMajorityBound(replicas, nowNs);
+    if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > 0
+        || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.
       clock.setUnsynchronized();
     } else if (reference == null && !clock.isInitialized()) {
@@ -207,6 +216,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long timeNs = clock.toMarketTimeNs(nowNs);
     clock.setUtcOffsetNs(
         wallClocks.clampToMedianNs(timeNs + clock.getUtcOffsetNs(), replicas) - timeNs);
+    if (clock.isSynchronized()) {
+      clock.setUtcTimeMs(NANOSECONDS.toMillis(timeNs + clock.getUtcOffsetNs()));
+    }
   }
 
   /** Returns the synchronized replicas that have followed the latest step to a logged time. */
@@ -256,15 +268,43 @@ public final class TimeSynchronizer implements ScheduledAgent {
     return Math.abs(differenceNs) <= AGREEMENT_NS + Math.min(2 * AGREEMENT_NS, boundNs);
   }
 
+  private void updateMajorityBound(List<PeerView> replicas, long nowNs) {
+    majorityBoundNs =
+        replicas.stream()
+            .mapToLong(PeerView::boundNs)
+            .sorted()
+            .skip(replicaCount / 2)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    if (replicas.size() > maxTrackedReplicaCount) {
+      maxTrackedReplicaCount = replicas.size();
+      replicaJoinTimeNs = nowNs;
+    }
+  }
+
   /**
-   * Starts market time on the first replica of a majority in which none has it: from the nodes that
+   * Returns the first replica whose links are about as tight as any other's. Half of a one-way
+   * delay is an error in the reading of a peer's clock, and shows only as a wide bound.
+   */
+  private static int selectBootstrapIndex(List<PeerView> replicas) {
+    long minBoundNs =
+        replicas.stream().mapToLong(it -> it.time().majorityBoundNs()).min().orElseThrow();
+    return replicas.stream()
+        .filter(it -> it.time().majorityBoundNs() - minBoundNs <= MAX_KNOWN_ERROR_NS)
+        .findFirst()
+        .orElseThrow()
+        .index();
+  }
+
+  /**
+   * Starts market time on one replica of a majority in which none has it: from the nodes that
    * outlived the replicas, or else from the replica hosts' real-time clocks.
    */
   private void bootstrapTime(List<PeerView> peers, List<PeerView> replicas, long nowNs) {
     long delayNs =
         replicas.size() == replicaCount ? MIN_BOOTSTRAP_DELAY_NS : PARTIAL_BOOTSTRAP_DELAY_NS;
     if (replicas.size() <= replicaCount / 2
-        || replicas.getFirst().index() != ownIndex
+        || selectBootstrapIndex(replicas) != ownIndex
         || nowNs - startTimeNs < delayNs) {
       return;
     }
@@ -276,7 +316,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
     if (!survivors.isEmpty()) {
       PeerView median = survivors.get(survivors.size() / 2);
       startMarketTime(median.getMarketTimeNs(), replicas, nowNs);
-    } else if (!mesh.hasSynchronizedPeer(nowNs)) {
+    } else if (!mesh.hasSynchronizedPeer(nowNs)
+        && (majorityBoundNs <= MAX_KNOWN_ERROR_NS
+            || nowNs - replicaJoinTimeNs >= WIDE_LINK_BOOTSTRAP_DELAY_NS)) {
       long minTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).min().orElseThrow();
       long maxTimeNs = replicas.stream().mapToLong(PeerView::getHostTimeNs).max().orElseThrow();
       long timeNs = wallClocks.clampToMedianNs(minTimeNs, replicas);

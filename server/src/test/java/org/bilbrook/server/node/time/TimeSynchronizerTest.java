@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -348,34 +347,63 @@ class TimeSynchronizerTest {
     assertAllAgree(100_000);
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-replica-trusts-own-jump.md")
-  void jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost() {
+  @ParameterizedTest
+  @CsvSource({"200, 6", "-200, 6", "3000, 6", "-3000, 6", "200, 4", "-3000, 4"})
+  void jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost(long jumpMs, int stoppedIndex) {
     for (Node node : nodes) {
       node.originNs = nodes.get(node.index % REPLICA_COUNT).originNs;
       node.rateError = 0;
       node.kernelId = node.index % REPLICA_COUNT + 1L;
     }
     startNodes();
-    List.of(2, 5, 6).forEach(index -> nodes.get(index).network.close());
+    List.of(2, 5, stoppedIndex).forEach(index -> nodes.get(index).network.close());
+    nodes.removeIf(node -> node.network.isClosed());
     simulation.runFor(SECOND_NS);
 
-    for (int hostIndex = 0; hostIndex < 2; hostIndex++) {
-      nodes.get(hostIndex).originNs += 200 * MILLISECOND_NS;
-      nodes.get(hostIndex + REPLICA_COUNT).originNs += 200 * MILLISECOND_NS;
-      simulation.runFor(5 * SECOND_NS);
-      assertAllNearTrueTime(List.of(1 - hostIndex, 1 - hostIndex + REPLICA_COUNT));
+    for (long kernelId : List.of(1L, 2L)) {
+      // A monotonic clock loses time only by standing still while its host is paused.
+      List<Node> hostNodes = nodes.stream().filter(it -> it.kernelId == kernelId).toList();
+      hostNodes.forEach(node -> node.network.setPaused(true));
+      simulation.runFor(Math.max(0, -jumpMs) * MILLISECOND_NS);
+      for (Node node : hostNodes) {
+        node.originNs += jumpMs * MILLISECOND_NS;
+        node.network.setPaused(false);
+      }
+      runSmoothly(8 * SECOND_NS, nodes.stream().filter(it -> it.kernelId != kernelId).toList());
+      assertAllAgree(100_000);
+      assertAllNearTrueTime(MILLISECOND_NS);
     }
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-market-time-starts-off.md")
-  void startsAtHostMedianBehindOneWayDelay() {
-    simulation.setDelay("node0", "node1", 3 * MILLISECOND_NS, 20_000);
-    simulation.setDelay("node0", "node2", 3 * MILLISECOND_NS, 20_000);
+  @ParameterizedTest
+  @CsvSource({"0, 2, 3", "0, 4, 3", "0, 6, 6", "1, 6, 20", "3, 6, 20"})
+  void startsAtHostMedianBehindOneWayDelay(int senderIndex, int lastReceiverIndex, long delayMs) {
+    for (int index = 0; index <= lastReceiverIndex; index++) {
+      simulation.setDelay("node" + senderIndex, "node" + index, delayMs * MILLISECOND_NS, 20_000);
+    }
+    startNodes();
+    for (Node node : nodes) {
+      if (node.index != senderIndex || !node.clock.isDoubtful()) {
+        assertTrue(node.isSynchronized(), "node " + node.index);
+        assertEquals(0, (double) node.getErrorNs(), 300_000, "node " + node.index);
+      }
+    }
+
+    delayLinks(senderIndex, 0, 0, 0);
+    simulation.runFor(4 * SECOND_NS);
+    assertAllNearTrueTime(300_000);
+    assertAllAgree(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void ignoresWrongHostClockWithinBoundOfLongLinks(int wrongIndex) {
+    simulation.setDelay(3 * MILLISECOND_NS, 20_000);
+    nodes.get(wrongIndex).hostErrorNs = 2 * MILLISECOND_NS;
     startNodes();
 
-    assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
+    assertAllAgree(50_000);
+    assertAllNearTrueTime(300_000);
   }
 
   @Test
@@ -427,9 +455,10 @@ class TimeSynchronizerTest {
     assertEquals(0, (double) nodes.get(3).getErrorNs(), 300_000);
   }
 
-  private void assertAllNearTrueTime(List<Integer> indexes) {
-    indexes.forEach(
-        index -> assertEquals(0, (double) nodes.get(index).getErrorNs(), MILLISECOND_NS));
+  private void assertAllNearTrueTime(long toleranceNs) {
+    for (Node node : nodes) {
+      assertEquals(0, (double) node.getErrorNs(), (double) toleranceNs, "node " + node.index);
+    }
   }
 
   private void shareKernel() {
