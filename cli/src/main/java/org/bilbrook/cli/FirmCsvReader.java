@@ -1,5 +1,7 @@
 package org.bilbrook.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -35,11 +38,13 @@ final class FirmCsvReader {
           "pinned_delay",
           "max_uplink_delay",
           "cancel_on_disconnect");
-  private static final Pattern SEPARATOR = Pattern.compile("[,;\t]");
 
-  /** The header is the first line with a cell "name"; any lines above it are a title. */
+  /**
+   * The header is the first line with a cell "name"; any lines above it are a title. The groups are
+   * the separators beside that cell.
+   */
   private static final Pattern HEADER_LINE =
-      Pattern.compile("(?im)^(.*[,;\t])?[\\h\"]*name[\\h\"]*([,;\t].*)?$");
+      Pattern.compile("(?im)^(?:.*([,;\t]))?[\\h\"]*?name[\\h\"]*?(?:([,;\t]).*)?$");
 
   private final List<String> ignoredColumns;
   private final List<String> columns = new ArrayList<>();
@@ -63,17 +68,22 @@ final class FirmCsvReader {
       throw new IllegalArgumentException(
           "expected a header with the column \"name\", separated by commas, semicolons or tabs");
     }
-    Matcher separator = SEPARATOR.matcher(header.group());
+    String separator =
+        requireNonNullElse(header.group(1), requireNonNullElse(header.group(2), ","));
     var reader = new FirmCsvReader(ignoredColumns);
     try (CsvParser parser = new CsvFactory().createParser(content.substring(header.start()))) {
-      parser.setSchema(
-          CsvSchema.emptySchema()
-              .withColumnSeparator(separator.find() ? separator.group().charAt(0) : ','));
+      parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator.charAt(0)));
       parser.enable(CsvParser.Feature.TRIM_SPACES);
       reader.readRows(parser, (int) content.substring(0, header.start()).lines().count());
     }
     if (reader.firms.isEmpty()) {
       throw new IllegalArgumentException("no firm follows the header");
+    }
+    long gatewayCount = reader.firms.stream().mapToLong(FirmSpec::gatewayCount).sum();
+    if (gatewayCount > Limits.MAX_GATEWAY_COUNT) {
+      throw new IllegalArgumentException(
+          "the firms have %d gateways, but a cluster has at most %d"
+              .formatted(gatewayCount, Limits.MAX_GATEWAY_COUNT));
     }
     return reader.firms;
   }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.server.ingress.IngressSettings;
@@ -18,6 +19,8 @@ import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.setup.SettingsTables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterFileTest {
   private static final Path STORED_FILE = Path.of("../server/src/test/stored/e8c3041/cluster.toml");
@@ -55,6 +58,34 @@ class ClusterFileTest {
 
     String expected = "ingress.silence_timeout (600ms) exceeds sequencer.eviction_timeout";
     assertTrue(error.getMessage().contains(expected), error.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "# bind = .* | bind = \"127.0.0.1:9100\"",
+        "# bind = .* | bind = \"not a host\"",
+        "# silence_timeout = .* | silence_timeout = \"600ms\"",
+        "# eviction_timeout = .* | eviction_timeout = \"30ms\"",
+        "data_directory = .*relay-1.* | data_directory = \"a\\u0000b\""
+      })
+  void namesLineOfWrongValue(String pattern, String line) throws IOException {
+    var error =
+        assertThrows(
+            ConfigException.class, () -> loadEditedFile(pattern, Matcher.quoteReplacement(line)));
+
+    int lineNumber = Files.readAllLines(directory.resolve("cluster.toml")).indexOf(line) + 1;
+    assertTrue(error.getMessage().contains("cluster.toml:" + lineNumber + ":"), error.getMessage());
+  }
+
+  @Test
+  void dryRunRefusesMoreGatewaysThanClusterHas() throws IOException {
+    Path file = Files.writeString(directory.resolve("firms.csv"), "name,gateways\na,4096\nb,1");
+
+    CommandResult result = CommandResult.runCommand("firm", "import", file.toString(), "--dry-run");
+
+    assertTrue(result.output().contains("4097 gateways"), result.output());
   }
 
   @Test

@@ -46,6 +46,12 @@ class FirmCsvReaderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"\"a, b\";name\nx;acme", "a, b;name\nx;acme", "a, b\tname\nx\tacme"})
+  void ignoresCommaInFirstHeading(String text) throws IOException {
+    assertEquals("acme", FirmCsvReader.readFirms(text, List.of("a, b")).getFirst().name());
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"1250000.0", "1 250 000", "1'250'000", "1\u00A0250\u00A0000,00"})
   void readsUnambiguousIntegers(String rate) throws IOException {
     FirmSpec firm =

@@ -1,5 +1,7 @@
 package org.bilbrook.server.node;
 
+import org.bilbrook.server.node.config.NodeConfig;
+
 /**
  * The table {@code [http]}.
  *
@@ -8,4 +10,12 @@ package org.bilbrook.server.node;
  */
 public record HttpSettings(String bind) {
   public static final HttpSettings DEFAULTS = new HttpSettings("");
+
+  /** Validates {@code bind}. */
+  public HttpSettings {
+    if (!bind.isEmpty() && !NodeConfig.isValidHost(bind)) {
+      throw new IllegalArgumentException(
+          "expected a host name or an IP address, without a port, but got \"" + bind + "\"");
+    }
+  }
 }

@@ -25,9 +25,10 @@ final class SettingRelations {
     long timeoutNs = cluster.getSettings(SequencerSettings.DEFAULTS).evictionTimeoutNs();
     if (waitNs > timeoutNs) {
       throw new ConfigException(
-          "%s: %s (%s) exceeds sequencer.eviction_timeout (%s)"
+          "%s:%d: %s (%s) exceeds sequencer.eviction_timeout (%s)"
                   .formatted(
                       cluster.getFile(),
+                      cluster.getLine(cluster.hasSetting(key) ? key : "sequencer.eviction_timeout"),
                       key,
                       Units.formatDuration(waitNs),
                       Units.formatDuration(timeoutNs))

@@ -118,6 +118,12 @@ public final class ClusterConfig {
     return root.getTable(key.substring(0, dotIndex)).hasKey(key.substring(dotIndex + 1));
   }
 
+  /** Returns the line of {@code key}, written {@code table.key}, or else that of its table. */
+  public synchronized int getLine(String key) {
+    int dotIndex = key.indexOf('.');
+    return root.getTable(key.substring(0, dotIndex)).getLine(key.substring(dotIndex + 1));
+  }
+
   /** Throws {@link ConfigException} for a key or table that nothing has read. */
   public synchronized void rejectUnknownKeys() {
     root.rejectUnknownKeys();

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.config;
 
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,8 +89,16 @@ final class NodeListParser {
         table.hasKey("zone") ? getName(table, "zone") : "default",
         threadCount,
         hasParents ? table.getStrings("parents") : List.of(),
-        directory.resolve(table.getString("data_directory", "data/" + name)).normalize(),
+        directory.resolve(parseDataDirectory(table, name)).normalize(),
         parseCpus(table));
+  }
+
+  private static Path parseDataDirectory(TomlTable table, String name) {
+    try {
+      return Path.of(table.getString("data_directory", "data/" + name));
+    } catch (InvalidPathException e) {
+      throw table.createError("data_directory", e.getReason());
+    }
   }
 
   private static List<Integer> parseCpus(TomlTable table) {

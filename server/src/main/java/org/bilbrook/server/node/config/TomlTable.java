@@ -187,7 +187,7 @@ public final class TomlTable {
     return keys.isEmpty() ? "" : "; this table has " + String.join(", ", keys);
   }
 
-  private int getLine(String key) {
+  int getLine(String key) {
     TomlPosition position = table.inputPositionOf(List.of(key));
     return position == null ? line : position.line();
   }
