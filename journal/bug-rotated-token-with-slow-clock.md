@@ -1,20 +1,19 @@
-# A rotated token stays valid on a node whose wall clock is behind
+# A rotated token stayed valid on a node whose wall clock was behind
 
-## How it showed
+Found by reading [the registry's design](firm-registry.md).
 
-Found by reading [the registry's design](firm-registry.md). The previous token of a rotation with an overlap works on
-such a node after the overlap has ended. A restore also brings back the firms that were revoked after the backup.
+**Cause.** The operator's host computed the end of an overlap from its wall clock, and each node compared that with its own.
+Either clock could lengthen or shorten the overlap.
 
-## Cause
+**Fix.** Both use the median of the replica hosts' clocks, which market time already tracks. An ingress or relay loads its first
+registry only once it has that time, and until then answers logons with "retry". It was not ready before then anyway.
+Each `firm` command makes one more request to the leader for each read.
 
-Each node compares the end of the overlap with its own wall clock, and the log never records the expiry. A restored log
-lacks the later revocations.
+**Not built.** Remembering an expiry would let clocks that are briefly ahead end an overlap for good.
 
-## Fix
+**Limit.** A restored backup lacks the revocations that followed it, and no node can learn of them. The feed and publishing
+therefore stay closed, and trading halted, until the operator has repeated them.
 
-None yet: this bug is open. The expiry must be agreed between the replicas, so that no single wall clock can either
-delay or hasten it.
-
-## Test
-
-`FirmRegistryTest.keepsPreviousTokenInvalidWhenWallClockStepsBack`, an expected failure. It does not cover the restore.
+**Tests.** `ControlServiceTest.endsOverlapByTimeOfReplicasWhateverOtherWallClocksShow` and
+`RegistryEpochTest.loadsRegistryAsSoonAsItKnowsWhichTokensHaveExpired`. They replace an expected failure that stepped back the time
+given to the registry, which is no longer the node's wall clock.

@@ -239,11 +239,14 @@ final class FirmCommand {
       @Mixin ClusterOptions cluster,
       @Option(names = "--json", description = "Print JSON.") boolean isJson)
       throws IOException {
-    List<Firm> firms;
     try (AdminClient client = cluster.openAdminClient()) {
-      firms = new FirmManager(client, TIMEOUT).getRegistry().getFirms();
+      var manager = new FirmManager(client, TIMEOUT);
+      List<Firm> firms = manager.getRegistry().getFirms();
+      System.out.print(
+          isJson
+              ? FirmPrinter.formatJson(firms)
+              : FirmPrinter.formatFirms(firms, manager.getUtcTimeMs()));
     }
-    System.out.print(isJson ? FirmPrinter.formatJson(firms) : FirmPrinter.formatFirms(firms));
   }
 
   private static List<String> getUnrevokedNames(FirmManager manager) throws IOException {

@@ -16,7 +16,7 @@ import org.bilbrook.server.node.admin.FirmSpec;
 final class FirmPrinter {
   private FirmPrinter() {}
 
-  static String formatFirms(List<Firm> firms) {
+  static String formatFirms(List<Firm> firms, long utcTimeMs) {
     var table =
         new TextTable(
             "ID",
@@ -31,7 +31,7 @@ final class FirmPrinter {
             "CANCEL ON DISCONNECT",
             "OLD TOKEN UNTIL");
     for (Firm firm : firms) {
-      boolean hasOverlap = firm.access().hasOverlap(System.currentTimeMillis());
+      boolean hasOverlap = firm.access().hasOverlap(utcTimeMs);
       table.addRow(
           firm.id(),
           firm.name(),

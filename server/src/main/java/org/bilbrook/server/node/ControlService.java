@@ -44,14 +44,15 @@ public final class ControlService {
               network,
               runtime.getCluster().getNodes(NodeRole.REPLICA),
               replica -> Security.forClient(runtime.getTlsMaterial(), replica.name()),
-              registry);
+              registry,
+              runtime.getMarketClock()::getUtcTimeMs);
       registryAgent = subscriber;
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
       publisher = new RegistryPublisher(store, registry, network.getClock());
       registryAgent = publisher;
-      RegistryCommands.addCommands(runtime.getDispatcher(), store);
+      RegistryCommands.addCommands(runtime.getDispatcher(), store, runtime.getMarketClock());
     }
     runtime.addStatus("health", () -> getHealth(runtime, store));
     runtime.addAdminCommand(NodeHealth.COMMAND, _ -> getHealth(runtime, store));

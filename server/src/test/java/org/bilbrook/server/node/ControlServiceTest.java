@@ -19,12 +19,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
@@ -35,11 +38,15 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.admin.NodeHealth;
+import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.admin.TokenRotation;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.time.HostMarketClock;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
@@ -51,6 +58,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the control threads of a replica and an ingress in this process, over TLS on loopback. */
 class ControlServiceTest {
@@ -61,6 +70,8 @@ class ControlServiceTest {
   private final InMemoryConfigurationStore store = new InMemoryConfigurationStore();
   private final List<NodeRuntime> runtimes = new ArrayList<>();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final AtomicLong utcTimeNs = new AtomicLong(TimeUnit.DAYS.toNanos(1));
+  private final MarketClock marketClock = new HostMarketClock(utcTimeNs::get, 0);
   private ClusterConfig cluster;
   private NodeRuntime ingress;
   private AdminClient client;
@@ -125,6 +136,58 @@ class ControlServiceTest {
     assertNull(registry.authenticateFirm("acme", original.token()));
     assertNotNull(registry.authenticateFirm("acme", rotated.token()));
     assertEquals(original.gatewayIds(), rotated.gatewayIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void endsOverlapByTimeOfReplicasWhateverOtherWallClocksShow(int wallClockErrorDays)
+      throws Exception {
+    Instant start = Instant.now().minus(Duration.ofDays(wallClockErrorDays));
+    utcTimeNs.set(TimeUnit.MILLISECONDS.toNanos(start.toEpochMilli()));
+    String oldToken = addFirm("acme").token();
+    Duration overlap = Duration.ofHours(1);
+    firms.rotateTokens(List.of("acme"), new TokenRotation(overlap, false, null));
+
+    assertNotNull(awaitIngressRegistry().authenticateFirm("acme", oldToken));
+    assertEquals(
+        start.plus(overlap).toEpochMilli(),
+        firms.getRegistry().findFirm("acme").access().overlapEndMs());
+    utcTimeNs.addAndGet(overlap.toNanos());
+    assertTrue(
+        Poller.waitUntil(
+            () -> ingress.getFirmRegistry().get().authenticateFirm("acme", oldToken) == null,
+            TIMEOUT));
+  }
+
+  @Test
+  void commitsChangeThatOnlyDeposedLeaderAlreadyHas() throws IOException {
+    addFirm("acme");
+    firms.suspendFirm("acme");
+    var successor = new InMemoryConfigurationStore();
+    ConfigurationStore.Document suspension = store.document;
+    firms.reinstateFirm("acme");
+    successor.document = store.document;
+    store.document = suspension;
+    store.isDeposed = true;
+    NodeRuntime replica = createRuntime("replica-3");
+    replica.addReadinessCheck("it leads", () -> successor.isLeader = !store.isLeader);
+    ControlService.start(replica, successor);
+
+    firms.suspendFirm("acme");
+
+    assertTrue(RegistryCodec.decodeRegistry(successor.document).findFirm("acme").isSuspended());
+  }
+
+  @Test
+  void refusesRateLimitForPublisher() throws IOException {
+    Set<FirmRole> roles = Set.of(FirmRole.PUBLISHER);
+    assertThrows(IllegalArgumentException.class, () -> new FirmSpec("engine", roles, 1, 500));
+    firms.addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)));
+
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> firms.updateLimits("engine", limits -> limits.withMaxOrdersPerSecond(500)));
+    assertEquals(1, store.document.version());
   }
 
   @Test
@@ -348,6 +411,7 @@ class ControlServiceTest {
             false,
             NioNetwork::new,
             (component, cause) -> failure.complete(component + ": " + cause.getMessage()));
+    runtime.setMarketClock(marketClock);
     runtimes.add(runtime);
     return runtime;
   }

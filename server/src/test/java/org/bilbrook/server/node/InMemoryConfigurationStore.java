@@ -9,6 +9,7 @@ final class InMemoryConfigurationStore implements ConfigurationStore {
   volatile History history = new History(1, true);
   volatile boolean isLeader;
   volatile boolean isNextResultUnknown;
+  volatile boolean isDeposed;
 
   @Override
   public Document getDocument() {
@@ -28,6 +29,8 @@ final class InMemoryConfigurationStore implements ConfigurationStore {
   @Override
   public synchronized CompletableFuture<Boolean> compareAndSet(
       long expectedVersion, byte[] content) {
+    // A deposed leader learns of it only when it tries to commit.
+    isLeader = isLeader && !isDeposed;
     if (!isLeader || expectedVersion != document.version()) {
       return CompletableFuture.completedFuture(false);
     }

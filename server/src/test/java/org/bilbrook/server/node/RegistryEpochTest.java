@@ -1,6 +1,7 @@
 package org.bilbrook.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ class RegistryEpochTest {
   private final Simulation simulation = new Simulation(1);
   private final RegistryHolder holder = new RegistryHolder();
   private List<NodeConfig> replicas;
+  private long utcTimeMs = 1;
 
   @BeforeEach
   void startSubscriber(@TempDir Path directory) throws IOException {
@@ -41,7 +43,8 @@ class RegistryEpochTest {
     }
     simulation.setTickNs(1_000_000);
     SimulatedNetwork network = simulation.createNetwork("ingress-1");
-    network.addAgent(new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder));
+    network.addAgent(
+        new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder, () -> utcTimeMs));
   }
 
   @Test
@@ -61,6 +64,17 @@ class RegistryEpochTest {
     simulation.runFor(DURATION_NS);
     startCurrentEpoch();
 
+    assertEquals(CURRENT_VERSION, holder.get().getVersion());
+  }
+
+  @Test
+  void loadsRegistryAsSoonAsItKnowsWhichTokensHaveExpired() {
+    utcTimeMs = 0;
+    startCurrentEpoch();
+    assertFalse(holder.get().isLoaded());
+
+    utcTimeMs = 1;
+    simulation.runFor(20_000_000);
     assertEquals(CURRENT_VERSION, holder.get().getVersion());
   }
 

@@ -27,6 +27,7 @@ public final class FirmManager {
   private final X509Certificate caCertificate;
   private final SecureRandom random = new SecureRandom();
   private long latestVersion;
+  private long utcTimeMs;
 
   /** Creates a manager whose operations each fail after {@code timeout}. */
   public FirmManager(AdminClient client, Duration timeout) throws IOException {
@@ -38,7 +39,12 @@ public final class FirmManager {
 
   /** Returns the leader's registry. */
   public FirmRegistry getRegistry() throws IOException {
-    return changeRegistry(FirmRegistry::getFirms);
+    return changeRegistry(FirmRegistry::getFirms, false);
+  }
+
+  /** Returns the replicas' time at the last operation. It decides when a token overlap ends. */
+  public long getUtcTimeMs() {
+    return utcTimeMs;
   }
 
   /** Adds all firms in one change, and returns their credentials in the same order. */
@@ -46,7 +52,7 @@ public final class FirmManager {
     List<String> tokens = specs.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
     FirmRegistry registry =
-        changeRegistry(current -> RegistryEditor.addFirms(current, specs, hashes));
+        changeRegistry(current -> RegistryEditor.addFirms(current, specs, hashes), true);
     return IntStream.range(0, specs.size())
         .mapToObj(index -> createCredentials(registry, specs.get(index).name(), tokens.get(index)))
         .toList();
@@ -62,10 +68,10 @@ public final class FirmManager {
       throws IOException {
     List<String> tokens = names.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
-    long nowMs = System.currentTimeMillis();
     FirmRegistry registry =
         changeRegistry(
-            current -> RegistryEditor.rotateTokens(current, names, hashes, rotation, nowMs));
+            current -> RegistryEditor.rotateTokens(current, names, hashes, rotation, utcTimeMs),
+            true);
     return IntStream.range(0, names.size())
         .mapToObj(index -> createCredentials(registry, names.get(index), tokens.get(index)))
         .toList();
@@ -94,7 +100,8 @@ public final class FirmManager {
 
   /** Applies the idempotent {@code update} to the firm's limits, and returns the result. */
   public FirmLimits updateLimits(String name, UnaryOperator<FirmLimits> update) throws IOException {
-    FirmRegistry registry = updateFirm(name, firm -> firm.withLimits(update.apply(firm.limits())));
+    FirmRegistry registry =
+        updateFirm(name, firm -> RegistryEditor.setLimits(firm, update.apply(firm.limits())));
     return RegistryEditor.getFirm(registry, name).limits();
   }
 
@@ -122,24 +129,32 @@ public final class FirmManager {
   }
 
   private FirmRegistry updateFirm(String name, UnaryOperator<Firm> update) throws IOException {
-    return changeRegistry(current -> RegistryEditor.updateFirm(current, name, update));
+    return changeRegistry(current -> RegistryEditor.updateFirm(current, name, update), true);
   }
 
-  /** Repeats read, edit and compare-and-set until the edit no longer changes what is read. */
-  private FirmRegistry changeRegistry(Function<FirmRegistry, List<Firm>> edit) throws IOException {
+  /**
+   * Repeats read, edit and compare-and-set until the edit no longer changes what is read.
+   *
+   * @param isCommitRequired whether the result must be newer than the first registry read, which
+   *     may be that of a deposed leader
+   */
+  private FirmRegistry changeRegistry(
+      Function<FirmRegistry, List<Firm>> edit, boolean isCommitRequired) throws IOException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    boolean wasSubmitted = false;
+    long submittedVersion = Long.MAX_VALUE;
     while (true) {
       try {
         NodeConfig leader = client.findLeader(timeout);
         FirmRegistry registry = fetchRegistry(leader);
+        utcTimeMs = fetchUtcTimeMs(leader);
         List<Firm> firms = edit.apply(registry);
-        if (firms.equals(registry.getFirms())) {
+        if (firms.equals(registry.getFirms())
+            && (!isCommitRequired || registry.getVersion() >= submittedVersion)) {
           latestVersion = registry.getVersion();
           return registry;
         }
         Map<String, String> arguments = createSetArguments(registry.getVersion(), firms);
-        wasSubmitted = true;
+        submittedVersion = registry.getVersion() + 1;
         if (!client
             .callNode(leader, RegistryCommands.SET_COMMAND, arguments, timeout)
             .asBoolean()) {
@@ -147,7 +162,10 @@ public final class FirmManager {
         }
       } catch (IOException e) {
         if (System.nanoTime() - deadlineNs >= 0) {
-          String suffix = wasSubmitted ? "; the change may or may not have been committed" : "";
+          String suffix =
+              submittedVersion != Long.MAX_VALUE
+                  ? "; the change may or may not have been committed"
+                  : "";
           throw new IOException(e.getMessage() + suffix, e);
         }
         AdminClient.awaitRetry();
@@ -160,6 +178,15 @@ public final class FirmManager {
         AdminJson.MAPPER.treeToValue(
             client.callNode(leader, RegistryCommands.GET_COMMAND, Map.of(), timeout),
             ConfigurationStore.Document.class));
+  }
+
+  private long fetchUtcTimeMs(NodeConfig leader) throws IOException {
+    long timeMs =
+        client.callNode(leader, RegistryCommands.TIME_COMMAND, Map.of(), timeout).asLong();
+    if (timeMs == 0) {
+      throw new IOException(leader.name() + " has no market time yet");
+    }
+    return timeMs;
   }
 
   private static Map<String, String> createSetArguments(long expectedVersion, List<Firm> firms) {

@@ -47,6 +47,7 @@ public record FirmSpec(
       throw new IllegalArgumentException(
           "the rate limit is negative: " + limits.maxOrdersPerSecond());
     }
+    checkRateLimit(name, roles, limits);
   }
 
   /** Creates a firm without a zone, whose only limit is {@code maxOrdersPerSecond}. */
@@ -62,6 +63,14 @@ public record FirmSpec(
   /** Returns the number of gateway ids that a firm with {@code roles} gets by default. */
   public static int getDefaultGatewayCount(Set<FirmRole> roles) {
     return roles.contains(FirmRole.GATEWAY) || roles.contains(FirmRole.PUBLISHER) ? 1 : 0;
+  }
+
+  /** Results are never refused, so a publisher's rate limit would have no effect. */
+  static void checkRateLimit(String name, Set<FirmRole> roles, FirmLimits limits) {
+    if (roles.contains(FirmRole.PUBLISHER) && limits.maxOrdersPerSecond() != Firm.NO_RATE_LIMIT) {
+      throw new IllegalArgumentException(
+          name + " is a publisher, and a rate limit applies only to orders");
+    }
   }
 
   static void checkZone(String zone) {

@@ -3,17 +3,21 @@ package org.bilbrook.server.node.admin;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.bilbrook.server.node.time.MarketClock;
 
 /** The admin commands with which {@link FirmManager} reads and replaces the registry. */
 public final class RegistryCommands {
   static final String GET_COMMAND = "registry.get";
   static final String SET_COMMAND = "registry.set";
+  static final String TIME_COMMAND = "registry.time";
 
   private static final long COMMIT_TIMEOUT_S = 10;
 
   private RegistryCommands() {}
 
-  public static void addCommands(CommandDispatcher dispatcher, ConfigurationStore store) {
+  public static void addCommands(
+      CommandDispatcher dispatcher, ConfigurationStore store, MarketClock clock) {
+    dispatcher.addCommand(TIME_COMMAND, _ -> clock.getUtcTimeMs());
     dispatcher.addCommand(
         GET_COMMAND,
         _ -> {

@@ -94,6 +94,14 @@ final class RegistryEditor {
     return firm.withSuspended(true);
   }
 
+  /** A stored rate limit that has no effect does not prevent a change of the other limits. */
+  static Firm setLimits(Firm firm, FirmLimits limits) {
+    if (limits.maxOrdersPerSecond() != firm.limits().maxOrdersPerSecond()) {
+      FirmSpec.checkRateLimit(firm.name(), firm.roles(), limits);
+    }
+    return firm.withLimits(limits);
+  }
+
   /** Ends a suspension. The token of a revoked firm may be compromised, so it stays invalid. */
   static Firm reinstateFirm(Firm firm) {
     if (firm.isRevoked()) {

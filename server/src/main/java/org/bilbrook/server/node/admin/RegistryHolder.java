@@ -15,6 +15,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   private List<Firm> firmsWithPreviousToken = List.of();
   private ConfigurationStore.History history = ConfigurationStore.History.UNKNOWN;
   private long overlapCount;
+  private long latestUnixTimeMs;
   private boolean isStale;
   private volatile FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
@@ -56,7 +57,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
     List<Firm> firms = committedRegistry.getFirms();
     firmsWithPreviousToken =
         firms.stream().filter(firm -> !firm.access().previousTokenHash().isEmpty()).toList();
-    publishRegistry(System.currentTimeMillis());
+    publishRegistry(latestUnixTimeMs);
     List<String> changes =
         firms.stream()
             .filter(firm -> !firm.equals(previous.findFirm(firm.name())))
@@ -71,10 +72,11 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   }
 
   /**
-   * Applies the end of each token overlap. As with a certificate, the result is not stored, so a
-   * wrong wall clock has no effect once it is corrected.
+   * Applies the end of each token overlap. The result is not stored, so wrong clocks on most
+   * replica hosts have no effect once they are corrected.
    */
   void expireTokens(long unixTimeMs) {
+    latestUnixTimeMs = unixTimeMs;
     if (!firmsWithPreviousToken.isEmpty() && countOverlaps(unixTimeMs) != overlapCount) {
       publishRegistry(unixTimeMs);
     }

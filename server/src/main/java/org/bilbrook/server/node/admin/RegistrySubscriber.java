@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.admin.HeartbeatDecoder;
@@ -34,16 +35,21 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private static final long IDLE_TIMEOUT_NS = 4 * RegistryPublisher.HEARTBEAT_INTERVAL_NS;
 
   private final RegistryHolder holder;
+  private final LongSupplier utcClockMs;
   private final AdminCodec codec = new AdminCodec();
   private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
   private final Map<Connection, Long> epochsByConnection = new HashMap<>();
   private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
+  private boolean hasTime;
 
+  /** Loads no registry while {@code utcClockMs} returns 0, since its tokens may have expired. */
   public RegistrySubscriber(
       Network network,
       List<NodeConfig> replicas,
       Function<NodeConfig, Security> securityFactory,
-      RegistryHolder holder) {
+      RegistryHolder holder,
+      LongSupplier utcClockMs) {
+    this.utcClockMs = utcClockMs;
     this.holder = holder;
     for (NodeConfig replica : replicas) {
       var link =
@@ -64,7 +70,12 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   @Override
   public int doWork() {
-    holder.expireTokens(System.currentTimeMillis());
+    long utcTimeMs = utcClockMs.getAsLong();
+    holder.expireTokens(utcTimeMs);
+    if (!hasTime && utcTimeMs != 0) {
+      hasTime = true;
+      List.copyOf(epochsByConnection.keySet()).forEach(codec::sendSubscription);
+    }
     int workCount = 0;
     for (Map.Entry<String, ReconnectingLink> entry : links.entrySet()) {
       ReconnectingLink link = entry.getValue();
@@ -99,7 +110,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     if (codec.readHeader(buffer, offset, length) == HeartbeatDecoder.TEMPLATE_ID) {
       long epoch = codec.readBody(new HeartbeatDecoder()).epoch();
       epochsByConnection.put(connection, epoch);
-      if (isEpochPreferred(epoch)) {
+      if (hasTime && isEpochPreferred(epoch)) {
         // The leader's last update may have arrived before its followers reported the epoch.
         codec.sendSubscription(connection);
       }
@@ -107,7 +118,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     }
     RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
     epochsByConnection.put(connection, update.epoch());
-    if (update.epoch() == holder.getEpoch() || isEpochPreferred(update.epoch())) {
+    if (hasTime && (update.epoch() == holder.getEpoch() || isEpochPreferred(update.epoch()))) {
       holder.updateRegistry(
           new ConfigurationStore.Document(
               update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),

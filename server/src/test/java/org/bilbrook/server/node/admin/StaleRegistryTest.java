@@ -29,7 +29,8 @@ class StaleRegistryTest {
     var simulation = new Simulation(1);
     var holder = new RegistryHolder();
     SimulatedNetwork network = simulation.createNetwork("relay-1");
-    network.addAgent(new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder));
+    network.addAgent(
+        new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder, () -> 1));
     simulation.runFor(200_000_000);
 
     for (NodeConfig replica : replicas.subList(0, 2)) {
