@@ -44,6 +44,10 @@
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="confirmedGatewaySequence" id="2" type="int64"/>
   </sbe:message>
+  <sbe:message name="RestorePointRecord" id="48" sinceVersion="3" description="In the first entry after a restore or forced recovery: the last sequence number that it kept">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="keptSequence" id="2" type="int64"/>
+  </sbe:message>
   <sbe:message name="ClockHistoryRecord" id="49" description="Replaces the known faults of a gateway's clock">
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="history" id="2" type="bytes"/>

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether a replica leads and every node is ready
  * @param leader name of the leading replica with the highest term
  * @param committedSequence sequence number of the last committed order or result, on the leader
+ * @param keptSequence last sequence number that the latest restore or forced recovery kept
  * @param halted whether orders are refused as {@code HALTED}
  * @param haltCause null unless {@code halted}
  * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
@@ -33,6 +34,7 @@ record ClusterStatus(
     boolean ready,
     @Nullable String leader,
     @Nullable Long committedSequence,
+    @Nullable Long keptSequence,
     boolean halted,
     @Nullable HaltCause haltCause,
     List<JsonNode> degradedGateways,
@@ -96,6 +98,11 @@ record ClusterStatus(
         leader.isPresent() && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
         leader.map(entry -> entry.getKey().name()).orElse(null),
         sequencer.map(status -> status.path("committed_sequence").asLong()).orElse(null),
+        sequencer
+            .map(status -> status.path("kept_sequence"))
+            .filter(JsonNode::isNumber)
+            .map(JsonNode::asLong)
+            .orElse(null),
         sequencer.map(status -> status.path("halted").asBoolean()).orElse(false),
         sequencer
             .map(status -> status.path("halt_cause").textValue())
@@ -118,6 +125,11 @@ record ClusterStatus(
             .formatted(cluster, ready ? "ready" : "not ready", leader == null ? "none" : leader));
     if (committedSequence != null) {
       text.append(" Last sequence number: ").append(committedSequence).append('.');
+    }
+    if (keptSequence != null) {
+      text.append("\nThe last restore or forced recovery kept the records up to sequence number ")
+          .append(keptSequence)
+          .append('.');
     }
     if (haltCause != null) {
       text.append("\nTrading is halted, because ").append(haltCause.getDescription()).append('.');

@@ -13,6 +13,7 @@ import org.bilbrook.protocol.sbe.control.FeedHaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
+import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
@@ -71,6 +72,12 @@ final class ControlWriter {
     var encoder =
         new FeedHaltRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.isHalted((short) (isHalted ? 1 : 0)).limit());
+  }
+
+  void writeRestorePoint(RestorePoint point) {
+    var encoder =
+        new RestorePointRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.epoch(point.epoch()).keptSequence(point.keptSequence()).limit());
   }
 
   void writeStampExtensions(DirectBuffer extensions, int length) {

@@ -20,6 +20,7 @@ final class HaltSwitch {
   private boolean isFeedHaltLogged;
   private TradingDecision decision;
   private boolean isDecisionUnwritten;
+  private @Nullable RestorePoint unwrittenRestorePoint;
   private @Nullable CompletableFuture<Boolean> pendingFuture;
 
   HaltSwitch(ReplicatedState state, ReplicatedLog log, ProposalTracker proposals) {
@@ -29,6 +30,8 @@ final class HaltSwitch {
     isFeedHaltLogged = state.isFeedHalted();
     feedOutageNs = isFeedHaltLogged ? FEED_TIMEOUT_NS : 0;
     decision = state.getTradingDecision();
+    RestorePoint restorePoint = RestorePoint.findCurrent(state, log);
+    unwrittenRestorePoint = state.getRestorePoint().equals(restorePoint) ? null : restorePoint;
     HaltCause cause = decision.findHaltCause(log);
     if (cause != null) {
       LOG.warn("Trading is halted, because {}", cause.getDescription());
@@ -70,6 +73,10 @@ final class HaltSwitch {
 
   /** Writes the changes. An operator's halt waits for the accepted orders, so none follows it. */
   void writeChanges(ControlWriter control, boolean hasAcceptedOrders) {
+    if (unwrittenRestorePoint != null) {
+      control.writeRestorePoint(unwrittenRestorePoint);
+      unwrittenRestorePoint = null;
+    }
     if (log.isSpaceExhausted() != isSpaceExhausted) {
       isSpaceExhausted = !isSpaceExhausted;
       LOG.warn(

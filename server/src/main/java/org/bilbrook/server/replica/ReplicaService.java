@@ -30,6 +30,7 @@ public final class ReplicaService {
   private record Status(
       boolean leader,
       long committedSequence,
+      @Nullable Long keptSequence,
       boolean halted,
       @Nullable HaltCause haltCause,
       long evictions) {}
@@ -121,6 +122,7 @@ public final class ReplicaService {
             new Status(
                 sequencer.isLeader(),
                 counters.committedSequence.get(),
+                counters.getKeptSequence(),
                 counters.haltCause.get() != null,
                 counters.haltCause.get(),
                 counters.evictionCount.get()));

@@ -21,6 +21,7 @@ import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
+import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
@@ -56,6 +57,7 @@ final class ReplicatedState {
   private boolean isHalted;
   private boolean isFeedHalted;
   private TradingDecision tradingDecision = TradingDecision.NONE;
+  private RestorePoint restorePoint = RestorePoint.NONE;
   private Document document = Document.EMPTY;
 
   ReplicatedState() {
@@ -113,6 +115,7 @@ final class ReplicatedState {
     control.writeHalt(isHalted);
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
+    control.writeRestorePoint(restorePoint);
     control.writeConfiguration(document);
     int entryLength = control.getLimit();
     EntryView.writeHeader(
@@ -207,6 +210,10 @@ final class ReplicatedState {
     return isFeedHalted;
   }
 
+  RestorePoint getRestorePoint() {
+    return restorePoint;
+  }
+
   Document getDocument() {
     return document;
   }
@@ -262,6 +269,10 @@ final class ReplicatedState {
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);
+      }
+      case RestorePointRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new RestorePointRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        restorePoint = new RestorePoint(decoder.epoch(), decoder.keptSequence());
       }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

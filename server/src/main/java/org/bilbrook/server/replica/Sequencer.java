@@ -255,6 +255,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
+    counters.restorePoint.setRelease(RestorePoint.findCurrent(state, services.log()));
     long epoch = services.log().getEpoch();
     boolean isConfirmed = cause != HaltCause.RESTORE;
     if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {

@@ -13,4 +13,10 @@ final class SequencerCounters {
   final AtomicLong modelCount = new AtomicLong();
 
   final AtomicReference<@Nullable HaltCause> haltCause = new AtomicReference<>();
+  final AtomicReference<@Nullable RestorePoint> restorePoint = new AtomicReference<>();
+
+  @Nullable Long getKeptSequence() {
+    RestorePoint point = restorePoint.get();
+    return point == null ? null : point.keptSequence();
+  }
 }
