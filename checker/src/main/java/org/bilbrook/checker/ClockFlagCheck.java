@@ -6,19 +6,24 @@ import org.bilbrook.protocol.GatewayModel;
 final class ClockFlagCheck {
   private static final long INTERVAL_NS = 100_000_000;
 
-  /** The time allowed for the flag, counted in intervals with orders to exclude outages. */
+  /**
+   * The total time allowed without the flag, counted in intervals with orders to exclude outages.
+   */
   private static final int MAX_FLAG_INTERVAL_COUNT = 50;
 
   /** Clearing takes longer, because the jitter estimate decays gradually. */
   private static final int MAX_CLEAR_INTERVAL_COUNT = 150;
 
+  /** Separates the penalty of a few microseconds of jitter from that of a degraded clock. */
+  private static final int MAX_HEALTHY_PENALTY_NS = 8_000;
+
   private final int gatewayId;
   private final RunDescription.Degradation degradation;
   private final ViolationLog violations;
   private boolean isDegraded = true;
-  private boolean isDecided;
+  private boolean isReported;
   private int intervalCount;
-  private int maxPenaltyNs;
+
   private long lastInterval = Long.MIN_VALUE;
 
   ClockFlagCheck(int gatewayId, RunDescription.Degradation degradation, ViolationLog violations) {
@@ -31,24 +36,22 @@ final class ClockFlagCheck {
   void checkOrder(long trueTimeNs, GatewayModel entry) {
     if (isDegraded && trueTimeNs > degradation.endNs()) {
       isDegraded = false;
-      isDecided = false;
+      isReported = false;
       intervalCount = 0;
     }
-    maxPenaltyNs = Math.max(maxPenaltyNs, entry.getPenaltyNs());
-    if (isDecided || trueTimeNs < degradation.startNs()) {
+    boolean isFlagged = (entry.getFlags() & GatewayModel.FLAG_DEGRADED) != 0;
+    boolean isPenalized = entry.getPenaltyNs() > MAX_HEALTHY_PENALTY_NS;
+    if (isReported
+        || trueTimeNs < degradation.startNs()
+        || (isFlagged == isDegraded && isPenalized == isDegraded)) {
       return;
     }
     if (trueTimeNs / INTERVAL_NS != lastInterval) {
       lastInterval = trueTimeNs / INTERVAL_NS;
       intervalCount++;
     }
-    boolean isFlagged = (entry.getFlags() & GatewayModel.FLAG_DEGRADED) != 0;
-    // A healthy clock's jitter has a small penalty too.
-    boolean isPenalized = entry.getPenaltyNs() > (isDegraded ? 0 : maxPenaltyNs / 4);
-    if (isFlagged == isDegraded && isPenalized == isDegraded) {
-      isDecided = true;
-    } else if (intervalCount > (isDegraded ? MAX_FLAG_INTERVAL_COUNT : MAX_CLEAR_INTERVAL_COUNT)) {
-      isDecided = true;
+    if (intervalCount > (isDegraded ? MAX_FLAG_INTERVAL_COUNT : MAX_CLEAR_INTERVAL_COUNT)) {
+      isReported = true;
       violations.addViolation(
           Violation.CLOCK_FLAG,
           "gateway %d is %s, but has the flags %d and a penalty of %d ns",

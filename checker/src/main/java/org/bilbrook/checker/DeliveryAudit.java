@@ -7,9 +7,7 @@ import static org.bilbrook.checker.BatchTable.Field.LAST_UNMARKED_DELIVERY;
 import static org.bilbrook.checker.BatchTable.Field.RECORD_COUNT;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +22,7 @@ final class DeliveryAudit {
     final long[] deliveryTimesNs = new long[participants.length];
     final boolean[] isLate = new boolean[participants.length];
     final boolean[] isComparable = new boolean[participants.length];
+    final long[] maxLeadsNs = new long[participants.length];
     int healthyDeliveryCount;
   }
 
@@ -41,6 +40,7 @@ final class DeliveryAudit {
   private final ArrayDeque<OpenBatch> freeBatches = new ArrayDeque<>();
   private final SpreadStatistics statistics;
   private final ReleaseTimeCheck releaseTimes;
+  private final SpreadCheck spreads;
   private final @Nullable FirstDeliveryCheck firstDeliveries;
   private long closedBatchNumber = Long.MIN_VALUE;
   private long lastEventTimeNs;
@@ -63,6 +63,7 @@ final class DeliveryAudit {
     healthyCount = nextHealthySlot;
     statistics = new SpreadStatistics(run);
     releaseTimes = new ReleaseTimeCheck(run, batches, violations);
+    spreads = new SpreadCheck(run, participantBySlot, violations);
     firstDeliveries = run.hasExactChecks() ? new FirstDeliveryCheck(participantBySlot) : null;
   }
 
@@ -88,6 +89,8 @@ final class DeliveryAudit {
     releaseTimes.recordDelivery(event);
     if (participant.isHealthy()) {
       statistics.recordDelivery(slot, event.isLate, nowNs);
+    } else {
+      spreads.checkReturnedParticipant(event.participantIndex, nowNs, event.isLate);
     }
     if (firstDeliveries != null) {
       firstDeliveries.setThreadIndex(slot, threadIndex);
@@ -97,6 +100,7 @@ final class DeliveryAudit {
       if (batch.deliveryTimesNs[slot] == RunDescription.NEVER) {
         batch.deliveryTimesNs[slot] = nowNs;
         batch.isLate[slot] = event.isLate;
+        batch.maxLeadsNs[slot] = releaseTimes.computeMaxLeadNs(event);
         batch.isComparable[slot] =
             !event.isLate && event.pathCompensationNs < run.settings().spreadTargetNs() / 2;
         batch.healthyDeliveryCount += participant.isHealthy() ? 1 : 0;
@@ -168,6 +172,7 @@ final class DeliveryAudit {
     if (firstDeliveries != null) {
       firstDeliveries.addBatch(batch.deliveryTimesNs, batch.isComparable);
     }
+    spreads.checkBatch(batchNumber, batch.deliveryTimesNs, batch.isLate, batch.maxLeadsNs);
     return statistics.recordBatch(batch.deliveryTimesNs);
   }
 
@@ -218,20 +223,8 @@ final class DeliveryAudit {
     return statistics;
   }
 
-  /** Returns the periods of over a second in which no participant received a new batch. */
-  List<Interval> listFeedOutages() {
-    List<Interval> outages = new ArrayList<>();
-    long previousNs = run.loadStartNs();
-    for (long number = batches.getStart(); number < batches.getEnd(); number++) {
-      long timeNs = getFirstDeliveryNs(number);
-      if (timeNs != RunDescription.NEVER) {
-        if (timeNs - previousNs > RunPeriods.NANOS_PER_SECOND) {
-          outages.add(new Interval(previousNs, timeNs));
-        }
-        previousNs = timeNs;
-      }
-    }
-    return outages;
+  SpreadCheck getSpreads() {
+    return spreads;
   }
 
   long getMaxCatchUpNs() {

@@ -47,6 +47,7 @@ public final class FaultTimeline extends AbstractList<RunDescription.Fault> {
         startNs,
         fault.endNs() + delayNs,
         fault.windowEndNs() + delayNs,
-        fault.effect());
+        fault.effect(),
+        fault.impairments());
   }
 }

@@ -112,13 +112,15 @@ final class FeedAudit {
   }
 
   /** Completes the audits of the feed and the deliveries once every event is processed. */
-  void finishAudit() {
+  void finishAudit(HostCapacity capacity) {
     races.finishRaces();
-    windows.checkBoundWidths();
+    windows.checkBoundWidths(capacity);
+    trueTime.finishCheck(capacity);
     if (exactChecks != null) {
       exactChecks.finishChecks();
     }
     deliveries.finishAudit(firstSequence, nextSequence);
+    deliveries.getSpreads().finishCheck(capacity);
   }
 
   TrueTimeCheck getTrueTime() {

@@ -1,6 +1,7 @@
 package org.bilbrook.checker;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The intervals in which the service flagged one gateway, compared with its clock events. */
@@ -8,6 +9,8 @@ final class FlagHistory {
   private final RunDescription.Gateway gateway;
   private final long firstExemptTimeNs;
   private final List<Interval> intervals = new ArrayList<>();
+  private final BitSet misreportSecondIndexes = new BitSet();
+  private final BitSet ownFaultSecondIndexes = new BitSet();
 
   FlagHistory(RunDescription.Gateway gateway) {
     this.gateway = gateway;
@@ -23,6 +26,28 @@ final class FlagHistory {
     } else if (!isFlagged && wasFlagged) {
       intervals.add(new Interval(intervals.removeLast().startNs(), nowNs));
     }
+  }
+
+  List<Interval> getIntervals() {
+    return intervals;
+  }
+
+  /** Records a second with a stamp whose error is degraded and beyond its reported bound. */
+  void recordMisreport(int secondIndex) {
+    misreportSecondIndexes.set(secondIndex);
+  }
+
+  boolean hasMisreport(int secondIndex) {
+    return misreportSecondIndexes.get(secondIndex);
+  }
+
+  /** Records a second in which a fault of the gateway itself can delay its orders. */
+  void recordOwnFault(int secondIndex) {
+    ownFaultSecondIndexes.set(secondIndex);
+  }
+
+  boolean hasOwnFault(int secondIndex) {
+    return ownFaultSecondIndexes.get(secondIndex);
   }
 
   boolean isFlaggedAt(long timeNs) {

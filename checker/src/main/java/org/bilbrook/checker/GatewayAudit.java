@@ -66,7 +66,9 @@ final class GatewayAudit implements GatewayRecorder {
   private final RunPeriods periods;
   private final ViolationLog violations;
   private final LatencyStatistics latency;
-  private final @Nullable RefusalCheck refusals;
+  private final RunSeconds seconds;
+  private final RefusalCheck refusals;
+  private final PunctualOrderCheck punctualOrders;
   private final FirstAcknowledgements firstAcknowledgements = new FirstAcknowledgements();
   private final OutageTracker outages;
   private final RecordPool recordPool = new RecordPool();
@@ -88,7 +90,9 @@ final class GatewayAudit implements GatewayRecorder {
     this.periods = new RunPeriods(run);
     this.violations = violations;
     this.latency = latency;
-    refusals = run.hasExactChecks() ? new RefusalCheck(run, violations) : null;
+    seconds = new RunSeconds(run);
+    refusals = new RefusalCheck(run, violations);
+    punctualOrders = new PunctualOrderCheck(run, violations);
     outages = new OutageTracker(run);
     acknowledgedBySecond = new long[periods.getSecondCount()];
     refusedBySecond = new long[periods.getSecondCount()];
@@ -114,6 +118,13 @@ final class GatewayAudit implements GatewayRecorder {
       outages.startWait(gatewayId, trueTimeNs);
     }
     boolean isWithinBound = Math.abs(stampNs - trueTimeNs) <= reportedBoundNs;
+    if (!isWithinBound
+        && Math.abs(stampNs - trueTimeNs) > RunDescription.Degradation.MIN_ERROR_NS) {
+      gateway.flags.recordMisreport(seconds.getIndex(trueTimeNs));
+    }
+    if (punctualOrders.isDelayedByOwnFault(gatewayId, trueTimeNs)) {
+      gateway.flags.recordOwnFault(seconds.getIndex(trueTimeNs));
+    }
     gateway.ledger.addSubmission(
         gatewaySequence,
         orderIndex,
@@ -150,7 +161,8 @@ final class GatewayAudit implements GatewayRecorder {
       if (gateway.isHealthy) {
         latency.recordAcknowledgement(gatewayId, trueTimeNs, nowNs);
       }
-      if (refusals != null && !gateway.isPublisher) {
+      if (!gateway.isPublisher) {
+        punctualOrders.checkOutcome(gatewayId, trueTimeNs, nowNs, null);
         refusals.checkOutcome(gatewayId, trueTimeNs, nowNs, null);
       }
     }
@@ -181,7 +193,8 @@ final class GatewayAudit implements GatewayRecorder {
             gatewaySequence,
             gatewayId,
             reason);
-      } else if (refusals != null) {
+      } else {
+        punctualOrders.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
         refusals.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
       }
     }
@@ -195,6 +208,7 @@ final class GatewayAudit implements GatewayRecorder {
   @Override
   public void onAvailabilityChanged(int gatewayId, boolean available, long nowNs) {
     outages.setAvailable(gatewayId, available, nowNs);
+    punctualOrders.setAvailable(gatewayId, available, nowNs);
   }
 
   @Override
@@ -202,19 +216,16 @@ final class GatewayAudit implements GatewayRecorder {
     OrderLedger ledger = gateways[gatewayId].ledger;
     for (long i = Math.max(nextGatewaySequence, ledger.getStart()); i < ledger.getEnd(); i++) {
       getCounts(ledger.getTrueTimeNs(i)).fenced++;
-      if (refusals != null) {
-        refusals.addFencedOrder(gatewayId);
-      }
+      refusals.addFencedOrder(gatewayId);
     }
     ledger.fenceOrders(nextGatewaySequence);
+    punctualOrders.recordRestart(gatewayId, nowNs);
     outages.recordOutcome(gatewayId, nowNs, ledger.hasOutstandingOrders());
   }
 
   @Override
   public void onIngressChanged(int gatewayId, int ingressId, long nowNs) {
-    if (refusals != null) {
-      refusals.recordMove(gatewayId, ingressId, nowNs);
-    }
+    refusals.recordMove(gatewayId, ingressId, nowNs);
   }
 
   @Override
@@ -225,9 +236,8 @@ final class GatewayAudit implements GatewayRecorder {
     for (int gatewayId : gatewayIds) {
       gateways[gatewayId] = other.gateways[gatewayId];
     }
-    if (refusals != null && other.refusals != null) {
-      refusals.mergeCheck(other.refusals);
-    }
+    refusals.mergeCheck(other.refusals);
+    punctualOrders.mergeCheck(other.punctualOrders, gatewayIds);
     outages.mergeTracker(other.outages, gatewayIds);
     measured.addCounts(other.measured);
     warmUp.addCounts(other.warmUp);
@@ -243,10 +253,9 @@ final class GatewayAudit implements GatewayRecorder {
   }
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
-  void finishAudit(List<Interval> feedOutages) {
-    if (refusals != null) {
-      refusals.finishCheck(feedOutages);
-    }
+  void finishAudit(HostCapacity capacity) {
+    refusals.finishCheck(capacity);
+    punctualOrders.finishCheck(capacity);
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       Gateway gateway = gateways[gatewayId];
       OrderLedger ledger = gateway.ledger;

@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,17 +31,21 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private static final int MAX_STALLED_CYCLES = 50;
   private static final long IDLE_PARK_NS = 2_000_000;
 
+  /** The sum of two typical bounds; a larger uncertainty of true time hides their violation. */
+  private static final long MAX_ORDERING_UNCERTAINTY_NS = 100_000;
+
   private final List<JoinShard> shards = new ArrayList<>();
   private final List<DeliveryEventQueue> deliveryQueues = new CopyOnWriteArrayList<>();
   private final BatchQueue feedQueue = new BatchQueue();
   private final BatchQueue probabilityQueue = new BatchQueue();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final List<String> runFailures = new CopyOnWriteArrayList<>();
+  private final List<HostDelay> hostDelays = new ArrayList<>();
   private final Writer sampleOutput;
   private final ReportAssembler audits;
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
-  private long marketTimeLeadNs;
+  private NavigableMap<Long, Long> marketTimeLeadsNs = Collections.emptyNavigableMap();
   private volatile boolean isInputComplete;
   private volatile boolean isFeedComplete;
   private volatile boolean isStopped;
@@ -108,9 +114,17 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     runFailures.add(description);
   }
 
-  /** Sets how far market time was measured to be ahead of the offset that the run describes. */
-  public void setMarketTimeLeadNs(long leadNs) {
-    marketTimeLeadNs = leadNs;
+  /**
+   * Sets how far market time was measured to be ahead of the offset that the run describes, by the
+   * true time from which each measurement applies. The first also applies earlier.
+   */
+  public void setMarketTimeLeadsNs(NavigableMap<Long, Long> leadsNs) {
+    marketTimeLeadsNs = leadsNs;
+  }
+
+  /** Adds one host's measurements. A time that none covers counts as free of stalls. */
+  public void addHostDelays(List<HostDelay> delays) {
+    hostDelays.addAll(delays);
   }
 
   /** Processes the remaining events. Call once, after every recording thread has been joined. */
@@ -125,13 +139,48 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
     shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
-    audits.gateways().finishAudit(audits.deliveries().listFeedOutages());
-    audits.feed().finishAudit();
+    var capacity = new HostCapacity(audits.run(), hostDelays);
+    audits.gateways().finishAudit(capacity);
+    audits.feed().finishAudit(capacity);
+    var flags = new FlagAccuracyCheck(audits.run(), capacity, audits.violations());
+    for (int id = 0; id < audits.run().gateways().size(); id++) {
+      flags.checkGateway(id, audits.gateways().getFlags(id), audits.feed().getPublishedFlags(id));
+    }
+    limitTimeUncertainty(
+        MAX_ORDERING_UNCERTAINTY_NS, Violation.TRUE_TIME, Violation.REPORTED_BOUND);
+    limitTimeUncertainty(
+        audits.run().settings().maxWindowNs() / 2,
+        Violation.LATE_ACCEPTED,
+        Violation.DECLARED_BOUND);
+    limitTimeUncertainty(
+        audits.run().settings().spreadTargetNs() / 2,
+        Violation.EARLY_RELEASE,
+        Violation.UNMARKED_LATE,
+        Violation.SPREAD,
+        Violation.ON_TIME_SPREAD);
     ReleaseTimeCheck releaseTimes = audits.deliveries().getReleaseTimes();
     shards.forEach(
         shard -> releaseTimes.addAcknowledgements(shard.getGateways().getFirstAcknowledgements()));
     return audits.assembleReport(
-        releaseTimes.checkBatches(marketTimeLeadNs), List.copyOf(runFailures));
+        releaseTimes.checkBatches(marketTimeLeadsNs), List.copyOf(runFailures), capacity);
+  }
+
+  /**
+   * Checks that are widened by more than {@code maxUncertaintyNs} do not show that a promise held.
+   */
+  private void limitTimeUncertainty(long maxUncertaintyNs, Violation... widenedChecks) {
+    long uncertaintyNs = audits.run().timeUncertaintyNs();
+    if (uncertaintyNs > maxUncertaintyNs) {
+      for (Violation violation : widenedChecks) {
+        audits
+            .violations()
+            .addUnjudged(
+                violation,
+                "true time is uncertain by %d ns, more than the limit of %d ns",
+                uncertaintyNs,
+                maxUncertaintyNs);
+      }
+    }
   }
 
   @Override

@@ -15,6 +15,9 @@ final class RefusalCheck {
   /** The time allowed for trading to halt or to resume after the free space has changed. */
   private static final long HALT_TIMEOUT_NS = 2 * RunPeriods.NANOS_PER_SECOND;
 
+  /** Trading halts 2 s after the last report of an edge relay, which can precede the fault. */
+  private static final long MIN_RELAY_SILENCE_NS = RunPeriods.NANOS_PER_SECOND;
+
   private static final long GROUP_INTERVAL_NS = 10_000_000;
 
   /** A refusal that no halt explains. */
@@ -30,7 +33,7 @@ final class RefusalCheck {
   /** One for each interval of true time. */
   private final Map<Long, Refusal> unexplainedRefusals = new TreeMap<>();
 
-  /** {@code run} must already have the actual times of its faults. */
+  /** {@code run} must already have the actual times of the faults that must halt trading. */
   RefusalCheck(RunDescription run, ViolationLog violations) {
     this.run = run;
     this.periods = new RunPeriods(run);
@@ -53,12 +56,10 @@ final class RefusalCheck {
     RateLimitCheck rateLimit = rateLimits[gatewayId];
     if (rateLimit != null) {
       rateLimit.checkOrder(trueTimeNs, outcomeTimeNs, reason == null, isLimited);
-    } else if (isLimited) {
+    } else if (isLimited && (run.hasExactChecks() || run.gateways().get(gatewayId).healthy())) {
       reportViolation(Violation.RATE_LIMIT, gatewayId, trueTimeNs, "was limited without a limit");
     }
-    if (run.hasAllFaults()) {
-      checkHalt(gatewayId, trueTimeNs, outcomeTimeNs, reason);
-    }
+    checkHalt(gatewayId, trueTimeNs, outcomeTimeNs, reason);
   }
 
   void recordMove(int gatewayId, int ingressId, long nowNs) {
@@ -80,14 +81,24 @@ final class RefusalCheck {
     unexplainedRefusals.putAll(other.unexplainedRefusals);
   }
 
-  /** Trading also halts while no participant can see it, as in {@code feedOutages}. */
-  void finishCheck(List<Interval> feedOutages) {
+  /**
+   * Trading also halts while a fault or a stalled host suppresses the reports of every edge relay.
+   */
+  void finishCheck(HostCapacity capacity) {
+    var seconds = new RunSeconds(run);
     for (Refusal refusal : unexplainedRefusals.values()) {
-      if (feedOutages.stream()
-          .noneMatch(
-              outage ->
-                  refusal.outcomeTimeNs() >= outage.startNs()
-                      && refusal.trueTimeNs() <= outage.endNs() + HALT_TIMEOUT_NS)) {
+      if (periods.isImpaired(
+          RunDescription.Fault.Impairment.RELAY_REPORTS,
+          refusal.trueTimeNs(),
+          refusal.outcomeTimeNs() - MIN_RELAY_SILENCE_NS)) {
+        continue;
+      }
+      if (capacity.getDelayedShare(seconds.getIndex(refusal.trueTimeNs())) >= 1) {
+        violations.addUnjudged(
+            Violation.HALT,
+            "orders were refused as HALTED in the warm-up or a stall; %s",
+            capacity.describeCapacity());
+      } else {
         reportViolation(
             Violation.HALT,
             refusal.gatewayId(),

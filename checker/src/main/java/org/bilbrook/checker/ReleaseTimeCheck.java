@@ -13,6 +13,8 @@ import static org.bilbrook.checker.BatchTable.Field.OFFSET_TIME;
 import static org.bilbrook.checker.BatchTable.Field.RELEASE_TIME;
 import static org.bilbrook.checker.RunDescription.NEVER;
 
+import java.util.NavigableMap;
+
 /**
  * Compares each batch's deliveries, replays and acknowledgements with its release time. The
  * <i>lag</i> of a delivery is its true time minus its release time in market time.
@@ -31,7 +33,18 @@ final class ReleaseTimeCheck {
     spreadTargetNs = run.settings().spreadTargetNs();
   }
 
-  /** The service states both allowances itself, so each counts only up to a limit. */
+  /**
+   * Returns how long before its release time a delivery is allowed. The service states both
+   * allowances itself, so each counts only up to a limit.
+   */
+  long computeMaxLeadNs(DeliveryEvent event) {
+    return Math.min(event.pathCompensationNs, spreadTargetNs / 2) + limitClockBoundNs(event);
+  }
+
+  private long limitClockBoundNs(DeliveryEvent event) {
+    return Math.min(event.relayClockBoundNs, spreadTargetNs / 4);
+  }
+
   void recordDelivery(DeliveryEvent event) {
     long number = event.batchNumber;
     boolean isProbe = event.recordCount == DeliveryEvent.KEY_ONLY;
@@ -47,13 +60,13 @@ final class ReleaseTimeCheck {
       }
       return;
     }
-    long clockBoundNs = Math.min(event.relayClockBoundNs, spreadTargetNs / 4);
-    long compensationNs = Math.min(event.pathCompensationNs, spreadTargetNs / 2);
+    long clockBoundNs = limitClockBoundNs(event);
+    long maxLeadNs = computeMaxLeadNs(event);
     long lagNs = event.timeNs - event.releaseTimeNs;
     batches.lowerField(number, RELEASE_TIME, event.releaseTimeNs);
     batches.lowerField(number, MIN_CLOCK_BOUND, clockBoundNs);
-    if (lagNs + compensationNs + clockBoundNs < batches.getField(number, MIN_LAG)) {
-      batches.setField(number, MIN_LAG, lagNs + compensationNs + clockBoundNs);
+    if (lagNs + maxLeadNs < batches.getField(number, MIN_LAG)) {
+      batches.setField(number, MIN_LAG, lagNs + maxLeadNs);
       batches.setField(number, EARLIEST_PARTICIPANT, isProbe ? -1 : event.participantIndex);
     }
     if (!event.isLate) {
@@ -90,7 +103,7 @@ final class ReleaseTimeCheck {
   }
 
   /** Checks every batch once all events are recorded, and returns how many could be checked. */
-  long checkBatches(long marketTimeLeadNs) {
+  long checkBatches(NavigableMap<Long, Long> marketTimeLeadsNs) {
     long checkedCount = 0;
     for (long number = batches.getStart(); number < batches.getEnd(); number++) {
       long offsetTimeNs = batches.getField(number, OFFSET_TIME);
@@ -101,7 +114,9 @@ final class ReleaseTimeCheck {
         checkBatch(
             number,
             run.marketTimeOffsetNs() - run.timeUncertaintyNs(),
-            run.marketTimeOffsetNs() + run.timeUncertaintyNs() + marketTimeLeadNs);
+            run.marketTimeOffsetNs()
+                + run.timeUncertaintyNs()
+                + findLeadNs(marketTimeLeadsNs, getTrueReleaseTimeNs(number)));
         checkedCount++;
       } else if (offsetTimeNs != NEVER) {
         long slewNs =
@@ -114,6 +129,12 @@ final class ReleaseTimeCheck {
       }
     }
     return checkedCount;
+  }
+
+  private static long findLeadNs(NavigableMap<Long, Long> leadsNs, long trueTimeNs) {
+    return leadsNs.isEmpty()
+        ? 0
+        : leadsNs.floorEntry(Math.max(trueTimeNs, leadsNs.firstKey())).getValue();
   }
 
   private void checkBatch(long number, long minOffsetNs, long maxOffsetNs) {

@@ -15,7 +15,8 @@ record ReportAssembler(
     ClockStatistics clocks,
     LatencyStatistics latency) {
 
-  Report assembleReport(long checkedReleaseCount, List<String> failures) {
+  Report assembleReport(long checkedReleaseCount, List<String> failures, HostCapacity capacity) {
+    long maxOnTimeSpreadNs = deliveries.getSpreads().getMaxOnTimeSpreadNs();
     SpreadStatistics spreads = deliveries.getStatistics();
     double durationS = new RunPeriods(run).toSeconds(run.measurementEndNs());
     Report.Orders orders = gateways.summarizeMeasuredOrders();
@@ -27,6 +28,7 @@ record ReportAssembler(
         Math.round(orders.acknowledged() / durationS),
         orders,
         violations.getCounts(),
+        violations.getUnjudgedReasons(),
         failures,
         feed.getTrueTime().getReportedBoundInversionCount(),
         gateways.getRefusalShare(RunDescription.Gateway::healthy),
@@ -38,6 +40,7 @@ record ReportAssembler(
         latency.toAcknowledgement.summarizeDurations(),
         spreads.spread.summarizeDurations(),
         spreads.coreSpread.summarizeDurations(),
+        maxOnTimeSpreadNs < 0 ? null : maxOnTimeSpreadNs / 1e3,
         Ratios.findMax(leadsUs),
         spreads.getLateShare(),
         summarizeFairness(),
@@ -66,7 +69,7 @@ record ReportAssembler(
             feed.getStages().summarizeStages(),
             listFaults(),
             detections,
-            listSeconds(),
+            listSeconds(capacity.listStallShares()),
             feed.getRaces().getWinRatios(),
             feed.getCalibration().getBins(),
             leadsUs,
@@ -168,7 +171,7 @@ record ReportAssembler(
     return faults;
   }
 
-  private List<Report.Second> listSeconds() {
+  private List<Report.Second> listSeconds(List<Double> stallShares) {
     List<Report.Percentiles> latencies = latency.toLastParticipant.summarizeSeconds();
     List<Report.Percentiles> spreads = deliveries.getStatistics().spread.summarizeSeconds();
     List<Report.Second> seconds = new ArrayList<>();
@@ -180,7 +183,8 @@ record ReportAssembler(
               gateways.getRefusedCount(i),
               deliveries.getStatistics().getLateCount(i),
               latencies.get(i),
-              spreads.get(i)));
+              spreads.get(i),
+              stallShares.get(i)));
     }
     return seconds;
   }

@@ -1,6 +1,7 @@
 package org.bilbrook.checker;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +37,8 @@ public record RunDescription(
   /** The time of an event that does not occur. */
   public static final long NEVER = Long.MAX_VALUE;
 
-  /**
-   * The service's {@code spread_target} and {@code max_window}, and the delays of its network.
-   *
-   * @param maxInjectedRoundTripNs the most that the run adds between a gateway and a replica. No
-   *     probe can tell half of it from clock error
-   */
-  public record Settings(long spreadTargetNs, long maxWindowNs, long maxInjectedRoundTripNs) {
-    /** Describes a run without injected delays. */
-    public Settings(long spreadTargetNs, long maxWindowNs) {
-      this(spreadTargetNs, maxWindowNs, 0);
-    }
-  }
+  /** The service's {@code spread_target} and {@code max_window}. */
+  public record Settings(long spreadTargetNs, long maxWindowNs) {}
 
   /**
    * One gateway's health and clock events.
@@ -67,7 +58,8 @@ public record RunDescription(
       List<Degradation> degradations,
       boolean threaded,
       Role role,
-      long rateLimit) {
+      long rateLimit,
+      InjectedPath path) {
 
     /** An identifier whose submissions were not recorded, so that its records are skipped. */
     public static final Gateway UNRECORDED =
@@ -78,6 +70,28 @@ public record RunDescription(
       TRADER,
       PUBLISHER,
       UNRECORDED
+    }
+
+    /** Describes a gateway without injected delays. */
+    public Gateway(
+        boolean healthy,
+        boolean namedByClockEvent,
+        long undeclaredEventStartNs,
+        long backdatingStartNs,
+        List<Degradation> degradations,
+        boolean threaded,
+        Role role,
+        long rateLimit) {
+      this(
+          healthy,
+          namedByClockEvent,
+          undeclaredEventStartNs,
+          backdatingStartNs,
+          degradations,
+          threaded,
+          role,
+          rateLimit,
+          InjectedPath.DIRECT);
     }
 
     /** Describes an embedded client that trades without a rate limit. */
@@ -106,7 +120,10 @@ public record RunDescription(
    * @param endNs {@link #NEVER} if the error does not return
    * @param declared whether the client library was told; detection time covers undeclared ones
    */
-  public record Degradation(long startNs, long endNs, boolean declared) {}
+  public record Degradation(long startNs, long endNs, boolean declared) {
+    /** The error above which a clock is degraded. */
+    public static final long MIN_ERROR_NS = 150_000;
+  }
 
   /**
    * One participant's health.
@@ -114,8 +131,15 @@ public record RunDescription(
    * @param returnTimesNs the end of each fault that names it, and the start of each fault on its
    *     relay; catch-up time runs from each until its next delivery without the late mark
    * @param threaded whether it is the threaded client, in a process of its own
+   * @param injectedRoundTripNs the delay that the run adds between it and its relay
    */
-  public record Participant(boolean healthy, List<Long> returnTimesNs, boolean threaded) {
+  public record Participant(
+      boolean healthy, List<Long> returnTimesNs, boolean threaded, long injectedRoundTripNs) {
+    /** Describes a participant without injected delays. */
+    public Participant(boolean healthy, List<Long> returnTimesNs, boolean threaded) {
+      this(healthy, returnTimesNs, threaded, 0);
+    }
+
     /** Describes an embedded client. */
     public Participant(boolean healthy, List<Long> returnTimesNs) {
       this(healthy, returnTimesNs, false);
@@ -131,7 +155,29 @@ public record RunDescription(
    *     startNs} if the target is neither a replica nor an ingress
    */
   public record Fault(
-      String description, long startNs, long endNs, long windowEndNs, Effect effect) {
+      String description,
+      long startNs,
+      long endNs,
+      long windowEndNs,
+      Effect effect,
+      Set<Impairment> impairments) {
+    /** The time after a fault's end in which its nodes restart and become ready. */
+    public static final long RECOVERY_DURATION_NS = 7 * RunPeriods.NANOS_PER_SECOND;
+
+    /** Describes a fault that the service must mask. */
+    public Fault(String description, long startNs, long endNs, long windowEndNs, Effect effect) {
+      this(description, startNs, endNs, windowEndNs, effect, Set.of());
+    }
+
+    /** What a correct service can fail to provide during a fault and the recovery from it. */
+    public enum Impairment {
+      /** Orders and probes can reach the leader late. */
+      ORDER_ENTRY,
+      /** Batches can reach healthy participants late. */
+      DELIVERY,
+      /** The leader can lose the reports of every edge relay, which halts trading. */
+      RELAY_REPORTS
+    }
 
     /** The consequence of a fault that a figure or a check depends on. */
     public enum Effect {
@@ -148,7 +194,12 @@ public record RunDescription(
       return effect == Effect.FULL_RESTART;
     }
 
-    boolean hasWindow() {
+    /** Returns whether the fault or the recovery from it overlaps {@code [fromNs, toNs]}. */
+    public boolean overlapsWithRecovery(long fromNs, long toNs) {
+      return toNs >= startNs && fromNs - RECOVERY_DURATION_NS <= endNs;
+    }
+
+    public boolean hasWindow() {
       return windowEndNs > startNs;
     }
 

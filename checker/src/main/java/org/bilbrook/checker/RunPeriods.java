@@ -31,6 +31,20 @@ final class RunPeriods {
   }
 
   /**
+   * Returns whether a fault with {@code impairment}, or its recovery, overlaps {@code [fromNs,
+   * toNs]}.
+   */
+  boolean isImpaired(RunDescription.Fault.Impairment impairment, long fromNs, long toNs) {
+    for (int index = 0; index < faults.size(); index++) {
+      RunDescription.Fault fault = faults.get(index);
+      if (fault.overlapsWithRecovery(fromNs, toNs) && fault.impairments().contains(impairment)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns the part of {@code [fromNs, toNs)} outside fault windows, or {@link #IN_FAULT_WINDOW}
    * if {@code fromNs} is inside one.
    */

@@ -13,6 +13,10 @@ final class TrueTimeCheck {
   private final InversionCounter declaredWithExempt = new InversionCounter();
   private final InversionCounter reported = new InversionCounter();
 
+  private final boolean[] hasGoodClock;
+  private final MissCounts goodClockInversions;
+  private long maxGoodClockStartNs = Long.MIN_VALUE;
+
   /** The order with the latest start of its declared interval, to describe a violation. */
   private final SequencedOrder latest = new SequencedOrder();
 
@@ -20,6 +24,11 @@ final class TrueTimeCheck {
     this.periods = new RunPeriods(run);
     this.violations = violations;
     uncertaintyNs = run.timeUncertaintyNs();
+    goodClockInversions = new MissCounts(new RunSeconds(run));
+    hasGoodClock = new boolean[run.gateways().size()];
+    for (int gatewayId = 0; gatewayId < hasGoodClock.length; gatewayId++) {
+      hasGoodClock[gatewayId] = !run.gateways().get(gatewayId).namedByClockEvent();
+    }
     misreportingStartNs =
         run.gateways().stream()
             .mapToLong(each -> Math.min(each.undeclaredEventStartNs(), each.backdatingStartNs()))
@@ -52,6 +61,31 @@ final class TrueTimeCheck {
         && Math.abs(order.stampNs - trueTimeNs) <= order.reportedBoundNs) {
       reported.addInterval(
           trueTimeNs - order.reportedBoundNs, trueTimeNs + order.reportedBoundNs + uncertaintyNs);
+      if (hasGoodClock[order.gatewayId] && order.reportedBoundNs > 0) {
+        checkReportedBound(trueTimeNs, order.reportedBoundNs);
+      }
+    }
+  }
+
+  void finishCheck(HostCapacity capacity) {
+    goodClockInversions
+        .computeVerdict((index, count) -> capacity.hasCapacity(index) ? 0 : count)
+        .reportMisses(
+            violations,
+            Violation.REPORTED_BOUND,
+            capacity,
+            "orders of good clocks follow one that is later by more than both reported bounds");
+  }
+
+  private void checkReportedBound(long trueTimeNs, long boundNs) {
+    boolean isInverted = trueTimeNs + boundNs + uncertaintyNs < maxGoodClockStartNs;
+    maxGoodClockStartNs = Math.max(maxGoodClockStartNs, trueTimeNs - boundNs);
+    if (isInverted
+        && periods.isImpaired(
+            RunDescription.Fault.Impairment.ORDER_ENTRY, trueTimeNs, trueTimeNs)) {
+      goodClockInversions.addExemptMiss(trueTimeNs);
+    } else {
+      goodClockInversions.addEvent(trueTimeNs, isInverted);
     }
   }
 

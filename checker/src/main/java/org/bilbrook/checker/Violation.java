@@ -44,7 +44,19 @@ enum Violation {
   /** Trading did not halt while the disks were full, or halted without a cause. */
   HALT,
   /** A revoked firm logged on, traded or received a batch, or was not told of its revocation. */
-  REVOCATION;
+  REVOCATION,
+  /** Healthy participants receive batches beyond the spread target, or marked late. */
+  SPREAD,
+  /** Two deliveries of a batch without the late mark are further apart than the spread target. */
+  ON_TIME_SPREAD,
+  /** Orders that were sent in time, with a usable clock, are refused without a cause. */
+  PUNCTUAL_REFUSAL,
+  /** A good clock is flagged. */
+  FALSE_FLAG,
+  /**
+   * Good clocks' orders are against true time although further apart than their reported bounds.
+   */
+  REPORTED_BOUND;
 
   String getKey() {
     return name().toLowerCase(Locale.ROOT);

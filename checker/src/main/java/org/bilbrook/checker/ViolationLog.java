@@ -3,9 +3,11 @@ package org.bilbrook.checker;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** Counts violations and keeps the first descriptions of each kind. Thread-safe. */
 final class ViolationLog {
@@ -13,6 +15,7 @@ final class ViolationLog {
 
   private final Map<Violation, Long> counts = new EnumMap<>(Violation.class);
   private final Map<String, List<String>> examples = new LinkedHashMap<>();
+  private final Map<Violation, Set<String>> unjudgedReasons = new EnumMap<>(Violation.class);
 
   void addViolation(Violation violation, String format, Object... arguments) {
     addAll(violation, 1, format, arguments);
@@ -36,6 +39,26 @@ final class ViolationLog {
     if (descriptions.size() < MAX_EXAMPLES_PER_KIND) {
       descriptions.add(formatDescription(format, arguments));
     }
+  }
+
+  /**
+   * Records why the run shows neither that the promise behind {@code violation} held nor that it
+   * broke.
+   */
+  synchronized void addUnjudged(Violation violation, String format, Object... arguments) {
+    Set<String> reasons = unjudgedReasons.computeIfAbsent(violation, _ -> new LinkedHashSet<>());
+    if (reasons.size() < MAX_EXAMPLES_PER_KIND) {
+      reasons.add(formatDescription(format, arguments));
+    }
+  }
+
+  /** Returns the first reasons for each key that is not judged and has no violation. */
+  synchronized Map<String, List<String>> getUnjudgedReasons() {
+    Map<String, List<String>> reasonsByKey = new LinkedHashMap<>();
+    unjudgedReasons.forEach(
+        (violation, reasons) -> reasonsByKey.put(violation.getKey(), List.copyOf(reasons)));
+    reasonsByKey.keySet().removeAll(examples.keySet());
+    return reasonsByKey;
   }
 
   synchronized Map<String, Long> getCounts() {

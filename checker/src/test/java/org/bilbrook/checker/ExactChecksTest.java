@@ -93,7 +93,7 @@ class ExactChecksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-60,", "-100,early_release", "2000,", "2100,unmarked_late"})
+  @CsvSource({"-60,", "-100,early_release", "2000,", "2100,unmarked_late on_time_spread"})
   void comparesDeliveryWithInferredMarketTime(long delayUs, String expectedKey) {
     hideMarketTime();
     batch.deliveries[1].timeNs = batch.releaseTimeNs + delayUs * US;
@@ -149,7 +149,7 @@ class ExactChecksTest {
       each.deliveries[2].isLate = true;
     }
 
-    assertOptionalViolation(expectedKey);
+    assertOptionalViolation(expectedKey == null ? "spread" : "spread " + expectedKey);
   }
 
   @ParameterizedTest
@@ -194,7 +194,7 @@ class ExactChecksTest {
   }
 
   private void assertOptionalViolation(String expectedKey) {
-    assertViolations(expectedKey == null ? new String[0] : new String[] {expectedKey});
+    assertViolations(expectedKey == null ? new String[0] : expectedKey.split(" ", -1));
   }
 
   private void assertViolations(String... expectedKeys) {

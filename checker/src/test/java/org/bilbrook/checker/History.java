@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.report.Report;
@@ -100,8 +102,10 @@ final class History {
   long hiddenMarketOffsetNs;
   @Nullable ExactChecks exactChecks;
   @Nullable Path sampleFile;
-  RunDescription.Settings settings = SETTINGS;
-  long marketTimeLeadNs;
+
+  final NavigableMap<Long, Long> marketTimeLeadsNs = new TreeMap<>();
+  String refusalReason = "WINDOW_CLOSED";
+  final List<HostDelay> hostDelays = new ArrayList<>();
   private final long[] nextGatewaySequences = new long[GATEWAY_COUNT];
 
   /** Returns an entry whose residual is uniform within 16 µs of {@code centerNs}. */
@@ -178,7 +182,7 @@ final class History {
         gateways,
         participants,
         faults,
-        settings,
+        SETTINGS,
         hiddenMarketOffsetNs == 0 ? 0 : RunDescription.UNKNOWN_OFFSET,
         timeUncertaintyNs,
         exactChecks);
@@ -188,7 +192,8 @@ final class History {
     try (var checker = new PromiseChecker(describeRun(), sampleFile)) {
       recordFeed(checker.getFeedRecorder(), checker.createDeliveryRecorder());
       recordGateways(checker.createGatewayRecorder());
-      checker.setMarketTimeLeadNs(marketTimeLeadNs);
+      checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
+      checker.addHostDelays(hostDelays);
       return checker.finish();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -224,7 +229,7 @@ final class History {
             order.outcomeTimeNs);
       } else if (order.outcome == Outcome.REFUSED) {
         recorder.onRefused(
-            order.gatewayId, order.gatewaySequence, "WINDOW_CLOSED", order.outcomeTimeNs);
+            order.gatewayId, order.gatewaySequence, refusalReason, order.outcomeTimeNs);
       }
     }
     eventsAfterOrders.accept(recorder);

@@ -2,7 +2,6 @@ package org.bilbrook.checker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -18,7 +17,6 @@ class RefusalCheckTest {
   private static final RefusalReason LIMITED = RefusalReason.RATE_LIMITED;
 
   private final ViolationLog violations = new ViolationLog();
-  private final List<Interval> feedOutages = new ArrayList<>();
 
   @Test
   void acceptsBurstOfOneSecondAndThenTheRate() {
@@ -83,13 +81,29 @@ class RefusalCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12000, 0", "12010, 1"})
-  void acceptsHaltOnlyAroundOutageOfFeed(long lastHaltMs, int expectedCount) {
-    feedOutages.add(new Interval(5000 * MILLISECOND_NS, 10_000 * MILLISECOND_NS));
+  @CsvSource({"6500, 12000, 0", "6500, 12010, 1", "5900, 12000, 1"})
+  void acceptsHaltOnlyAroundFaultOfEveryRelay(
+      long firstHaltMs, long lastHaltMs, int expectedCount) {
+    long startNs = 5000 * MILLISECOND_NS;
+    var restart =
+        new RunDescription.Fault(
+            "kill_relays",
+            startNs,
+            startNs,
+            startNs,
+            RunDescription.Fault.Effect.OTHER,
+            Set.of(RunDescription.Fault.Impairment.RELAY_REPORTS));
 
     assertEquals(
         expectedCount,
-        listViolations(createCheck(0, List.of()), haltBetween(6500, lastHaltMs)).size());
+        listViolations(createCheck(0, List.of(restart)), haltBetween(firstHaltMs, lastHaltMs))
+            .size());
+  }
+
+  @Test
+  void detectsHaltWithoutFault() {
+    assertEquals(
+        Set.of("halt"), listViolations(createCheck(0, List.of()), haltBetween(6500, 12_000)));
   }
 
   @Test
@@ -139,11 +153,13 @@ class RefusalCheckTest {
   }
 
   private RefusalCheck createCheck(long rateLimit, List<RunDescription.Fault> faults) {
+    return new RefusalCheck(describeRun(rateLimit, faults), violations);
+  }
+
+  private static RunDescription describeRun(long rateLimit, List<RunDescription.Fault> faults) {
     var gateway = History.createGateway(RunDescription.Gateway.Role.TRADER, false, rateLimit);
-    return new RefusalCheck(
-        new RunDescription(
-            "test", 0, 0, 1, List.of(gateway), List.of(), faults, History.SETTINGS, 0, 0, null),
-        violations);
+    return new RunDescription(
+        "test", 0, 0, 1, List.of(gateway), List.of(), faults, History.SETTINGS, 0, 0, null);
   }
 
   private Set<String> listViolations(
@@ -156,7 +172,7 @@ class RefusalCheckTest {
           (timeMs + 1) * MILLISECOND_NS,
           reason == null ? null : reason.name());
     }
-    check.finishCheck(feedOutages);
+    check.finishCheck(new HostCapacity(describeRun(0, List.of()), List.of()));
     return violations.getExamples().keySet();
   }
 }

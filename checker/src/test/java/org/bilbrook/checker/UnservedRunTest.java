@@ -3,7 +3,6 @@ package org.bilbrook.checker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Runs in which healthy clients get no wrong answer, but no service either. */
@@ -16,7 +15,6 @@ class UnservedRunTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-checks-pass-unserved-run.md")
   void failsRunWhoseDeliveriesAreAllLate() {
     for (History.Batch batch : history.batches) {
       for (int index = 0; index < History.PARTICIPANT_COUNT; index++) {
@@ -29,7 +27,6 @@ class UnservedRunTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-checks-pass-unserved-run.md")
   void failsRunWhosePunctualOrdersAreAllRefusedAsLate() {
     history.batches.clear();
     history.orders.forEach(order -> order.outcome = History.Outcome.REFUSED);

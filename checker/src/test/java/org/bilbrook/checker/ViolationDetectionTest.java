@@ -167,8 +167,29 @@ class ViolationDetectionTest {
 
     assertViolation("late_accepted", 1);
 
-    history.settings = new RunDescription.Settings(2 * MS, 5 * MS, 2 * MS);
+    delayGateway(0, SECOND);
+    delayGateway(1, 2 * SECOND);
+    assertViolation("late_accepted", 1);
+
+    delayGateway(1, SECOND);
     assertEquals(Map.of(), history.findViolations());
+  }
+
+  /** Injects a round trip of 2 ms for one second. */
+  private void delayGateway(int gatewayId, long offsetNs) {
+    var delay = new InjectedPath.Delay(START_NS + offsetNs, START_NS + offsetNs + SECOND, 2 * MS);
+    history.gateways.set(
+        gatewayId,
+        new RunDescription.Gateway(
+            false,
+            false,
+            RunDescription.NEVER,
+            RunDescription.NEVER,
+            List.of(),
+            false,
+            Role.TRADER,
+            0,
+            new InjectedPath(0, 0, List.of(delay))));
   }
 
   @Test
@@ -358,6 +379,10 @@ class ViolationDetectionTest {
 
   @Test
   void appliesPenaltyBeforeProbabilityRule() {
+    history.gateways.set(
+        0,
+        new RunDescription.Gateway(
+            false, true, RunDescription.NEVER, RunDescription.NEVER, List.of()));
     history.firstModel = History.createModel(500_000, Map.of(0, History.createEntry(0, 1, 20_000)));
     Batch race =
         history.releaseBatch(
@@ -431,8 +456,11 @@ class ViolationDetectionTest {
 
     assertViolation("early_release", 1);
 
-    history.marketTimeLeadNs = US;
+    history.marketTimeLeadsNs.put(START_NS, US);
     assertEquals(Map.of(), history.findViolations());
+
+    history.marketTimeLeadsNs.put(batch.releaseTimeNs, 0L);
+    assertViolation("early_release", 1);
   }
 
   @Test
@@ -449,7 +477,7 @@ class ViolationDetectionTest {
   void countsLateDeliveryOnlyWithoutMark(boolean isHealthy) {
     history.participants.set(2, new RunDescription.Participant(isHealthy, List.of()));
     batch.deliveries[2].timeNs = batch.deliveries[0].timeNs + 4 * MS + 1;
-    assertViolation("unmarked_late", 1);
+    assertEquals(Map.of("unmarked_late", 1L, "on_time_spread", 1L), history.findViolations());
 
     batch.deliveries[2].isLate = true;
     assertEquals(Map.of(), history.findViolations());

@@ -30,7 +30,16 @@ public final class HtmlReport {
           Map.entry("probability", "Closer orders follow the published probabilities."),
           Map.entry("refused_but_sequenced", "A refused order never appears in the feed."),
           Map.entry("early_release", "Nobody learns of a batch before its release time."),
-          Map.entry("unmarked_late", "Every late delivery is marked as late."));
+          Map.entry("unmarked_late", "Every late delivery is marked as late."),
+          Map.entry("spread", "Healthy participants receive each batch within the spread target."),
+          Map.entry(
+              "on_time_spread", "On-time deliveries are within the spread target of each other."),
+          Map.entry("punctual_refusal", "No punctual order is refused without a cause."),
+          Map.entry("clock_flag", "A degraded clock is flagged."),
+          Map.entry("false_flag", "A good clock is not flagged."),
+          Map.entry(
+              "reported_bound",
+              "Good clocks' orders beyond their reported bounds are in true order."));
 
   private final Report report;
   private final Report.Details details;
@@ -82,7 +91,9 @@ public final class HtmlReport {
         Axis.formatValue(details.durationSeconds()));
     html.append(
         "<div class='result %s'>%s</div>\n",
-        report.hasViolation() || report.isVoid() ? "failed" : "passed",
+        report.hasFailed() || report.isVoid()
+            ? "failed"
+            : report.unjudged().isEmpty() ? "passed" : "unjudged",
         SummaryFormatter.describeResult(report));
   }
 
@@ -180,8 +191,11 @@ public final class HtmlReport {
                     "<tr class='%s'><td>%s</td><td>%s</td><td>%s</td></tr>",
                     count > 0 ? "failed" : "",
                     PROMISE_BY_VIOLATION.getOrDefault(key, key),
-                    formatCount(count),
-                    details.violationExamples().getOrDefault(key, List.of("")).getFirst()));
+                    report.unjudged().containsKey(key) ? "Not judged" : formatCount(count),
+                    details
+                        .violationExamples()
+                        .getOrDefault(key, report.unjudged().getOrDefault(key, List.of("")))
+                        .getFirst()));
     html.append(
         "</table><p>Not counted above: %s pairs against true time that involve a backdated order or"
             + " an unreported clock error before it was flagged.</p>\n",

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * a figure has no data. Violations cover the whole run, and figures the measurement period.
  *
  * @param ordersPerSecond acknowledged orders a second
+ * @param unjudged by violation key, why the run shows neither that the promise held nor that it
+ *     broke
  * @param failures the nodes and clients that failed by themselves
  * @param exemptTrueTimeInversions pairs against true time with a backdated order, or with an order
  *     from an undeclared clock event before its gateway was flagged
@@ -28,6 +31,7 @@ public record Report(
     long ordersPerSecond,
     Orders orders,
     Map<String, Long> violations,
+    Map<String, List<String>> unjudged,
     List<String> failures,
     long reportedBoundInversions,
     @Nullable Double healthyRefusalShare,
@@ -37,6 +41,7 @@ public record Report(
     Percentiles ackLatencyUs,
     Percentiles spreadUs,
     Percentiles coreSpreadUs,
+    @Nullable Double maxOnTimeSpreadUs,
     @Nullable Double maxLeadUs,
     @Nullable Double healthyLateShare,
     Fairness fairness,
@@ -53,6 +58,10 @@ public record Report(
 
   /** Stands for the latency of an order that was refused or never delivered. */
   public static final double INFINITE_US = 1e12;
+
+  /** The violation keys of the promises that assume spare capacity. */
+  private static final Set<String> CAPACITY_DEPENDENT_KEYS =
+      Set.of("spread", "punctual_refusal", "clock_flag", "false_flag", "reported_bound");
 
   private static final double MIN_OFFERED_SHARE = 0.99;
   private static final ObjectMapper MAPPER =
@@ -176,7 +185,8 @@ public record Report(
       long refused,
       long healthyLateDeliveries,
       Percentiles latencyUs,
-      Percentiles spreadUs) {}
+      Percentiles spreadUs,
+      double stallShare) {}
 
   /** {@code rawRatio} is the ratio that sorting by stamp would give. */
   public record WinRatio(
@@ -197,6 +207,13 @@ public record Report(
 
   public boolean hasViolation() {
     return violations.values().stream().anyMatch(count -> count > 0);
+  }
+
+  /** Returns whether a promise was broken that must hold even under overload. */
+  public boolean hasSafetyViolation() {
+    return violations.entrySet().stream()
+        .anyMatch(
+            entry -> entry.getValue() > 0 && !CAPACITY_DEPENDENT_KEYS.contains(entry.getKey()));
   }
 
   /** Returns whether a promise was broken, or a node or client failed by itself. */

@@ -36,9 +36,14 @@ final class SummaryFormatter {
     if (report.hasFailed()) {
       return "A node or client failed";
     }
-    return report.isVoid()
-        ? "Void run: under 99% of the scheduled orders were submitted"
-        : "No promise was broken";
+    if (report.isVoid()) {
+      return "Void run: under 99% of the scheduled orders were submitted";
+    }
+    return report.unjudged().isEmpty()
+        ? "No promise was broken"
+        : "Could not judge "
+            + String.join(", ", report.unjudged().keySet())
+            + "; no other promise was broken";
   }
 
   private void appendOrders() {
@@ -165,6 +170,10 @@ final class SummaryFormatter {
           formatCount(report.details().ordersWithoutModel())
               + " orders preceded the first recorded model; their probabilities were not checked");
     }
+    report
+        .unjudged()
+        .forEach(
+            (key, reasons) -> reasons.forEach(each -> appendLine("Not judged", key + ": " + each)));
     report.failures().forEach(failure -> appendLine("Failure", failure));
     appendLine("Result", describeResult(report));
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +15,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.RunDescription.Fault.Effect;
+import org.bilbrook.checker.RunDescription.Fault.Impairment;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.admin.NodeHealth;
@@ -24,6 +27,8 @@ import org.bilbrook.server.replica.log.LogOperations;
 import org.bilbrook.tools.fault.FaultVictims;
 import org.bilbrook.tools.fault.FaultableNode;
 import org.bilbrook.tools.network.ActiveFault;
+import org.bilbrook.tools.run.FaultImpairments;
+import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.tools.scenario.FaultSeries;
 import org.bilbrook.tools.scenario.Scenario.Fault;
@@ -103,7 +108,20 @@ final class ClusterFaults {
     boolean restartsIngress =
         fault.kind().killsProcess()
             && getNodes(NodeRole.INGRESS).stream().anyMatch(faults::containsKey);
-    context.addNodeFault(name, startNs, restartsIngress ? Effect.INGRESS_RESTART : Effect.OTHER);
+    boolean isRelayFault = draw.target() == Fault.Target.FANOUT_NODE;
+    // The record does not say which participants a relay served.
+    Set<Impairment> impairments =
+        isRelayFault
+            ? EnumSet.of(Impairment.DELIVERY, Impairment.RELAY_REPORTS)
+            : FaultImpairments.selectImpairments(fault.kind(), draw.target(), faults.size());
+    context.addNodeFault(
+        new RunDescription.Fault(
+            name,
+            startNs,
+            context.getClock().nanoTime(),
+            startNs + (isRelayFault ? 0 : RunDescriptionBuilder.FAULT_WINDOW_NS),
+            restartsIngress ? Effect.INGRESS_RESTART : Effect.OTHER,
+            impairments));
   }
 
   private List<LocalNode> listKilledNodes(FaultKind kind) {

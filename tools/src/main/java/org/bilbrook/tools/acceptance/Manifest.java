@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.recording.RecordingSet;
@@ -26,9 +27,10 @@ public record Manifest(
     RunDescription run,
     List<String> fileNames,
     Map<String, Integer> faultCounts,
-    List<String> failures) {
+    List<String> failures,
+    List<HostDelay> hostDelays) {
 
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final String FILE_NAME = "manifest.json";
   private static final ObjectMapper MAPPER =
@@ -51,6 +53,7 @@ public record Manifest(
     try (var checker = PromiseChecker.createForReplay(run)) {
       RecordingSet.replayRecordings(fileNames.stream().map(directory::resolve).toList(), checker);
       failures.forEach(checker::reportFailure);
+      checker.addHostDelays(hostDelays);
       return checker.finish();
     }
   }

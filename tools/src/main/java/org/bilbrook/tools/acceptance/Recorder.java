@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.checker.ExactChecks;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.RunDescription.Gateway.Role;
 import org.bilbrook.checker.recording.RecordingSet;
@@ -87,6 +88,7 @@ public final class Recorder {
       Future<ExactChecks.Revocation> revocation = null;
       long startNs;
       long lastSequence;
+      List<HostDelay> hostDelays;
       var threadedClients =
           new ThreadedClientGroup(workload, context.getClock(), selectClients(true));
       try (LoadGenerator load = startLoadGenerator(threadedClients);
@@ -112,6 +114,7 @@ public final class Recorder {
         sources.addAll(new ClientFaults(load, threadedClients, firms, probe).listSources(context));
         runLoad(session, startNs, sources, threads);
         lastSequence = load.getStatus().getLastSequence();
+        hostDelays = session.getHostDelays();
       }
       if (revokedFirm != null) {
         revokedFirm.stopLoop();
@@ -123,7 +126,7 @@ public final class Recorder {
       }
       RunDescription run =
           describeRun(startNs, localCluster != null, revocation == null ? null : revocation.get());
-      context.createManifest(run, recordings.finish()).writeManifest(directory);
+      context.createManifest(run, recordings.finish(), hostDelays).writeManifest(directory);
     } finally {
       threads.shutdownNow();
       threads.close();
@@ -234,7 +237,7 @@ public final class Recorder {
           gatewayId,
           new RunDescription.Gateway(
               false,
-              true,
+              role == Role.PUBLISHER || !workload.createGatewayClock(rank).getEvents().isEmpty(),
               RunDescription.NEVER,
               RunDescription.NEVER,
               List.of(),

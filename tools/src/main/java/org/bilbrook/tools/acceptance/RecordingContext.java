@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.run.FaultImpairments;
 import org.bilbrook.tools.scenario.FaultKind;
 import org.bilbrook.transport.Poller;
 import org.slf4j.Logger;
@@ -73,19 +75,25 @@ final class RecordingContext {
     nodeFaults.add(new RunDescription.Fault(kind, startNs, clock.nanoTime(), startNs, effect));
   }
 
-  List<RunDescription.Fault> getNodeFaults() {
-    return nodeFaults.stream()
-        .sorted(Comparator.comparingLong(RunDescription.Fault::startNs))
-        .toList();
+  void addNodeFault(RunDescription.Fault fault) {
+    nodeFaults.add(fault);
   }
 
-  Manifest createManifest(RunDescription run, List<Path> files) {
+  List<RunDescription.Fault> getNodeFaults() {
+    return FaultImpairments.addOverlapImpairments(
+        nodeFaults.stream()
+            .sorted(Comparator.comparingLong(RunDescription.Fault::startNs))
+            .toList());
+  }
+
+  Manifest createManifest(RunDescription run, List<Path> files, List<HostDelay> hostDelays) {
     return new Manifest(
         Manifest.FORMAT_VERSION,
         options.seed(),
         run,
         files.stream().map(file -> file.getFileName().toString()).toList(),
         new TreeMap<>(faultCounts),
-        List.copyOf(failures));
+        List.copyOf(failures),
+        hostDelays);
   }
 }

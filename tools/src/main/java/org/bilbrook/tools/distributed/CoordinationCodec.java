@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.transport.Connection;
@@ -16,7 +17,7 @@ import org.bilbrook.transport.Connection;
  */
 final class CoordinationCodec {
   static final int HEADER_LENGTH = 2;
-  private static final byte VERSION = 4;
+  private static final byte VERSION = 5;
 
   /** A {@link Probe}, in either direction. */
   static final byte PROBE = 1;
@@ -80,7 +81,8 @@ final class CoordinationCodec {
       List<String> hostedNodeNames) {}
 
   /** What a load process adds to the report. */
-  record Summary(long timeUncertaintyNs, List<String> failures, HostReport host) {}
+  record Summary(
+      long timeUncertaintyNs, List<String> failures, HostReport host, List<HostDelay> hostDelays) {}
 
   private CoordinationCodec() {}
 

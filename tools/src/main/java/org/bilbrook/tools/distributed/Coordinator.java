@@ -198,6 +198,7 @@ public final class Coordinator {
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
       uploads.forEach(upload -> upload.summary().failures().forEach(checker::reportFailure));
       failures.forEach(checker::reportFailure);
+      uploads.forEach(upload -> checker.addHostDelays(upload.summary().hostDelays()));
       List<String> lines = new ArrayList<>();
       Map<String, HostReport> hosts = new LinkedHashMap<>();
       for (Upload upload : uploads.stream().sorted(Comparator.comparing(Upload::host)).toList()) {

@@ -16,6 +16,7 @@ import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.tools.distributed.CoordinationCodec.Firms;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
 import org.bilbrook.tools.distributed.CoordinationCodec.Probe;
@@ -119,9 +120,10 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   }
 
   /** Sends the recordings and the summary, and waits until the coordinator has them. */
-  void uploadRecordings(List<Path> files, List<String> failures, HostReport host)
+  void uploadRecordings(
+      List<Path> files, List<String> failures, HostReport host, List<HostDelay> hostDelays)
       throws IOException, InterruptedException {
-    var summary = new Summary(steering.getUncertaintyNs(), failures, host);
+    var summary = new Summary(steering.getUncertaintyNs(), failures, host, hostDelays);
     withConnection(
         _ -> {
           pendingFiles.addAll(files);

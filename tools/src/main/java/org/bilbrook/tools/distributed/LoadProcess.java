@@ -180,7 +180,8 @@ public final class LoadProcess {
       session.getSummaryLines().forEach(output::println);
       output.println(hostReport.formatLine());
       output.println("Sending the recordings");
-      link.uploadRecordings(recordings.finish(), session.getFailures(), hostReport);
+      link.uploadRecordings(
+          recordings.finish(), session.getFailures(), hostReport, session.getHostDelays());
     }
   }
 

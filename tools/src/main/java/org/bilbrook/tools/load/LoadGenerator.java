@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
@@ -232,6 +233,12 @@ public final class LoadGenerator implements AutoCloseable {
       total.add(awaitReply(thread::requestLateness));
     }
     return total;
+  }
+
+  /** Returns, by thread name, for how long each load thread has lagged behind its clients. */
+  public Map<String, Long> getLagNsByThread() {
+    return Stream.concat(gatewayThreads.stream(), participantThreads.stream())
+        .collect(Collectors.toMap(LoadThread::getName, LoadThread::getLagNs));
   }
 
   /** Returns the first messages about clients that have ended by themselves. */

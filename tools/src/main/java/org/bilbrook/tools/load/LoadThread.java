@@ -2,6 +2,7 @@ package org.bilbrook.tools.load;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.ErrorHandler;
@@ -14,6 +15,13 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   /** The network is polled after this many clients have sent, so that reads stay timely. */
   private static final int MAX_SENDS_PER_POLL = 2;
 
+  /** An idle thread blocks for 1 ms, so a longer duty cycle has delayed its clients' input. */
+  private static final long MAX_CYCLE_DURATION_NS = 1_500_000;
+
+  /** Half of the default {@code slack}, by which a frame may be late. */
+  private static final long MAX_LATENESS_NS = 500_000;
+
+  private final AtomicLong lagNs = new AtomicLong();
   private final ThreadContext context;
   private final List<C> clients;
   private final EventLoop eventLoop;
@@ -39,6 +47,11 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
 
   String getName() {
     return eventLoop.getName();
+  }
+
+  /** Returns the total duration of the duty cycles that were long or left a client overdue. */
+  long getLagNs() {
+    return lagNs.get();
   }
 
   /** Sets the action that publishes recorded events. */
@@ -75,6 +88,8 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     /** Compact, because visiting each idle client would take microseconds of cache misses. */
     private final long[] dueTimesNs = new long[clientArray.length];
 
+    private long cycleStartNs = context.getTrueClock().nanoTime();
+
     DutyCycle(String name) {
       this.name = name;
     }
@@ -89,18 +104,25 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     public int doWork() {
       int workCount = context.getTimerQueue().runDueTimers();
       long nowNs = context.getTrueClock().nanoTime();
+      long cycleDurationNs = nowNs - cycleStartNs;
+      cycleStartNs = nowNs;
+      boolean isLagging = cycleDurationNs > MAX_CYCLE_DURATION_NS;
       int sendCount = 0;
       for (int count = dueTimesNs.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
         int index = findEarliestIndex();
         if (dueTimesNs[index] > nowNs) {
           break;
         }
+        isLagging |= dueTimesNs[index] != 0 && nowNs - dueTimesNs[index] > MAX_LATENESS_NS;
         SimulatedClient client = clientArray[index];
         if (client.doWork(nowNs) > 0) {
           sendCount++;
           nowNs = context.getTrueClock().nanoTime();
         }
         dueTimesNs[index] = Math.max(nowNs + 1, client.getDueTimeNs(nowNs));
+      }
+      if (isLagging) {
+        lagNs.addAndGet(cycleDurationNs);
       }
       if (context.takeUnflushedEvents()) {
         recorderFlusher.run();

@@ -53,11 +53,11 @@ public final class ThreadedClientGroup implements ThreadedClients {
 
   /** Replaces the faults of a gateway's or participant's network. */
   public void setNetworkFaults(Fault.Target target, int index, List<ActiveFault> faults) {
-    ThreadContext context =
-        target == Fault.Target.GATEWAY
-            ? Objects.requireNonNull(gateways.get(index)).getContext()
-            : Objects.requireNonNull(participants.get(index)).getContext();
-    context.setDedicatedFaults(faults);
+    if (target == Fault.Target.GATEWAY) {
+      Objects.requireNonNull(gateways.get(index)).setNetworkFaults(faults);
+    } else {
+      Objects.requireNonNull(participants.get(index)).getContext().setDedicatedFaults(faults);
+    }
   }
 
   public List<Integer> listIndexes(Fault.Target target) {

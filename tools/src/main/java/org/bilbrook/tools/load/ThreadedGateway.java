@@ -1,5 +1,6 @@
 package org.bilbrook.tools.load;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.DirectBuffer;
@@ -14,6 +15,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.network.ClientTimeline;
 import org.bilbrook.tools.scenario.GatewaySchedule;
 import org.bilbrook.tools.scenario.SimulatedClock;
@@ -76,6 +78,12 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
 
   ThreadContext getContext() {
     return context;
+  }
+
+  synchronized void setNetworkFaults(List<ActiveFault> faults) {
+    trueTimeline.advanceTo(context.getTrueClock().nanoTime());
+    setAvailable(faults.isEmpty());
+    context.setDedicatedFaults(faults);
   }
 
   /** Makes the application thread close its client, and connect a new one. */

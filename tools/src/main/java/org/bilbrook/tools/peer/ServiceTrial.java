@@ -30,13 +30,16 @@ record ServiceTrial(Scenario scenario) implements SystemRunner {
         requireNonNullElse(
             isBare ? acknowledgementUs.p999() : deliveryUs.p999(), Report.INFINITE_US),
         requireNonNullElse(report.healthyRefusalShare(), 1.0),
-        selectOutcome(run));
+        selectOutcome(report));
   }
 
-  private static TrialResult.Outcome selectOutcome(RunResult run) {
-    if (run.report().hasViolation()) {
+  /** A trial has its own limits on latency and refusals, which the peer shares. */
+  private static TrialResult.Outcome selectOutcome(Report report) {
+    if (report.hasSafetyViolation()) {
       return TrialResult.Outcome.PROMISE_BROKEN;
     }
-    return run.getExitStatus() == 0 ? TrialResult.Outcome.COMPLETE : TrialResult.Outcome.INCOMPLETE;
+    return report.failures().isEmpty() && report.orders().unresolved() == 0 && !report.isVoid()
+        ? TrialResult.Outcome.COMPLETE
+        : TrialResult.Outcome.INCOMPLETE;
   }
 }

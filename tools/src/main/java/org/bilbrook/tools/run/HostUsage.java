@@ -73,7 +73,7 @@ public record HostUsage(
     }
 
     /** A sum would count twice what passes through a tunnel or a bridge. */
-    private static long findMaxIncrease(Map<String, Long> start, Map<String, Long> end) {
+    static long findMaxIncrease(Map<String, Long> start, Map<String, Long> end) {
       return end.entrySet().stream()
           .mapToLong(entry -> entry.getValue() - start.getOrDefault(entry.getKey(), 0L))
           .max()

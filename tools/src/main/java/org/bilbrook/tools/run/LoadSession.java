@@ -2,6 +2,7 @@ package org.bilbrook.tools.run;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.tools.fault.FaultInjector;
@@ -55,6 +57,7 @@ public final class LoadSession {
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> summaryLines = new ArrayList<>();
   private long measurementStartNs;
+  private List<HostDelay> hostDelays = List.of();
 
   /** {@code output} receives the progress. {@code nodeControl} is null without the cluster file. */
   public LoadSession(
@@ -97,6 +100,23 @@ public final class LoadSession {
 
   /** Runs the load and the faults, and then waits for the last outcomes and deliveries. */
   public HostReport runLoad(
+      RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
+      throws IOException, InterruptedException {
+    Path dataDirectory =
+        nodeControl == null || nodes.isEmpty() ? null : nodeControl.config().getDirectory();
+    try (var delayMonitor = new HostDelayMonitor(clock, load::getLagNsByThread, dataDirectory)) {
+      HostReport report = runAndDrainLoad(plan, drainTarget, faultListener);
+      hostDelays = delayMonitor.finishSampling();
+      return report;
+    }
+  }
+
+  /** Returns how much this host delayed {@link #runLoad}. */
+  public List<HostDelay> getHostDelays() {
+    return hostDelays;
+  }
+
+  private HostReport runAndDrainLoad(
       RunPlan plan, DrainTarget drainTarget, FaultInjector.StartListener faultListener)
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();

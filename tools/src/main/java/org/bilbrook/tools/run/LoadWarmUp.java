@@ -32,7 +32,7 @@ final class LoadWarmUp {
         && layout.gatewayThreadCount() + layout.participantThreadCount() > 6;
   }
 
-  /** Runs the warm-up for {@code scenario}; its result counts if it shows a broken promise. */
+  /** Runs the warm-up for {@code scenario}; its result counts if it shows a safety violation. */
   static RunResult runWarmUp(Scenario scenario) throws IOException, InterruptedException {
     var options = new RunOptions(null, null, _ -> LAYOUT, Map.of());
     RunResult result =

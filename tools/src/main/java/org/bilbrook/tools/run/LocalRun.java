@@ -5,9 +5,11 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.bilbrook.checker.FaultTimeline;
 import org.bilbrook.checker.PromiseChecker;
@@ -70,7 +72,7 @@ public final class LocalRun {
       if (LoadWarmUp.isNeeded(layout, Runtime.getRuntime().availableProcessors())) {
         printLine("Warming up the load generator on a separate cluster");
         RunResult warmUpResult = LoadWarmUp.runWarmUp(scenario);
-        if (warmUpResult.report().hasViolation()) {
+        if (warmUpResult.report().hasSafetyViolation()) {
           return warmUpResult;
         }
         for (String failure : warmUpResult.report().failures()) {
@@ -160,7 +162,7 @@ public final class LocalRun {
       var faults = new FaultTimeline(description.faults());
       try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
         HostReport hostReport;
-        long marketTimeLeadNs;
+        NavigableMap<Long, Long> marketTimeLeadsNs;
         // The probe's logons load the relays, so it ends with the warm-up.
         try (load;
             var marketTime =
@@ -178,14 +180,17 @@ public final class LocalRun {
                     plan.measurementStartNs())) {
           load.startRecording(checker);
           hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
-          marketTimeLeadNs = marketTime.finishSampling();
+          marketTimeLeadsNs = marketTime.finishSampling();
         }
-        checker.setMarketTimeLeadNs(marketTimeLeadNs);
+        checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
+        checker.addHostDelays(session.getHostDelays());
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
-        if (marketTimeLeadNs != 0) {
+        if (!marketTimeLeadsNs.isEmpty()) {
           summaryLines.add(
-              "Market time led true time by at most " + marketTimeLeadNs / 1000 + " us");
+              "Market time led true time by at most "
+                  + Collections.max(marketTimeLeadsNs.values()) / 1000
+                  + " us");
         }
         summaryLines.addAll(misbehavingClients.stopClients());
         return new RunResult(

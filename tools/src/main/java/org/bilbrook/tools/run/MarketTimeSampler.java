@@ -4,11 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -22,6 +28,7 @@ final class MarketTimeSampler implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(300);
   private static final double MAX_SLEW = 100e-6;
+  private static final long INTERVAL_NS = 1_000_000_000;
 
   /** An upper bound on one replica's lead, which the request's delay inflates. */
   record Sample(long trueTimeNs, long maxLeadNs) {}
@@ -56,13 +63,40 @@ final class MarketTimeSampler implements AutoCloseable {
     return Arrays.stream(leadsNs).max().orElse(0);
   }
 
-  /** Stops sampling, and returns the highest lead of any replica, or 0 without samples. */
-  long finishSampling() {
+  /**
+   * Returns, by the start of each interval, the highest lead that any replica can have in it. A
+   * lead can step, so each second with samples also applies to its neighbours, and to any gap
+   * beside it.
+   */
+  static NavigableMap<Long, Long> computeLeadsByStartNs(Collection<List<Sample>> replicaSamples) {
+    List<NavigableMap<Long, Long>> replicaLeads = new ArrayList<>();
+    for (List<Sample> samples : replicaSamples) {
+      long maxLeadNs = computeMaxLeadNs(samples);
+      replicaLeads.add(
+          samples.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      sample -> sample.trueTimeNs() / INTERVAL_NS * INTERVAL_NS,
+                      TreeMap::new,
+                      Collectors.collectingAndThen(
+                          Collectors.toList(),
+                          group -> Math.min(maxLeadNs, computeMaxLeadNs(group))))));
+    }
+    NavigableMap<Long, Long> leadsByStartNs = new TreeMap<>();
+    for (long startNs : replicaLeads.stream().flatMap(leads -> leads.keySet().stream()).toList()) {
+      for (NavigableMap<Long, Long> leads : replicaLeads) {
+        Stream.of(leads.lowerEntry(startNs), leads.floorEntry(startNs), leads.higherEntry(startNs))
+            .filter(Objects::nonNull)
+            .forEach(entry -> leadsByStartNs.merge(startNs, entry.getValue(), Math::max));
+      }
+    }
+    return leadsByStartNs;
+  }
+
+  /** Stops sampling, and returns the result of {@link #computeLeadsByStartNs}. */
+  NavigableMap<Long, Long> finishSampling() {
     close();
-    return samplesByReplica.values().stream()
-        .mapToLong(MarketTimeSampler::computeMaxLeadNs)
-        .max()
-        .orElse(0);
+    return computeLeadsByStartNs(samplesByReplica.values());
   }
 
   @Override

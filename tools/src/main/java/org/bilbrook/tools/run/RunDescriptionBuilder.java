@@ -1,12 +1,16 @@
 package org.bilbrook.tools.run;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bilbrook.checker.InjectedPath;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.RunDescription.Degradation;
+import org.bilbrook.checker.RunDescription.Fault.Impairment;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.release.ReleaseSettings;
@@ -16,13 +20,16 @@ import org.bilbrook.tools.scenario.Scenario.ClockEvent;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Scenario.Fault.Target;
 import org.bilbrook.tools.scenario.SimulatedClock;
+import org.bilbrook.tools.scenario.SimulatedPath;
 import org.bilbrook.tools.scenario.Workload;
 
 /** Applies the benchmark's definitions of health, fault windows and degradation to one run. */
 public final class RunDescriptionBuilder {
-  private static final long FAULT_WINDOW_NS = 3_000_000_000L;
+  /** The duration of the window of a fault on a replica or an ingress. */
+  public static final long FAULT_WINDOW_NS = 3_000_000_000L;
+
   private static final long FULL_RESTART_WINDOW_NS = 7_000_000_000L;
-  private static final double DEGRADED_ERROR_NS = 150_000;
+
   private static final long SCAN_STEP_NS = 1_000_000;
 
   /** Wander carries a slow ramp across the limit several times; those are one degradation. */
@@ -62,41 +69,38 @@ public final class RunDescriptionBuilder {
         IntStream.range(0, scenario.participants().count())
             .mapToObj(this::describeParticipant)
             .toList(),
-        faultPlan.entries().stream().map(this::describeFault).toList(),
-        new RunDescription.Settings(
-            settings.spreadTargetNs(), settings.maxWindowNs(), computeMaxInjectedRoundTripNs()),
+        FaultImpairments.addOverlapImpairments(
+            faultPlan.entries().stream().map(this::describeFault).toList()),
+        settings,
         marketTimeOffsetNs,
         timeUncertaintyNs,
         null);
   }
 
-  private long computeMaxInjectedRoundTripNs() {
-    Scenario scenario = workload.getScenario();
-    double pathNs =
-        scenario.clockGroups().stream()
-            .mapToDouble(
-                group ->
-                    group.uplinkDelayNs().high()
-                        + group.downlinkDelayNs().high()
-                        + 2 * group.flowDelayNs().high())
-            .max()
-            .orElse(0);
-    List<Fault> delays =
-        scenario.faults().stream().filter(fault -> fault.kind() == Fault.Kind.DELAY).toList();
-    double faultNs = 0;
-    for (Fault latest : delays) {
-      faultNs =
-          Math.max(
-              faultNs,
-              delays.stream()
-                  .filter(
-                      fault ->
-                          fault.startNs() <= latest.startNs()
-                              && latest.startNs() < fault.getEndNs())
-                  .mapToDouble(Fault::magnitude)
-                  .sum());
+  /** Any gateway can move to a delayed ingress, and estimates outlast a delay by a fault window. */
+  private InjectedPath describePath(int gatewayId) {
+    SimulatedPath path = workload.createGatewayPath(gatewayId);
+    List<InjectedPath.Delay> delays = new ArrayList<>();
+    for (FaultPlan.Entry entry : faultPlan.entries()) {
+      Fault fault = entry.fault();
+      boolean isOnPath =
+          switch (fault.target()) {
+            case GATEWAY -> entry.clientIndexes().contains(gatewayId);
+            case ALL_REPLICAS, LEADER, FOLLOWER, ORDER_ENTRY_NODE -> true;
+            case FANOUT_NODE, PARTICIPANT -> false;
+          };
+      if (isOnPath && fault.kind() == Fault.Kind.DELAY) {
+        long delayNs = Math.round(fault.magnitude());
+        delays.add(
+            new InjectedPath.Delay(
+                startNs + fault.startNs() - delayNs,
+                startNs + fault.getEndNs() + FAULT_WINDOW_NS,
+                delayNs));
+      }
     }
-    return Math.round(pathNs + 2 * scenario.service().linkDelayNs().high() + faultNs);
+    long linkDelayNs = Math.round(workload.getScenario().service().linkDelayNs().high());
+    return new InjectedPath(
+        path.getMaxRoundTripNs() + 2 * linkDelayNs, path.getMaxJitterNs(), delays);
   }
 
   private RunDescription.Gateway describeGateway(int gatewayId) {
@@ -115,7 +119,8 @@ public final class RunDescriptionBuilder {
         events.isEmpty() ? List.of() : findDegradations(clock),
         threaded.gatewayIds().contains(gatewayId),
         RunDescription.Gateway.Role.TRADER,
-        0);
+        0,
+        describePath(gatewayId));
   }
 
   private long findFirstStartNs(List<ClockEvent> events, Predicate<ClockEvent> filter) {
@@ -134,7 +139,7 @@ public final class RunDescriptionBuilder {
     long firstDegradedNs = -1;
     long lastDegradedNs = -1;
     for (long timeNs = firstEventNs; timeNs <= endNs; timeNs += SCAN_STEP_NS) {
-      if (clock.getErrorMagnitudeNs(timeNs) > DEGRADED_ERROR_NS) {
+      if (clock.getErrorMagnitudeNs(timeNs) > Degradation.MIN_ERROR_NS) {
         firstDegradedNs = firstDegradedNs < 0 ? timeNs : firstDegradedNs;
         lastDegradedNs = timeNs;
       } else if (firstDegradedNs >= 0 && timeNs - lastDegradedNs > MIN_RECOVERY_NS) {
@@ -169,8 +174,12 @@ public final class RunDescriptionBuilder {
             .map(timeNs -> startNs + timeNs)
             .sorted()
             .toList();
+    SimulatedPath path = workload.createParticipantPath(index);
     return new RunDescription.Participant(
-        returnTimesNs.isEmpty(), returnTimesNs, threaded.participantIndexes().contains(index));
+        returnTimesNs.isEmpty(),
+        returnTimesNs,
+        threaded.participantIndexes().contains(index),
+        path.getMaxRoundTripNs() + path.getMaxJitterNs());
   }
 
   private RunDescription.Fault describeFault(FaultPlan.Entry entry) {
@@ -188,6 +197,34 @@ public final class RunDescriptionBuilder {
         startNs + windowEndNs,
         fault.target() == Target.ALL_REPLICAS
             ? RunDescription.Fault.Effect.FULL_RESTART
-            : RunDescription.Fault.Effect.OTHER);
+            : RunDescription.Fault.Effect.OTHER,
+        selectImpairments(fault));
+  }
+
+  private Set<Impairment> selectImpairments(Fault fault) {
+    return switch (fault.target()) {
+      case GATEWAY, PARTICIPANT -> Set.of();
+      case FANOUT_NODE ->
+          isEveryRelayHit(fault.startNs()) ? Set.of(Impairment.RELAY_REPORTS) : Set.of();
+      case ALL_REPLICAS, LEADER, FOLLOWER, ORDER_ENTRY_NODE ->
+          fault.toward() == null
+              ? FaultImpairments.selectImpairments(fault.kind(), fault.target(), fault.count())
+              : EnumSet.allOf(Impairment.class);
+    };
+  }
+
+  /** Returns whether every edge relay has a fault at a scenario time, or is recovering from one. */
+  private boolean isEveryRelayHit(long timeNs) {
+    return runPlan.relayNames().stream()
+        .distinct()
+        .allMatch(
+            name ->
+                faultPlan.getNodeFaults(name).stream()
+                    .anyMatch(
+                        fault ->
+                            fault.startNs() <= timeNs
+                                && timeNs
+                                    <= fault.getEndNs()
+                                        + RunDescription.Fault.RECOVERY_DURATION_NS));
   }
 }

@@ -66,6 +66,16 @@ public final class SimulatedPath {
     return lossShare > 0 && random.nextDouble() < lossShare;
   }
 
+  /** Returns the longest round trip of any flow, without the exponential extra delays. */
+  public long getMaxRoundTripNs() {
+    return uplinkDelayNs + downlinkDelayNs + 2 * Math.round(flowDelayNs.high());
+  }
+
+  /** Returns the sum of a round trip's two extra delays that about one in 2,000 exceeds. */
+  public long getMaxJitterNs() {
+    return Math.round(10 * meanExtraDelayNs);
+  }
+
   public boolean hasUplinkDelay() {
     return uplinkDelayNs > 0 || meanExtraDelayNs > 0;
   }

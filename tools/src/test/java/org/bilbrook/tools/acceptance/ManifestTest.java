@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.bilbrook.checker.ExactChecks;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.cli.CommandProcess;
 import org.bilbrook.tools.command.ToolsMain;
@@ -63,6 +64,13 @@ class ManifestTest {
             RunDescription.UNKNOWN_OFFSET,
             0,
             new ExactChecks(true, Map.of(0, new RunDescription.Degradation(3, 4, true)), null));
-    return new Manifest(version, 7, run, List.of(), Map.of("kill_ingress", 1), List.of(failures));
+    return new Manifest(
+        version,
+        7,
+        run,
+        List.of(),
+        Map.of("kill_ingress", 1),
+        List.of(failures),
+        List.of(new HostDelay(0, 1, 0.5, 0.25)));
   }
 }

@@ -174,7 +174,17 @@ class BenchCommandTest {
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
     report.get("violations").forEach(count -> assertEquals(0, count.asLong(), output));
     assertEquals(0, report.at("/orders/unresolved").asLong(), output);
-    assertTrue(report.at("/orders/acknowledged").asLong() > 0, output);
+    // The checker limits refusals in each second that the host did not stall; this limit always
+    // applies.
+    long permittedCount =
+        report.at("/orders/submitted").asLong()
+            - report.at("/orders/refused_by_reason/RATE_LIMITED").asLong();
+    assertTrue(report.at("/orders/acknowledged").asLong() > permittedCount / 2, output);
+    assertFalse(report.at("/details/gateways").isEmpty(), output);
+    for (JsonNode gateway : report.at("/details/gateways")) {
+      assertTrue(
+          gateway.get("refusal_count").asLong() < gateway.get("outcome_count").asLong(), output);
+    }
     assertEquals(0, report.get("failures").size(), output);
   }
 

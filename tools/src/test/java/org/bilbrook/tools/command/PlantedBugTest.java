@@ -5,11 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.bilbrook.cli.CommandProcess;
 import org.bilbrook.cli.Polling;
 import org.junit.jupiter.api.Test;
@@ -74,21 +80,101 @@ class PlantedBugTest {
         report.get("failures").toString());
   }
 
+  /** All settings are the defaults, so the delays are at the scale of {@code spread_target}. */
+  @Test
+  void reportsWideSpreadWrongRefusalsWrongFlagsAndWrongCorrections() throws Exception {
+    var mutator = new ClassMutator(classDirectory);
+    // The relay sleeps for 2 ms after each write, and the client omits the late mark.
+    mutator.mutateValue(
+        RELAY + "KeyReleaser",
+        "sendKey",
+        "flush",
+        code ->
+            code.loadConstant(2_000_000L)
+                .invokestatic(
+                    ClassDesc.of(LockSupport.class.getName()),
+                    "parkNanos",
+                    MethodTypeDesc.ofDescriptor("(J)V")));
+    mutator.mutateValue(
+        "org.bilbrook.client.participant.Delivery",
+        "isLate",
+        "isLate",
+        code -> code.pop().iconst_0());
+    mutator.mutateValue(
+        "org.bilbrook.core.clock.ClockStatus",
+        "isFlagged",
+        "isDegraded",
+        code -> code.iconst_1().ixor());
+    // Gateway 1 is refused, and each correction is wrong by 200 µs times the gateway's identifier.
+    mutator.mutateValue(
+        INGRESS + "OrderAdmission",
+        "admitOrders",
+        "isBeyondWindow",
+        code -> loadGatewayId(code.iconst_2()).ishr().iconst_1().iand().ior());
+    mutator.mutateValue(
+        INGRESS + "OrderAdmission",
+        "admitOrders",
+        "getCorrectionNs",
+        code -> loadGatewayId(code).loadConstant(200_000).imul().i2l().lsub());
+
+    JsonNode report = runScenario(SCENARIO.resolveSibling("degrading-clock.toml"), _ -> {});
+
+    assertReported(report, "on_time_spread", "without the late mark");
+    assertReportedUnlessHostStalled(report, "spread", "exceeded spread_target");
+    assertReportedUnlessHostStalled(report, "punctual_refusal", "CLOCK_OUT_OF_RANGE");
+    assertReportedUnlessHostStalled(report, "clock_flag", "gateway 0 degraded");
+    assertReportedUnlessHostStalled(report, "false_flag", "was flagged");
+    assertReportedUnlessHostStalled(report, "reported_bound", "both reported bounds");
+  }
+
+  /** Loads the identifier from the session that is the mutated method's first parameter. */
+  private static CodeBuilder loadGatewayId(CodeBuilder code) {
+    return code.aload(1)
+        .getfield(ClassDesc.of(INGRESS + "GatewaySession"), "gatewayId", ConstantDescs.CD_int);
+  }
+
+  /**
+   * Expects a violation if five seconds had few stalls, and otherwise at least that the promise is
+   * not judged.
+   */
+  private static void assertReportedUnlessHostStalled(
+      JsonNode report, String key, String expectedText) {
+    long unstalledSecondCount =
+        report
+            .at("/details/seconds")
+            .valueStream()
+            .filter(second -> second.get("stall_share").asDouble() < 0.2)
+            .count();
+    if (unstalledSecondCount >= 5 || !report.get("unjudged").has(key)) {
+      assertReported(report, key, expectedText);
+    }
+  }
+
   /** The settings make relays hold keys for tens of milliseconds, far beyond scheduling delays. */
   private JsonNode runBenchmark(Consumer<CommandProcess> action) throws Exception {
+    return runScenario(
+        SCENARIO,
+        action,
+        "--set=release.spread_target='100ms'",
+        "--set=release.max_path_compensation='50ms'",
+        "--set=release.max_release_delay='300ms'");
+  }
+
+  private JsonNode runScenario(Path scenario, Consumer<CommandProcess> action, String... options)
+      throws Exception {
     Path report = directory.resolve("report.json");
+    Stream<String> arguments =
+        Stream.of(
+            "bench",
+            scenario.toString(),
+            "--report=" + report,
+            "--keep=" + directory.resolve("cluster"));
     try (var bench =
         new CommandProcess(
             List.of(classDirectory),
             ToolsMain.class,
             directory,
-            "bench",
-            SCENARIO,
-            "--report=" + report,
-            "--keep=" + directory.resolve("cluster"),
-            "--set=release.spread_target='100ms'",
-            "--set=release.max_path_compensation='50ms'",
-            "--set=release.max_release_delay='300ms'")) {
+            Stream.concat(arguments, Stream.of(options)).toArray())) {
       action.accept(bench);
       bench.assertExitStatus(1, () -> bench.readOutput() + readNodeWarnings());
     }
