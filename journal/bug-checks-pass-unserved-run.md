@@ -36,6 +36,7 @@ check now leaves out the seconds with stalls.
 | Fail on any miss | On a busy machine, 1 to 29% of the demo's deliveries were late, with threads waiting for a CPU for up to 97% of a second |
 | Excuse a miss by the service's own latency or late marks | A defect would excuse itself |
 | A sleeping probe thread on each CPU | It would preempt the polling threads that the benchmark times |
+| Count every wait for a CPU | Polling threads that share a CPU waited for 85% of each second on idle cores, in turns of 3 to 25 µs, so nothing was judged. With 50 µs deducted for each turn, a light run has 3 to 4% |
 | Compare each miss with a single wait | The kernel gives only each thread's total wait |
 
 ## Cost and limits

@@ -98,7 +98,9 @@ final class PunctualOrderCheck {
 
   void finishCheck(HostCapacity capacity) {
     overloadRefusals
-        .computeVerdict((index, count) -> backlogSecondIndexes.get(index) ? count : 0)
+        .computeVerdict(
+            (index, count) ->
+                backlogSecondIndexes.get(index) || !capacity.hasCapacity(index) ? count : 0)
         .reportMisses(
             violations, Violation.PUNCTUAL_REFUSAL, capacity, "orders were refused as OVERLOADED");
     var marketRefusals = new MissCounts(seconds);

@@ -17,6 +17,12 @@ import java.util.Map;
  */
 record StallCounters(
     long timeNs, Map<String, Long> waitNsByThread, Map<String, Long> stealNsByCpu) {
+  /**
+   * Deducted for each time slice, since polling threads that share a CPU wait briefly after each
+   * yield.
+   */
+  private static final long HARMLESS_WAIT_NS = 50_000;
+
   private static final long TICK_NS = 10_000_000;
   private static final int STEAL_FIELD_INDEX = 8;
 
@@ -52,9 +58,12 @@ record StallCounters(
   private static void readWait(Path threadDirectory, Map<String, Long> waitNsByThread) {
     try {
       // The time on a CPU, the wait for one, and the number of time slices.
-      String[] fields = Files.readString(threadDirectory.resolve("schedstat")).split(" ", -1);
+      String[] fields =
+          Files.readString(threadDirectory.resolve("schedstat")).strip().split(" ", -1);
       if (fields.length == 3 && Long.parseLong(fields[0]) > 0) {
-        waitNsByThread.put(threadDirectory.toString(), Long.parseLong(fields[1]));
+        waitNsByThread.put(
+            threadDirectory.toString(),
+            Long.parseLong(fields[1]) - HARMLESS_WAIT_NS * Long.parseLong(fields[2]));
       }
     } catch (IOException _) {
       // The thread has exited, or the kernel has no scheduler statistics.

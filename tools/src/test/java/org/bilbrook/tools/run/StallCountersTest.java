@@ -26,6 +26,15 @@ class StallCountersTest {
   }
 
   @Test
+  void ignoresShortWaitsOfThreadThatYields() throws IOException {
+    writeCounters(0, 0, 0);
+    StallCounters start = readCounters(0, 0);
+    Files.writeString(procDirectory.resolve("1/task/10/schedstat"), "777 900000000 50000\n");
+
+    assertEquals(0, readCounters(1000, 0).computeStallShareSince(start));
+  }
+
+  @Test
   void assumesStallWithoutSchedulerStatistics() {
     assertEquals(1, readCounters(1000, 0).computeStallShareSince(readCounters(0, 0)));
   }
