@@ -56,7 +56,8 @@ final class DegradationDetector {
     if (isMarketOffsetKnown && isOutsideBound(estimator)) {
       refutationScore = Math.min(REFUTATION_COUNT, refutationScore + 1);
       if (isRefuted || refutationScore > REFUTATION_COUNT - 0.5) {
-        isRefuted = true;
+        // A clock that has kept market time while its peers moved gets only the wider bound.
+        isRefuted |= !estimator.shift.havePeersMoved();
         hasRecentRefutation = true;
         lastExcessTimeNs = nowNs;
       }

@@ -42,6 +42,7 @@ public final class GatewayClockEstimator {
   private final OffsetEstimator estimator;
   private final DegradationDetector degradation;
   private final BackdatingDetector backdating;
+  private final JumpTracker jumps;
 
   private ClockStatus status = ClockStatus.COLD;
   private boolean hasProbe;
@@ -77,6 +78,7 @@ public final class GatewayClockEstimator {
     estimator = new OffsetEstimator(gatewayId, worker);
     degradation = new DegradationDetector((double) settings.maxClockDeviationNs());
     backdating = new BackdatingDetector((double) settings.maxWindowNs());
+    jumps = new JumpTracker(firmId, worker.steadyProbe);
   }
 
   /** Resumes from a summary that any ingress created. Call it before the first probe. */
@@ -86,6 +88,7 @@ public final class GatewayClockEstimator {
     backdating.restoreState(history.backdatingExcessNs());
     estimator.readings.outliers.restoreState(history);
     estimator.inheritError(summary.path().errorNs(), history.knownError());
+    estimator.shift.proven.inheritPathDelay(summary.path().halfRoundTripNs());
     if (summary.status() == ClockStatus.COLD) {
       return;
     }
@@ -116,20 +119,31 @@ public final class GatewayClockEstimator {
     }
     worker.recordProbe(this);
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
-    degradation.addProbe(estimator, nowNs, worker.getFit().isFitted());
+    boolean isFirstProbe = estimator.getProbeCount() == 1;
+    if (!isFirstProbe) {
+      jumps.addProbe(probe, nowNs, estimator.getJumpNs());
+    }
+    boolean isMarketTimeSuspect = jumps.isJumpUnattributed();
+    degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);
     backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);
 
-    boolean isFirstProbe = estimator.getProbeCount() == 1;
     double previousErrorNs = errorNs;
     // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
-    errorNs = estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
+    errorNs =
+        isMarketTimeSuspect
+            ? errorNs + (double) excessDelayNs
+            : estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
     long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
     updateDelay(nowNs - (readingNs - marketOffsetNs - Math.round(errorNs)));
     excessDelayNs = computeExcessDelayNs(marketBoundNs);
     errorNs -= (double) excessDelayNs;
     correctionNs = marketOffsetNs + Math.round(errorNs);
-    boundNs = computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs));
+    // The previous bound holds if market time has jumped, and the causal one if the clock has.
+    boundNs =
+        Math.max(
+            isMarketTimeSuspect ? boundNs : 0,
+            computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs)));
 
     wasCaughtUp = !isFirstProbe && !isBacklogged;
     previousMeanReadingNs = meanReadingNs;
@@ -422,7 +436,10 @@ public final class GatewayClockEstimator {
     isMarketOffsetConfirmed |=
         worker.getFit().isFitted() && bracketNs <= (double) settings.getMaxBracketNs();
     boolean isReportComparable =
-        hasReport && isMarketOffsetConfirmed && worker.areReportsComparable();
+        hasReport
+            && isMarketOffsetConfirmed
+            && worker.areReportsComparable()
+            && !jumps.isJumpUnattributed();
     if (!isReportComparable || degradation.isReportUntrusted() || status.isFlagged()) {
       // A stamp and the reading that restarted the filter can be outliers on opposite sides.
       double outlierNs =

@@ -12,6 +12,11 @@ final class Numbers {
     return clamp(value, -maxMagnitude, maxMagnitude);
   }
 
+  /** Clamps {@code value} to the range from 0 to {@code limit}, widened by {@code margin}. */
+  static double clampToward(double value, double limit, double margin) {
+    return clamp(value, Math.min(0, limit) - margin, Math.max(0, limit) + margin);
+  }
+
   static double square(double value) {
     return value * value;
   }

@@ -36,7 +36,9 @@ final class OffsetEstimator {
   private long originOffsetNs;
 
   private long originMonotonicNs;
+  private long previousMonotonicNs;
   private long echoNs;
+  private double jumpNs;
   private int stepCount;
 
   /** How far the stamping clock has moved from the monotonic one through the latter's rate. */
@@ -85,9 +87,13 @@ final class OffsetEstimator {
 
   /** Adds a probe that has an echo. */
   void addProbe(Probe probe, long receiveTimeNs, long nodeBoundNs) {
-    double elapsedNs = Numbers.clamp((double) (receiveTimeNs - nowNs), 0, 10e9);
+    // Receive times would add the frame's queueing, during which the readings did not advance.
+    double elapsedNs =
+        Numbers.clamp((double) (probe.getMonotonicNs() - previousMonotonicNs), 0, 10e9);
+    previousMonotonicNs = probe.getMonotonicNs();
     nowNs = receiveTimeNs;
     marketBoundNs = (double) nodeBoundNs;
+    shift.setMarketBound(marketBoundNs);
     if (probeCount++ == 0) {
       shift.reset(nowNs);
       setOrigin(probe);
@@ -95,7 +101,8 @@ final class OffsetEstimator {
     applyFit();
     oscillatorErrorNs +=
         Numbers.clampMagnitude(readings.getRate(), MAX_OSCILLATOR_RATE) * elapsedNs;
-    if (addTransits(probe) > MIN_JUMP_NS) {
+    jumpNs = addTransits(probe);
+    if (jumpNs > MIN_JUMP_NS) {
       setOrigin(probe);
       addTransits(probe);
     }
@@ -127,6 +134,11 @@ final class OffsetEstimator {
   /** Returns the number of probes with an echo. */
   long getProbeCount() {
     return probeCount;
+  }
+
+  /** Returns by how much the last probe contradicted the causal bracket, or 0. */
+  double getJumpNs() {
+    return jumpNs;
   }
 
   /** Returns the reported bound, or infinity. */

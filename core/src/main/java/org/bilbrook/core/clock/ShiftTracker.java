@@ -17,6 +17,9 @@ final class ShiftTracker {
 
   private static final double SIGNIFICANT_SCORE = 4;
 
+  /** Wander up to this is followed even if queueing could explain it. */
+  private static final double MAX_UNPROVEN_SHIFT_NS = 5_000;
+
   /** Small shifts are the commonest false ones and the least harmful, so they need this score. */
   private static final double STRICT_SCORE = 6;
 
@@ -40,6 +43,7 @@ final class ShiftTracker {
   final ProbeBlock block = new ProbeBlock();
   final Baseline baseline = new Baseline();
   final Envelope envelope = new Envelope();
+  final ProvenShift proven = new ProvenShift();
 
   private final RouteTracker routes = new RouteTracker();
   private final TrendFilter offsetFilter = new TrendFilter();
@@ -51,6 +55,8 @@ final class ShiftTracker {
   private long startTimeNs;
   private long nowNs;
   private double localOffsetNs;
+  private double marketBoundNs;
+  private boolean hasPeers;
 
   /** The sum of the shifts that the standby flow has shown to be the path's. */
   private double pathShiftNs;
@@ -99,6 +105,7 @@ final class ShiftTracker {
       baseline.moveOffset(offsetNs - localOffsetNs);
       envelope.baseline.moveOffset(offsetNs - localOffsetNs);
     }
+    proven.addShift(offsetNs - localOffsetNs);
     nowNs = timeNs;
     localOffsetNs = offsetNs;
     if (isSettled()) {
@@ -112,10 +119,16 @@ final class ShiftTracker {
     }
   }
 
+  /** Sets the error bound of the worker's market time. */
+  void setMarketBound(double boundNs) {
+    marketBoundNs = boundNs;
+  }
+
   /** Keeps the shift when transits are measured from a new origin, at a local offset of 0. */
   void moveOrigin() {
     offsetFilter.moveValue(localOffsetNs);
     envelope.moveOffset(localOffsetNs);
+    proven.moveOffset(localOffsetNs);
     localOffsetNs = 0;
     block.clear();
   }
@@ -138,8 +151,15 @@ final class ShiftTracker {
   /** Ends the block whose middle is at {@code timeNs}. */
   void closeBlock(long timeNs, CommonShift common) {
     wasBlockAccepted = false;
+    hasPeers = common.hasPeers();
     if (block.isComplete()) {
+      proven.addBlock(getBlockOffsetNs(), block.getHalfRoundTripNs());
       addBlock(timeNs, common);
+    }
+    if (!isSettled()) {
+      proven.clearShift();
+    } else if (wasBlockAccepted && !isSignificant) {
+      proven.decayShift(getShiftNs());
     }
     block.clear();
   }
@@ -228,6 +248,8 @@ final class ShiftTracker {
       pathShiftNs += shiftNs;
       offsetFilter.moveValue(-shiftNs);
       envelope.moveOffset(-shiftNs);
+      proven.moveOffset(-shiftNs);
+      proven.addShift(-shiftNs);
     }
   }
 
@@ -254,6 +276,11 @@ final class ShiftTracker {
     return isShifted() && (isLocalShift || !standby.isPending(nowNs, getShiftNs()));
   }
 
+  /** Returns whether the shift is that of the worker's other firms against market time. */
+  boolean havePeersMoved() {
+    return Math.abs(proven.getShiftNs()) > 2 * MIN_SHIFT_NS && proven.havePeersMoved();
+  }
+
   /** Returns the part of the shift that is the clock's. */
   double getClockShiftNs() {
     if (!isSettled()) {
@@ -261,7 +288,8 @@ final class ShiftTracker {
     }
     double shiftNs = getShiftNs();
     double weight = isContradictedByEnvelope() ? 1 : envelopeWeight;
-    return getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs));
+    return limitToProvenShift(
+        getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs)));
   }
 
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
@@ -273,7 +301,13 @@ final class ShiftTracker {
 
   /** Returns the standard deviation of the baseline offset's error. */
   double getBaselineNoiseNs() {
-    return Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance());
+    // A standing queue can be steady, and all of it can be in one direction.
+    double queueNs =
+        envelope.baseline.getDelayNs()
+            + envelope.baseline.getCommonDelayNs()
+            - proven.getPathDelayNs();
+    return Math.max(
+        Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance()), queueNs - getProofMarginNs());
   }
 
   /** Returns whether the round trip has since halved, and the baseline is noisy on that scale. */
@@ -303,6 +337,21 @@ final class ShiftTracker {
     double shiftNs = getShiftNs();
     return Math.abs(shiftNs) > MIN_SHIFT_NS
         && envelope.getOffsetChangeNs(localOffsetNs) / shiftNs < 0.25;
+  }
+
+  /** The filter and the envelope are relative to the peers, and so move with the peers' queues. */
+  private double limitToProvenShift(double shiftNs) {
+    double provenNs = proven.getShiftNs();
+    if (!hasPeers && !isLocalShift && Math.abs(provenNs) <= marketBoundNs + MIN_SHIFT_NS) {
+      // The error of the worker's market time explains the movement.
+      return Numbers.clampMagnitude(shiftNs, MIN_SHIFT_NS);
+    }
+    return Numbers.clampToward(shiftNs, 2 * provenNs, getProofMarginNs());
+  }
+
+  /** A network that always queues allows no proof of a small shift. It also limits market time. */
+  private double getProofMarginNs() {
+    return MAX_UNPROVEN_SHIFT_NS + Math.min(marketBoundNs, proven.getResolutionNs());
   }
 
   private double getClockShare() {

@@ -25,6 +25,7 @@ public final class WorkerClocks {
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
   final Envelope.Common commonEnvelope = new Envelope.Common();
+  final JumpTracker.SteadyProbe steadyProbe = new JumpTracker.SteadyProbe();
 
   /** Added to every half round trip. It changes only with a fit, so the next one sees one value. */
   double commonDelayNs;
@@ -33,8 +34,13 @@ public final class WorkerClocks {
   private final List<GatewayClockEstimator> activeEstimators = new ArrayList<>();
 
   private final BitSet votedFirmIds = new BitSet();
+  private final FirmVotes provenShiftVotes = new FirmVotes();
   private MarketFit fit = MarketFit.NONE;
   private long fitTimeNs;
+
+  /** The sum of the proven shifts that the firms have shared. */
+  private double commonProvenShiftNs;
+
   private long blockStartNs;
   private long blockNumber;
   private long firstFitEndNs = Long.MAX_VALUE;
@@ -71,6 +77,13 @@ public final class WorkerClocks {
       provenMarginNs = fit.getBoundMarginNs();
     } else {
       unprovenFitEndNs = marketTimeNs + OFFSET_TRANSITION_NS;
+    }
+    if (fit.isFitted() && !common.hasPeers()) {
+      // Without peers, only the service hosts' wall clocks show how far market time has slewed.
+      commonProvenShiftNs +=
+          Numbers.clampMagnitude(
+              (double) (newFit.getUtcOffsetNs() - fit.getUtcOffsetNs()),
+              MAX_MARKET_SLEW_RATE * Math.abs(marketTimeNs - fitTimeNs));
     }
     fit = newFit;
     fitTimeNs = marketTimeNs;
@@ -178,8 +191,22 @@ public final class WorkerClocks {
     for (int index = 0; index < activeEstimators.size(); index++) {
       activeEstimators.get(index).getShiftTracker().updateEnvelope(commonEnvelope);
     }
+    countProvenShifts();
     activeEstimators.clear();
     votedFirmIds.clear();
     blockNumber++;
+  }
+
+  private void countProvenShifts() {
+    votedFirmIds.clear();
+    for (int index = 0; index < activeEstimators.size(); index++) {
+      GatewayClockEstimator estimator = activeEstimators.get(index);
+      ShiftTracker shift = estimator.getShiftTracker();
+      shift.proven.setCommonTotal(commonProvenShiftNs);
+      if (shift.isSettled() && tryVote(estimator, shift.baseline)) {
+        provenShiftVotes.addVote(shift.proven.getShiftNs());
+      }
+    }
+    commonProvenShiftNs += provenShiftVotes.takeMedian(0);
   }
 }

@@ -35,7 +35,6 @@ class KnownClockIssuesTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
   void errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport() {
     market.logOn(gateway, 1);
     gateway.nodeBoundNs = 300_000;
@@ -64,7 +63,6 @@ class KnownClockIssuesTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-good-clocks-are-flagged.md")
   void goodClockIsNotFlaggedWhenPeersDriftTogether() {
     runWarmUp();
     market.gateways.subList(1, 12).forEach(peer -> peer.offsetUs = createRamp(0, 200, 7, 2));

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +36,6 @@ class LostMarketTimeTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-ingress-without-market-time.md")
   void flagsNoClockBeforeIngressDetectsItsJump() {
     stepIngressClock(-3);
     run.runForMs(200);
