@@ -122,8 +122,9 @@
     <field name="nextGatewaySequence" id="3" type="int64" description="The first order without an outcome; sequences start at 1"/>
     <field name="firstUnconfirmedGatewaySequence" id="4" type="int64"/>
     <field name="closedThroughNs" id="5" type="int64" description="The session's orders with a time below it must be refused"/>
-    <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, and closes the session if that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
+    <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, or until that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
     <field name="timelySequenceLimit" id="8" type="int64" description="The leader had accepted the orders below this gateway sequence before the logon discarded them. In a handover, only they may lie below closedThroughNs"/>
+    <field name="backlogStartNs" id="9" type="int64" description="If a handover or an eviction has delayed the gateway's orders, the time from which their windows were open; otherwise the largest int64. Such an order that misses its window is refused as OVERLOADED"/>
     <data name="summary" id="6" type="bytes" description="The gateway's last clock summary, or empty"/>
   </sbe:message>
   <sbe:message name="SessionClosed" id="23" description="Ends a session or rejects a logon">

@@ -32,6 +32,7 @@ public final class PeerHealth {
     private long lagStartDelayNs;
     private long recoveredNs;
     private long holdDownNs;
+    private boolean isLagging;
     private boolean isExcluded;
 
     private Node() {}
@@ -60,6 +61,11 @@ public final class PeerHealth {
     public void clearExclusion() {
       lagNs = 0;
       isExcluded = false;
+    }
+
+    /** Returns whether the node lagged at the last update. */
+    public boolean isLagging() {
+      return isLagging;
     }
 
     /** Returns whether the node's work should move to its peers, and none should move to it. */
@@ -117,7 +123,8 @@ public final class PeerHealth {
 
   private void accumulateLag(Node node, long elapsedNs) {
     long peerDelayNs = computePeerDelayNs(node);
-    if (isMuchLonger(node.delayNs, peerDelayNs)) {
+    node.isLagging = isMuchLonger(node.delayNs, peerDelayNs);
+    if (node.isLagging) {
       node.lagStartDelayNs = node.lagNs == 0 ? node.delayNs : node.lagStartDelayNs;
       node.lagNs = Math.min(windowNs, node.lagNs + elapsedNs);
       return;

@@ -142,7 +142,7 @@ final class FrameProcessor {
     } else if (frame.isWatermark) {
       advanceWatermark(session, marketTimeNs);
     }
-    if (session.handover.isResending() && frame.isWatermark) {
+    if (frame.isWatermark) {
       admission.tryEndHandover(session, session.estimator.getWatermarkNs(), receiveTimeNs);
     }
   }

@@ -44,6 +44,12 @@ final class GatewaySession {
   /** The orders below this sequence number arrived in their windows in an earlier session. */
   long timelySequenceLimit;
 
+  /**
+   * Until the gateway has caught up after a handover or an eviction, the market time from which an
+   * order that misses its window was delayed by the service; otherwise {@link Long#MAX_VALUE}.
+   */
+  long backlogStartNs = Long.MAX_VALUE;
+
   /** By reason, the refusals that the worker has counted and whose outcomes have not returned. */
   final long[] pendingRefusalCounts = new long[RefusalReason.values().length];
 

@@ -36,6 +36,7 @@ final class OrderAdmission {
   private long baseTimeNs;
   private long earliestTimeNs;
   private long latestTimeNs;
+  private long backlogStartNs;
   private long handoverBoundNs;
   private long frameFloorNs;
 
@@ -112,6 +113,7 @@ final class OrderAdmission {
       earliestTimeNs = Math.clamp(promisedNs, earliestTimeNs - maxWindowNs, earliestTimeNs);
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
+    backlogStartNs = session.backlogStartNs;
     int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
     if (permittedCount == frame.orderCount
         && findRefusalReason(frame.orderCount - 1, frame.minTimeOffsetNs) == null
@@ -131,12 +133,16 @@ final class OrderAdmission {
   }
 
   /**
-   * Ends the handover of {@code session} once its watermark has reached this worker's open slots.
+   * Ends any backlog and handover of {@code session} once its watermark has reached this worker's
+   * open slots.
    */
   void tryEndHandover(GatewaySession session, long watermarkNs, long timeNs) {
     if (watermarkNs >= closer.getClosedThroughNs() || !session.window.isAwaited) {
-      session.handover.markSettled();
-      releaseHorizon(session.gatewayId, session.sessionId, timeNs);
+      session.backlogStartNs = Long.MAX_VALUE;
+      if (session.handover.isResending()) {
+        session.handover.markSettled();
+        releaseHorizon(session.gatewayId, session.sessionId, timeNs);
+      }
     }
   }
 
@@ -164,7 +170,8 @@ final class OrderAdmission {
   private @Nullable RefusalReason findRefusalReason(int orderIndex, int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
     if (timeNs < earliestTimeNs && (orderIndex >= timelyCount || timeNs < earliestTimelyTimeNs)) {
-      return RefusalReason.WINDOW_CLOSED;
+      boolean wasPunctual = orderIndex < timelyCount || timeNs >= backlogStartNs;
+      return wasPunctual ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
     }
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
   }

@@ -204,6 +204,7 @@ final class SessionTable {
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
     session.timelySequenceLimit = message.timelySequenceLimit();
+    session.backlogStartNs = message.backlogStartNs();
     if (message.isHandover() == Flag.YES) {
       startHandover(session, nowNs);
     } else {
@@ -297,6 +298,10 @@ final class SessionTable {
       GatewaySession session = sessions.get(index);
       if (session.handover.checkExpiry(checkIntervalNs)) {
         monitor.recordExpiredHandover(session, drainTimeNs);
+        if (session.nextGatewaySequence == session.logonGatewaySequence) {
+          // The gateway has resent nothing within the timeout, so its orders are late.
+          session.backlogStartNs = Long.MAX_VALUE;
+        }
         endHandover(session, drainTimeNs);
       }
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;

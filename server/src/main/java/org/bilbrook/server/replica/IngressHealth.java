@@ -182,6 +182,7 @@ final class IngressHealth {
   private static void applyExclusion(Ingress ingress) {
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
+      source.isLagging = ingress.node.isLagging();
       if (source.isExcluded != ingress.node.isExcluded()) {
         source.isExcluded = ingress.node.isExcluded();
         LOG.warn(

@@ -60,9 +60,13 @@ final class RunScanner {
     }
     long minTimeNs = header.baseStampNs() - header.correctionNs() + minNewTimeOffsetNs;
     // A resent run states its exact distance from the held horizon, so it fails if that has moved.
-    long shiftNs = header.kind() == RunKind.RESENT_ORDERS ? 0 : movementNs;
+    boolean isResent = header.kind() == RunKind.RESENT_ORDERS;
+    long shiftNs = isResent ? 0 : movementNs;
     long maxLatenessNs = Math.min(header.maxLatenessNs() + shiftNs, BoundLimits.MAX_LATENESS_NS);
-    return minTimeNs < horizonNs - maxLatenessNs ? RefusalReason.WINDOW_CLOSED : null;
+    if (minTimeNs >= horizonNs - maxLatenessNs) {
+      return null;
+    }
+    return isResent ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
   }
 
   int getMaxPayloadLength() {

@@ -29,11 +29,15 @@ final class Source {
   /** Whether {@link IngressHealth} has found the source's ingress to be slow. */
   boolean isExcluded;
 
+  /** Whether that ingress is slow at present. An exclusion outlasts its cause by seconds. */
+  boolean isLagging;
+
   /** The length of the fragments since {@link IngressHealth} last reset it. */
   long receivedLength;
 
   private long sinceProgressNs = Long.MAX_VALUE / 2;
 
+  /** The sum of {@link #recordAvoidableLag} in the current exclusion. */
   private long excludedNs;
 
   /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
@@ -88,6 +92,11 @@ final class Source {
     stalledNs = 0;
   }
 
+  /** Adds time in which the excluded source lagged while another could take its gateways. */
+  void recordAvoidableLag(long elapsedNs) {
+    excludedNs += elapsedNs;
+  }
+
   /** Records that one of the source's gateways has logged on again. */
   void recordDeparture() {
     sinceDepartureNs = 0;
@@ -102,7 +111,7 @@ final class Source {
   void recordWait(long waitedNs, long timeoutNs, boolean isAnyProgressing) {
     sinceProgressNs += waitedNs;
 
-    excludedNs = isExcluded && sessionCount > 0 ? excludedNs + waitedNs : 0;
+    excludedNs = isExcluded && sessionCount > 0 ? excludedNs : 0;
     stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
     stalledNs = isAnyProgressing ? stalledNs : Math.min(stalledNs, timeoutNs / 2 + 1);
     sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);

@@ -131,6 +131,7 @@ final class SourceLink {
       long firstUnconfirmedSequence,
       long closedThroughNs,
       long timelySequenceLimit,
+      long backlogStartNs,
       boolean isHandover,
       byte[] summary) {
     flushOutcomes();
@@ -143,6 +144,7 @@ final class SourceLink {
             .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
             .closedThroughNs(closedThroughNs)
             .timelySequenceLimit(timelySequenceLimit)
+            .backlogStartNs(backlogStartNs)
             .isHandover(isHandover ? Flag.YES : Flag.NO)
             .putSummary(summary, 0, summary.length);
     sendMessage(message, encoder.limit());

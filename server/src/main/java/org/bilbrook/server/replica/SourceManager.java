@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -50,6 +51,10 @@ final class SourceManager {
   private final RunHeaderDecoder run = new RunHeaderDecoder();
   private final Handovers handovers = new Handovers();
   private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
+
+  /** By evicted gateway, the market time from which its orders were still in their windows. */
+  private final Long2LongHashMap evictionTimesNs = new Long2LongHashMap(Long.MAX_VALUE);
+
   private final IntArrayList displacedGatewayIds = new IntArrayList();
   private final IngressHealth health;
   private final long evictionTimeoutNs;
@@ -181,6 +186,8 @@ final class SourceManager {
     if (isHandover) {
       handovers.add(gatewayId, floorNs);
     }
+    long evictionTimeNs = evictionTimesNs.remove(gatewayId);
+    long backlogStartNs = isHandover ? floorNs : isSameInstance ? evictionTimeNs : Long.MAX_VALUE;
     LongConsumer reply =
         firstResentSequence ->
             link.sendLogonAccepted(
@@ -190,6 +197,7 @@ final class SourceManager {
                 Math.min(firstResentSequence, nextSequence),
                 floorNs,
                 timelySequenceLimit,
+                backlogStartNs,
                 isHandover,
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
@@ -386,8 +394,8 @@ final class SourceManager {
     health.updateSources(waitedNs, usualCommitNs, wasIdle);
     wasIdle = false;
     for (int gatewayId : handovers.findExpired(waitedNs, evictionTimeoutNs)) {
-      LOG.warn("Closing the session of gateway {}: its handover timed out", gatewayId);
-      closeSession(gatewayId, CloseReason.EVICTED);
+      LOG.warn("Releasing the horizon: the handover of gateway {} timed out", gatewayId);
+      handovers.remove(gatewayId);
     }
     boolean isAnyProgressing = false;
     for (Source source : sessions.getSources()) {
@@ -397,6 +405,9 @@ final class SourceManager {
     isAnySourceSuspected = false;
     for (Source source : sessions.getSources()) {
       source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing);
+      if (source.isExcluded && source.isLagging && !isLastResort(null)) {
+        source.recordAvoidableLag(waitedNs);
+      }
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
@@ -414,7 +425,11 @@ final class SourceManager {
                 ? "its ingress is excluded"
                 : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
         counters.evictionCount.incrementAndGet();
-        sessions.findGatewayIds(source).forEach(id -> closeSession(id, CloseReason.EVICTED));
+
+        for (int gatewayId : sessions.findGatewayIds(source)) {
+          evictionTimesNs.put(gatewayId, merger.getHorizonNs());
+          closeSession(gatewayId, CloseReason.EVICTED);
+        }
       }
     }
   }

@@ -76,7 +76,7 @@ class ResentOrderTest {
     int maxBoundNs =
         fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
     assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
-    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
   }
 
   @Test
@@ -124,7 +124,7 @@ class ResentOrderTest {
     fixture.runMilliseconds(300);
 
     fixture.drainAndVerify();
-    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
+    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
     assertEquals(Map.of(), fixture.gateways.get(1).refusals);
     assertNoClampedOrder(0);
   }

@@ -5,13 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.Collections;
 import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SlowHandoverTest {
   /** The gateway sends 20 MB/s, and the surviving ingress takes 25 MB/s from it. */
   @Test
-  @ExpectedFailure("journal/bug-punctual-orders-refused-in-handover.md")
   void refusesNoPunctualOrderAsLateWhenResendingIsSlow() {
     var fixture = new OrderEntryFixture(2);
     HandoverSupport.startTrading(fixture, 2);
