@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,9 +149,15 @@ class MarketFitTest {
 
   /** Behind a downlink of 100 ms, a firm supports the right offset and many wrong ones. */
   @ParameterizedTest
-  @CsvSource({"3, -500, 60", "3, -9000, 1000", "3, -50000, 1000", "0, 9000, 60", "0, -200000, 60"})
+  @CsvSource({
+    "3, -500, 60, 40",
+    "3, -9000, 1000, 110",
+    "3, -50000, 1000, 110",
+    "0, 9000, 60, 40",
+    "0, -200000, 60, 40"
+  })
   void followsOffsetWhenMostFirmsHaveWideIntervals(
-      int nearCount, double offsetUs, double nearUplinkUs) {
+      int nearCount, double offsetUs, double nearUplinkUs, double maxErrorUs) {
     addGateways(8, 45);
     gateways.subList(0, nearCount).forEach(each -> each.uplinkUs = timeS -> nearUplinkUs);
     gateways.subList(nearCount, 8).forEach(each -> each.downlinkUs = timeS -> 100_000);
@@ -161,7 +169,14 @@ class MarketFitTest {
     runWarmUp();
     runUntil(8);
 
-    assertHealthy(gateways, 150);
+    assertHealthy(gateways, maxErrorUs);
+    // An error of the market offset is common to all gateways, so only the remainder can misorder.
+    DoubleSummaryStatistics residualsUs =
+        gateways.stream()
+            .mapToDouble(
+                each -> each.offsetUs.applyAsDouble(8) - each.estimator.getCorrectionNs() / 1e3)
+            .summaryStatistics();
+    assertEquals(residualsUs.getMin(), residualsUs.getMax(), 40);
   }
 
   @Test
@@ -337,6 +352,38 @@ class MarketFitTest {
     runUntil(14);
 
     assertHealthy(gateways.subList(0, 1), 10);
+  }
+
+  /** Each gateway's wait depends on its phase in the worker's cycle, and that phase drifts. */
+  @Test
+  void overloadedWorkerFlagsNobody() {
+    addGateways(120, 45);
+    for (SimulatedGateway gateway : gateways) {
+      double phase = gateway.gatewayId * 2.4;
+      gateway.uplinkQueueingUs = timeS -> timeS < 7 ? 100 : 3_100 + 3_000 * Math.sin(timeS + phase);
+      gateway.frameIntervalUs = 6_000;
+    }
+    runWarmUp();
+    runUntil(16);
+
+    assertHealthy(gateways, 30);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-good-clocks-are-flagged.md")
+  void overloadedWorkerThatDelaysEveryFrameFlagsNobody() {
+    addGateways(120, 45);
+    DoubleUnaryOperator waitUs = createRamp(0, 1_500, 7, 3);
+    for (SimulatedGateway gateway : gateways) {
+      double phase = gateway.gatewayId * 2.4;
+      gateway.uplinkQueueingUs = timeS -> 100;
+      gateway.uplinkUs = timeS -> 60 + waitUs.applyAsDouble(timeS) * (1 + Math.sin(timeS + phase));
+      gateway.frameIntervalUs = 6_000;
+    }
+    runWarmUp();
+    runUntil(16);
+
+    assertHealthy(gateways, 30);
   }
 
   @Test

@@ -104,7 +104,7 @@ final class FramePacer {
   long selectHeartbeatIntervalNs(SessionPace pace) {
     return pace.isOnDemand
         ? Math.min(MAX_HEARTBEAT_INTERVAL_NS, lightHeartbeatIntervalNs)
-        : intervalNs;
+        : pace.stampPosition.adjustIntervalNs(intervalNs);
   }
 
   /** Returns the longest time for which an order of a gateway may wait for a frame. */
@@ -151,6 +151,7 @@ final class FramePacer {
     pace.busyEndNs = nowNs + busyNs;
     pace.isOnDemand =
         lightHeartbeatIntervalNs > intervalNs
+            && !pace.stampPosition.isLow()
             && busyNs <= (pace.isOnDemand ? LIGHT_BURST_COUNT : 1) * costNs;
   }
 

@@ -133,6 +133,7 @@ final class FrameProcessor {
     }
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
+      session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());
     }
     session.estimator.setBacklogged(
         !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);

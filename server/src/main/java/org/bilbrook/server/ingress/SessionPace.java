@@ -22,6 +22,8 @@ final class SessionPace {
   /** True if the last frame was a datagram. */
   boolean isUsingDatagrams;
 
+  final StampPositionMonitor stampPosition = new StampPositionMonitor();
+
   long announcedIntervalNs;
   long announcedLingerNs;
 

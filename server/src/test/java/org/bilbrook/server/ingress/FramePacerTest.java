@@ -93,6 +93,26 @@ class FramePacerTest {
   }
 
   @Test
+  void keepsGatewayOnDemandAfterSingleOrderInQuietMarket() {
+    settleInterval(1000, 1000, _ -> 0);
+
+    runPeriod(1000, rank -> rank == 0 ? 1 : 0);
+
+    assertTrue(paces.getFirst().isOnDemand);
+  }
+
+  @Test
+  void keepsIdleGatewaysOnDemandDuringCongestion() {
+    double quietIntervalNs = settleInterval(1000, 1000, _ -> 0);
+
+    sharedLatenessNs = PERIOD_NS / 2;
+    IntStream.range(0, 200).forEach(_ -> runPeriod(1000, _ -> 0));
+
+    assertTrue(pacer.getIntervalNs() > quietIntervalNs);
+    assertTrue(paces.getFirst().isOnDemand);
+  }
+
+  @Test
   void makesGatewayPeriodicOnBurst() {
     settleInterval(1000, 1000, _ -> 0);
     SessionPace pace = paces.getFirst();
