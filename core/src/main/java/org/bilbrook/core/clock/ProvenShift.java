@@ -19,6 +19,7 @@ final class ProvenShift {
   private static final double DECAY_GAIN = 1.0 / 40;
 
   private double pathDelayNs = Double.POSITIVE_INFINITY;
+  private double inheritedDelayNs = Double.POSITIVE_INFINITY;
   private double usualDelayNs = Double.POSITIVE_INFINITY;
 
   // The range of the offset without queueing and without the movement.
@@ -35,7 +36,8 @@ final class ProvenShift {
 
   /** Starts from the previous session's delay, since a session often begins in congestion. */
   void inheritPathDelay(double delayNs) {
-    pathDelayNs = delayNs > 0 ? delayNs : pathDelayNs;
+    inheritedDelayNs = delayNs > 0 ? delayNs : Double.POSITIVE_INFINITY;
+    pathDelayNs = inheritedDelayNs;
   }
 
   /** Adds a block's offset from market time and its delay. */
@@ -102,9 +104,12 @@ final class ProvenShift {
     return Math.abs(shiftNs + commonShiftNs) < Math.abs(shiftNs) / 3;
   }
 
-  /** Returns the delay without queueing. */
-  double getPathDelayNs() {
-    return pathDelayNs;
+  /**
+   * Returns the part of {@code delayNs} that exceeds the path delays of both this session and the
+   * previous one.
+   */
+  double getQueueingNs(double delayNs) {
+    return Math.max(0, delayNs - Math.max(pathDelayNs, inheritedDelayNs));
   }
 
   /** Returns the movement that the path's usual queueing can hide. */

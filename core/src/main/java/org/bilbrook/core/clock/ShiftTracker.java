@@ -249,7 +249,7 @@ final class ShiftTracker {
       offsetFilter.moveValue(-shiftNs);
       envelope.moveOffset(-shiftNs);
       proven.moveOffset(-shiftNs);
-      proven.addShift(-shiftNs);
+      proven.addShift(-Numbers.clampToward(shiftNs, proven.getShiftNs(), 0));
     }
   }
 
@@ -303,9 +303,7 @@ final class ShiftTracker {
   double getBaselineNoiseNs() {
     // A standing queue can be steady, and all of it can be in one direction.
     double queueNs =
-        envelope.baseline.getDelayNs()
-            + envelope.baseline.getCommonDelayNs()
-            - proven.getPathDelayNs();
+        proven.getQueueingNs(envelope.baseline.getDelayNs() + envelope.baseline.getCommonDelayNs());
     return Math.max(
         Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance()), queueNs - getProofMarginNs());
   }
@@ -346,7 +344,9 @@ final class ShiftTracker {
       // The error of the worker's market time explains the movement.
       return Numbers.clampMagnitude(shiftNs, MIN_SHIFT_NS);
     }
-    return Numbers.clampToward(shiftNs, 2 * provenNs, getProofMarginNs());
+    // The proof lags a clock that moves fast.
+    double lagNs = provenNs - Numbers.clampMagnitude(provenNs, MIN_SHIFT_NS);
+    return Numbers.clampToward(shiftNs, provenNs + lagNs, getProofMarginNs());
   }
 
   /** A network that always queues allows no proof of a small shift. It also limits market time. */
@@ -358,7 +358,9 @@ final class ShiftTracker {
     if (isSignificant) {
       return isShifted() ? 1 : 0;
     }
-    return WANDER_VARIANCE / (WANDER_VARIANCE + shiftVariance);
+    double variance =
+        Math.max(shiftVariance, isContradictedByEnvelope() ? envelope.getShiftVariance() : 0);
+    return WANDER_VARIANCE / (WANDER_VARIANCE + variance);
   }
 
   /** Nearly all the weight goes to the more precise of the filter and the envelope. */

@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -370,7 +369,6 @@ class MarketFitTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-good-clocks-are-flagged.md")
   void overloadedWorkerThatDelaysEveryFrameFlagsNobody() {
     addGateways(120, 45);
     DoubleUnaryOperator waitUs = createRamp(0, 1_500, 7, 3);
