@@ -48,6 +48,7 @@
     <field name="term" id="1" type="int64"/>
     <field name="incarnation" id="2" type="int64" description="Random per process start and epoch; sessions of other incarnations are closed"/>
     <field name="lastHandoverFragmentNumber" id="3" type="int64" description="The last fragment with orders that were resent in a handover, or 0. The leader holds its horizon until it has received that fragment or a later one"/>
+    <field name="observedHorizonNs" id="4" type="int64" description="The highest horizonNs of any Outcomes received in this epoch, or 0"/>
   </sbe:message>
   <sbe:message name="Fragment" id="3" description="At each slot boundary and at least every 10 ms, even if closedThroughNs is unchanged. Runs follow, to the end of the message. Fragments with runs are retained until resolved. The leader may stop reading, so a source sends only while its connection's queue is short">
     <field name="fragmentNumber" id="1" type="int64" description="Increasing, from 1"/>
@@ -135,6 +136,7 @@
   <sbe:message name="Outcomes" id="24" description="Outcome blocks follow, to the end of the message. They are committed and released. Whole blocks may repeat; those of a gateway without an established session are ignored">
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
     <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
+    <field name="horizonNs" id="3" type="int64" description="Every accepted order with a lower sort key is committed. In an idle market it is ahead of the logged horizon"/>
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
     <data name="fit" id="1" type="bytes"/>

@@ -109,6 +109,7 @@ final class LeaderLink {
   private long marketFrameIntervalNs;
   private long requiredFrameIntervalNs;
   private long observedCommitIndex;
+  private long observedHorizonNs;
   private long lastAcceptedTimeNs;
   private long maxNextSequence;
   private long sequenceAdvanceTimeNs;
@@ -280,6 +281,7 @@ final class LeaderLink {
               .wrapAndApplyHeader(scratch, 0, headerEncoder)
               .term(bestTerm)
               .incarnation(incarnation)
+              .observedHorizonNs(observedHorizonNs)
               .lastHandoverFragmentNumber(listener.getLastHandoverFragmentNumber());
       best.link.send(scratch, 0, resume.limit());
     }
@@ -293,6 +295,7 @@ final class LeaderLink {
           Long.toHexString(leaderEpoch));
       incarnation = random.nextLong();
       observedCommitIndex = 0;
+      observedHorizonNs = 0;
       maxNextSequence = 0;
       heartbeat.observedCommitIndex(0);
       listener.onEpochChanged();
@@ -334,6 +337,7 @@ final class LeaderLink {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         observedCommitIndex = Math.max(observedCommitIndex, outcomesDecoder.commitIndex());
         heartbeat.observedCommitIndex(observedCommitIndex);
+        observedHorizonNs = Math.max(observedHorizonNs, outcomesDecoder.horizonNs());
         listener.onOutcomes(
             outcomesDecoder.resolvedFragmentNumber(),
             buffer,

@@ -225,11 +225,10 @@ final class OrderAdmission {
           frame.baseStampNs + minOffsetNs,
           frame.baseStampNs + maxOffsetNs);
     }
-    floorOffsetNs =
-        Math.max(floorOffsetNs, Math.max(session.orderFloorNs, frameFloorNs) - baseTimeNs);
+    long sequenceOffsetNs = Math.max(session.orderFloorNs, frameFloorNs) - baseTimeNs;
+    floorOffsetNs = isLogonBacklog ? sequenceOffsetNs : Math.max(floorOffsetNs, sequenceOffsetNs);
     long jitterExtentNs = session.estimator.getJitterExtentNs();
-    boolean isRaised =
-        !isLogonBacklog && (minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs);
+    boolean isRaised = minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs;
     long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
     long baseOffsetNs = 0;
     if (isRaised) {

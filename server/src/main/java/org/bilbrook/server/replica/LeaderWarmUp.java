@@ -85,6 +85,7 @@ final class LeaderWarmUp {
             .wrapAndApplyHeader(message, 0, header)
             .term(WarmUpLog.TERM)
             .incarnation(1)
+            .observedHorizonNs(0)
             .lastHandoverFragmentNumber(0)
             .limit());
   }

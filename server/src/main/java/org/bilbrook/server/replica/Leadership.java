@@ -280,10 +280,11 @@ final class Leadership {
   /** Returns an action that tells a source's present connection what is resolved at present. */
   private Runnable createProgressReport(Source source) {
     SourceLink link = source.link;
+    long horizonNs = merger.getHorizonNs();
     long resolvedNumber = source.progress.getResolvedNumber();
     return () -> {
       if (link != null) {
-        link.setProgress(resolvedNumber, proposals.getCommitIndex());
+        link.setProgress(resolvedNumber, proposals.getCommitIndex(), horizonNs);
       }
     };
   }

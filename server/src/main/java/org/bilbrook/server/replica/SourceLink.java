@@ -39,6 +39,7 @@ final class SourceLink {
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
+  private long horizonNs;
   private boolean isDraining;
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
@@ -161,7 +162,8 @@ final class SourceLink {
   }
 
   /** Sets the progress that the next outcomes message reports. */
-  void setProgress(long resolvedFragmentNumber, long commitIndex) {
+  void setProgress(long resolvedFragmentNumber, long commitIndex, long horizonNs) {
+    this.horizonNs = horizonNs;
     this.resolvedFragmentNumber = resolvedFragmentNumber;
     this.commitIndex = commitIndex;
   }
@@ -180,7 +182,8 @@ final class SourceLink {
       outcomesEncoder
           .wrapAndApplyHeader(outcomes, 0, header)
           .resolvedFragmentNumber(resolvedFragmentNumber)
-          .commitIndex(commitIndex);
+          .commitIndex(commitIndex)
+          .horizonNs(horizonNs);
       sendMessage(outcomes, outcomesLength);
       outcomesLength = OUTCOMES_HEADER_LENGTH;
       sentFragmentNumber = resolvedFragmentNumber;

@@ -63,6 +63,9 @@ final class SourceManager {
   private boolean wasIdle;
   private long evictionDelayNs;
 
+  /** The latest horizon of an earlier leader that a source has seen. An idle leader logs none. */
+  private long observedHorizonNs;
+
   /**
    * Creates a manager.
    *
@@ -100,6 +103,7 @@ final class SourceManager {
       source.closedThroughNs = Long.MIN_VALUE;
     }
     source.link = link;
+    observedHorizonNs = Math.max(observedHorizonNs, resume.observedHorizonNs());
     source.awaitedFragmentNumber = resume.lastHandoverFragmentNumber();
     health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
     source.recordProgress();
@@ -116,6 +120,8 @@ final class SourceManager {
   }
 
   void onLogonRequest(SourceLink link, LogonRequestDecoder message, long marketTimeNs) {
+    // A floor in the future would step the market time of the source.
+    observedHorizonNs = Math.min(observedHorizonNs, marketTimeNs);
     long sourceTimeNs = sessions.getSource(link.getSourceId()).closedThroughNs;
     processLogon(LogonRequest.decode(link, message, sourceTimeNs, marketTimeNs));
   }
@@ -182,7 +188,7 @@ final class SourceManager {
     long timelySequenceLimit = merger.getTimelySequenceLimit(gatewayId);
     long nextSequence = merger.getNextInputSequence(gatewayId);
     // The horizon may pass this floor only once the source has closed the same slots.
-    long floorNs = merger.getMinOpenTimeNs();
+    long floorNs = Math.max(merger.getMinOpenTimeNs(), observedHorizonNs);
     if (isHandover) {
       handovers.add(gatewayId, floorNs);
     }

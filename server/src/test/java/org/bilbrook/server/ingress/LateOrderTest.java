@@ -28,6 +28,42 @@ class LateOrderTest {
   }
 
   @Test
+  void refusesOrderThatWasLateBeforeIdleLeaderAndIngressFailed() {
+    HandoverSupport.startTrading(fixture, 2);
+    fixture.drainAndVerify();
+    fixture.runMilliseconds(400);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+
+    fixture.leader.crash();
+    fixture.workerNetworks[0].close();
+    long lateOrder = gateway.submitOrder(-20 * MILLISECOND_NS);
+    gateway.submitOrder(0);
+    fixture.runMilliseconds(100);
+    fixture.startNextLeader();
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(lateOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+  }
+
+  @Test
+  void raisesStaleStampInFirstFrameOfSession() {
+    HandoverSupport.startTrading(fixture, 2);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    gateway.setOrderRate(0);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(50);
+
+    long stampNs = fixture.marketClock.getTimeNs();
+    long freshOrder = gateway.submitOrder(0);
+    gateway.submitOrder(-20 * MILLISECOND_NS);
+    fixture.drainAndVerify();
+
+    long sequence = gateway.sequencesByGatewaySequence.get(freshOrder);
+    long timeNs = fixture.leader.readFeed().get((int) sequence - 1).correctedTimeNs();
+    assertEquals(0, (double) (timeNs - stampNs), 100_000);
+  }
+
+  @Test
   void raisesStaleStampThatFollowsRefusedOrderInFrame() {
     SimulatedGateway gateway = fixture.logOn(0);
     fixture.runMilliseconds(4000);

@@ -75,7 +75,11 @@ final class ScriptedSource implements ConnectionHandler {
         0,
         heartbeat.sourceId(sourceId).observedCommitIndex(0).isDraining(Flag.NO).limit());
     var resume = new SourceResumeEncoder().wrapAndApplyHeader(message, 0, header);
-    resume.term(term).incarnation(1).lastHandoverFragmentNumber(lastHandoverFragmentNumber);
+    resume
+        .term(term)
+        .incarnation(1)
+        .observedHorizonNs(0)
+        .lastHandoverFragmentNumber(lastHandoverFragmentNumber);
     connection.send(message, 0, resume.limit());
   }
 
