@@ -1,9 +1,21 @@
-# Good clocks can be flagged and penalized
+# Good clocks were flagged and penalized
 
-**Open.** Found in benchmark runs and in simulation; see [offset estimation](offset-estimation.md) and [market time](market-time.md).
+Found in benchmark runs and in simulation.
 
-**Symptom.** A right clock is flagged when its peers drift together, when it is a worker's only firm, or on a busy host.
+**Symptom.** A right clock was flagged on a busy host, when its peers drifted together, or when it was a worker's only firm.
 
-**Cause.** A shift is measured against the median of the worker's firms, or against market time if there are no others. The test shows the first case.
+**Cause.** A shift was measured only against the median of the worker's firms, or against market time if there were no others.
 
-**Test.** `KnownClockIssuesTest.goodClockIsNotFlaggedWhenPeersDriftTogether`, an expected failure.
+**Fix.**
+
+| Case | Change |
+|---|---|
+| A busy host | A shift counts only as far as [queueing cannot explain it](bug-good-clocks-leave-reported-bounds.md) |
+| Peers drift together | A clock that has kept market time is not flagged. It is still corrected to its peers' time, which keeps races fair, and gets the wider bound |
+| A worker's only firm | A movement within the bound of market time is not followed. Nor is market time's slew, which the offset to the replica hosts' wall clocks shows |
+
+**What remains.** Peers that drift so slowly that baselines absorb it give the same probes as right peers beside a market time that drifts. The
+majority is then the reference. A new session also has no record of the peers' movement, so causality can flag the right clock after its next logon.
+
+**Tests.** `KnownClockIssuesTest.goodClockIsNotFlaggedWhenPeersDriftTogether`, `GoodClockTest.slewOfMarketTimeDoesNotFlagOnlyFirmOfWorker`,
+`MarketFitTest.overloadedWorkerThatDelaysEveryFrameFlagsNobody` and `GoodClockPropertyTest`.

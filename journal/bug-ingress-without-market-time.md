@@ -13,8 +13,11 @@ ever had market time, so the leader hands its gateways over.
 
 **Cost.** With a single ingress, gateways are logged off until it has market time again.
 
-**Still open.** A node detects its own jump only from the next probes, within about 15 ms. A gateway's three readings in that
-time flag its clock, and its orders are placed by the wrong time. An independent model tester of the fix counted 5, 0 and 11 pairs
-beyond their declared bounds in three runs, and saw the gateways move only after 400 ms. No fix has been tried.
+**Before the node detects its jump.** That takes its next probes, about 15 ms. Three readings in that time flagged a gateway's clock, and its orders
+were placed by the wrong time. An independent model tester of the fix counted 5, 0 and 11 pairs beyond their declared bounds in three runs.
 
-**Tests.** `LostMarketTimeTest.ingressSendsItsGatewaysElsewhere`. `flagsNoClockBeforeIngressDetectsItsJump` is expected to fail.
+A probe that contradicts the causal bracket shows only that one of two monotonic clocks has jumped. `JumpTracker` now keeps the correction and
+the status, with a bound that covers both cases, until another firm's later probe shows no jump, or for 100 ms. The cost: if the host of a worker's only firm
+jumps, its correction and flag come 100 ms later, at most once a second.
+
+**Tests.** `LostMarketTimeTest` and `GoodClockTest.undetectedJumpOfMarketTimeMovesNoOrder`.

@@ -1,21 +1,21 @@
-# Punctual orders are refused as late in a failover or handover
+# Punctual orders were refused as late in a failover or handover
 
-## How it showed
+Found in the project's own fault runs at 2 million orders a second.
 
-Found in the project's own fault runs at 2 million orders a second. An ingress's kill refused 430,000 to 670,000 orders
-as `WINDOW_CLOSED`, and a leader's pause or partition up to 1.3 million.
+**Symptom.** An ingress's kill refused 430,000 to 670,000 orders as `WINDOW_CLOSED`, and a leader's pause or partition up to 1.3 million.
 
-## Cause
+**Cause.** The market waits at most 150 ms for a gateway's backlog, however little capacity the surviving ingress has, and the rest counted as late.
+If the leader's hold expired first, it also closed the sessions, whose new handshakes added to the load. A failover leads there too: the catch-up
+can get an ingress [excluded or evicted](bug-punctual-orders-refused-without-fault.md).
 
-A gateway has at most 150 ms to resend its backlog, however little capacity the surviving ingress has. The hold then
-ends, and the rest is late. The causes after a leader's failure are in [why failovers refused
-orders](failover-refusals.md).
+**Fix.** The leader ends an expired hold without closing a session. It tells the new worker from which time the gateway's windows were open
+at the handover or eviction. Until the gateway has caught up, such an order that misses its window is refused as `OVERLOADED`. It is still
+`WINDOW_CLOSED` if it was late before, or if the gateway resent nothing within the handover's timeout.
 
-## Fix
+**What it does not do.** It adds no capacity, so these orders are still refused. A longer hold would let one firm stall the market, and
+[backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most. An eviction is not in the next leader's memory,
+so orders that are resent across both are `WINDOW_CLOSED`.
 
-None yet: this bug is open. A longer hold would let one firm stall the market. The worker must tell its own lack of
-capacity from a slow gateway, and then wait or refuse as `OVERLOADED`.
+**Cost.** One field in `LogonAccepted`, between nodes.
 
-## Test
-
-`SlowHandoverTest`, an expected failure. It covers the handover only.
+**Tests.** `SlowHandoverTest` and `EvictionTest`. Two cases of `ResentOrderTest` had required `WINDOW_CLOSED` for punctual orders, and now require `OVERLOADED`.
