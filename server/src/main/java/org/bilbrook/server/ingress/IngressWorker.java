@@ -78,6 +78,7 @@ public final class IngressWorker implements Agent {
   private long linkDueNs;
   private long fragmentDueNs;
   private long maintenanceDueNs;
+  private @Nullable MarketFit pendingFit;
   private boolean hadMarketTime;
   private long statusDueNs;
 
@@ -166,6 +167,7 @@ public final class IngressWorker implements Agent {
     // Sessions must end before the next poll compares their stamps with an unusable market time.
     if (nowNs - maintenanceDueNs >= 0 || hadMarketTime != marketClock.isSynchronized()) {
       hadMarketTime = marketClock.isSynchronized();
+      applyPendingFit();
       maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;
       maintainSessions(nowNs);
     }
@@ -204,6 +206,14 @@ public final class IngressWorker implements Agent {
           marketTimeNs - previousNs, (closedThroughNs - previousNs) / slotNs, slotNs);
     }
     return connection == null ? 0 : fragments.sendFragments(connection);
+  }
+
+  /** A fit starts transitions that end in market time, so it waits for the synchronization. */
+  private void applyPendingFit() {
+    if (pendingFit != null && marketClock.isSynchronized()) {
+      clocks.setFit(pendingFit, marketClock.getTimeNs());
+      pendingFit = null;
+    }
   }
 
   private void maintainSessions(long nowNs) {
@@ -368,7 +378,8 @@ public final class IngressWorker implements Agent {
 
     @Override
     public void onMarketFit(MarketFit fit) {
-      clocks.setFit(fit, marketClock.getTimeNs());
+      pendingFit = fit;
+      applyPendingFit();
     }
 
     private void forwardBlock(GatewaySession session, DirectBuffer buffer, int offset, long nowNs) {
