@@ -39,7 +39,7 @@ final class JumpTracker {
     unattributedJumpNs = jumpNs;
     if (jumpNs > 0) {
       // If market time has jumped back, an echo from before the jump is later than nowNs.
-jumpTimeNs = Math.max(nowNs, Math.min(steadyProbe.echoNs, nowNs + MAX_ATTRIBUTION_DELAY_NS));
+      jumpTimeNs = Math.max(nowNs, Math.min(steadyProbe.echoNs, nowNs + MAX_ATTRIBUTION_DELAY_NS));
     } else {
       steadyProbe.firmId = firmId;
       steadyProbe.echoNs = probe.getEchoNs();
