@@ -1,6 +1,7 @@
 package org.bilbrook.server.setup;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -54,23 +55,32 @@ public final class PortAllocator implements AutoCloseable {
     }
     Collections.shuffle(blocks);
     for (int firstPort : blocks) {
-      ServerSocket lock = null;
-      try {
-        lock = bindPort(firstPort);
-        for (int port = firstPort + 1; port < firstPort + BLOCK_LENGTH; port++) {
-          bindPort(port).close();
-        }
-        locks.add(lock);
-        nextPort = firstPort + 1;
-        endPort = firstPort + BLOCK_LENGTH;
+      if (tryLockBlock(firstPort)) {
         return;
-      } catch (IOException blockInUse) {
-        CloseHelper.quietClose(lock);
       }
     }
     throw new IOException(
         "no %d consecutive loopback ports are free between %d and %d"
             .formatted(BLOCK_LENGTH, FIRST_PORT, limit));
+  }
+
+  /** Locks the block at {@code firstPort} if all its ports are free for both TCP and UDP. */
+  boolean tryLockBlock(int firstPort) {
+    ServerSocket lock = null;
+    try {
+      lock = bindPort(firstPort);
+      for (int port = firstPort + 1; port < firstPort + BLOCK_LENGTH; port++) {
+        bindPort(port).close();
+        new DatagramSocket(port, InetAddress.getLoopbackAddress()).close();
+      }
+      locks.add(lock);
+      nextPort = firstPort + 1;
+      endPort = firstPort + BLOCK_LENGTH;
+      return true;
+    } catch (IOException blockInUse) {
+      CloseHelper.quietClose(lock);
+      return false;
+    }
   }
 
   private static ServerSocket bindPort(int port) throws IOException {
