@@ -24,7 +24,11 @@ class MalformedDatagramTest {
 
   @Test
   void neverRepliesToUnauthenticatedDatagram() {
-    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    assertRepliesOnlyToAuthenticDatagrams(new RawGateway(fixture).logOn(0));
+    assertRepliesOnlyToAuthenticDatagrams(new RawGateway(fixture).logOn(1));
+  }
+
+  private void assertRepliesOnlyToAuthenticDatagrams(RawGateway gateway) {
     // All rounds fit the 5 s for which a session may send no frame.
     for (int round = 0; round < 25; round++) {
       byte[] authentic = gateway.encryptDatagram(CONFIRMATION_REQUEST);
