@@ -40,12 +40,12 @@ public record SweepResult(
         computeSum(reports, ModelResult::outOfBoundCount));
   }
 
-  /** Returns whether the limits hold. A hidden skew is exempt from those on accuracy. */
+  /** Returns whether the limits hold. */
   public boolean meetsLimits() {
     boolean isAccurate =
         accuracy >= rawAccuracy - MAX_ACCURACY_LOSS
             && wrongConfidentPairCount <= MAX_WRONG_CONFIDENT_SHARE * confidentPairCount;
-    return falseFlagCount == 0 && outOfBoundCount == 0 && (isAccurate || kind.isSkewHidden());
+    return falseFlagCount == 0 && outOfBoundCount == 0 && isAccurate;
   }
 
   private static double computeMean(

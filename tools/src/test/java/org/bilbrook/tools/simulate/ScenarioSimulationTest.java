@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.bilbrook.tools.scenario.ScenarioParser;
 import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
 import org.bilbrook.tools.simulate.SimulationReport.RuleResult;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,6 +161,28 @@ class ScenarioSimulationTest {
     var kind = new MarketKind(gatewayCount, clocks, bounds, spanUs, skewUs, false, linkSpanUs);
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 5);
+
+    assertTrue(result.meetsLimits(), result.toString());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-hidden-skew.md")
+  void hiddenSkewLeavesAccurateClocksAsAccurateAsRawStamps() {
+    var kind =
+        new MarketKind(30, MarketKind.Clocks.ACCURATE, MarketKind.Bounds.TIGHT, 10, 30, true, 0);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, 3);
+
+    assertTrue(result.meetsLimits(), result.toString());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-hidden-skew.md")
+  void hiddenSkewCausesNoOverconfidence() {
+    var kind =
+        new MarketKind(30, MarketKind.Clocks.WIDE, MarketKind.Bounds.TIGHT, 10, 200, true, 0);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, 3);
 
     assertTrue(result.meetsLimits(), result.toString());
   }
