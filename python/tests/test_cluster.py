@@ -18,6 +18,8 @@ from bilbrook import Acknowledgement, Credentials, Gateway, Outcome, ServiceErro
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
 TEST_TIMEOUT_S = 120
+# Includes the build, if bin/bilbrook finds the jars out of date.
+START_TIMEOUT_S = 600
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,22 +29,29 @@ class Cluster:
     process_ids: dict[str, int]
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    directory = tmp_path_factory.mktemp("python") / "cluster"
+@contextlib.contextmanager
+def run_cluster(directory: Path) -> Iterator[Cluster]:
+    """Runs `bilbrook local`, which creates a cluster unless `directory` has one."""
     command = [PROJECT_DIRECTORY / "bin/bilbrook", "local", "--directory", directory]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    output_file = directory.with_suffix(".log")
+    with output_file.open("w") as stream, subprocess.Popen(command, stdout=stream) as process:
         try:
-            output = ""
-            for line in process.stdout:
-                output += line
-                if "is ready" in line:
-                    break
+            deadline_s = time.monotonic() + START_TIMEOUT_S
+            while "is ready" not in (output := output_file.read_text()):
+                assert process.poll() is None, f"exit status {process.returncode}: {output}"
+                assert time.monotonic() < deadline_s, f"not ready in {START_TIMEOUT_S} s: {output}"
+                time.sleep(0.1)
             process_ids = {name: int(pid) for name, pid in re.findall(r"(\S+) +pid (\d+)", output)}
             file = directory / "demo.credentials"
             yield Cluster(file, Credentials.load(file), process_ids)
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("python") / "cluster") as running_cluster:
+        yield running_cluster
 
 
 def run_test(coroutine: Coroutine[None, None, None]) -> None:
@@ -67,18 +76,19 @@ async def collect_payloads(credentials: Credentials, first: int, end: bytes) -> 
     raise AssertionError("the feed ended")
 
 
-def test_documented_example_runs(cluster: Cluster) -> None:
+def run_documented_example(cluster: Cluster) -> str:
     page = (PROJECT_DIRECTORY / "docs/clients/python.md").read_text()
     example = re.findall("```python\n(.*?)```", page, re.DOTALL)[0]
-
-    output = subprocess.check_output(
+    return subprocess.check_output(
         [sys.executable, "-c", example, cluster.credentials_file],
         cwd=PROJECT_DIRECTORY / "python",
         text=True,
         timeout=TEST_TIMEOUT_S,
     )
 
-    assert "b'buy 5 MW'" in output
+
+def test_documented_example_runs(cluster: Cluster) -> None:
+    assert "b'buy 5 MW'" in run_documented_example(cluster)
 
 
 def test_receives_live_batch_on_time(cluster: Cluster) -> None:
@@ -91,7 +101,10 @@ def test_receives_live_batch_on_time(cluster: Cluster) -> None:
         async with Gateway(cluster.credentials, 0) as gateway:
             submitter = asyncio.create_task(submit_orders(gateway))
             async with contextlib.aclosing(read_feed(cluster.credentials)) as feed:
-                delivery = await anext(item async for item in feed if not item.is_late)
+                # A batch that only publishes a model has no records.
+                delivery = await anext(
+                    item async for item in feed if item.batch.records and not item.is_late
+                )
             submitter.cancel()
         assert delivery.batch.records[0].payload == b"live"
 

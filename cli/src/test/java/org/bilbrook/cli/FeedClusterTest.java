@@ -13,19 +13,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.bilbrook.cli.engine.OrderBook;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
+import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
@@ -40,6 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 class FeedClusterTest {
   private static final String FIRST_ORDER = "say \"größe\", twice";
+
+  private static final Set<Long> refusedGatewaySequences = ConcurrentHashMap.newKeySet();
 
   @TempDir static Path directory;
   private static LocalCluster cluster;
@@ -57,16 +60,16 @@ class FeedClusterTest {
                 .withIngresses(1, 1)
                 .withRelays(1, 1)
                 .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"200ms\"")
+                .withSetting("ingress.slack", "\"1s\"")
                 .withSetting("ingress.silence_timeout", "\"10s\"")
                 .withSetting("sequencer.eviction_timeout", "\"10s\""));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
     participant = addFirm(FirmSpec.createParticipant("reader"));
     participantFile = Files.writeString(directory.resolve("reader"), participant.toFileText());
-    gateway = GatewayClient.connect(addFirm(FirmSpec.createGateway("trader")), new NoOutcomes());
-    gateway.submit(FIRST_ORDER.getBytes(UTF_8));
-    gateway.submit(new byte[] {0, 1, 2});
-    gateway.awaitOutcomes(Polling.TIMEOUT);
+    gateway =
+        GatewayClient.connect(addFirm(FirmSpec.createGateway("trader")), new RefusalRecorder());
+    submitUntilAcknowledged(FIRST_ORDER.getBytes(UTF_8));
+    submitUntilAcknowledged(new byte[] {0, 1, 2});
   }
 
   @AfterAll
@@ -81,11 +84,8 @@ class FeedClusterTest {
 
   @Test
   void documentedExampleCompilesAndRuns() throws Exception {
-    Matcher example =
-        Pattern.compile("```java\n([^`]*)")
-            .matcher(Files.readString(Path.of("../docs/clients/participant.md")));
-    assertTrue(example.find());
-    Path source = Files.writeString(directory.resolve("Participant.java"), example.group(1));
+    Path source =
+        DocumentedExample.writeSource("participant.md", directory.resolve("Participant.java"));
 
     Process process =
         JavaProcess.createBuilder(source.toString(), participantFile.toString()).start();
@@ -186,8 +186,8 @@ class FeedClusterTest {
           engine = builder.start();
         }
       }
-      gateway.submit("BUY 1 999".getBytes(UTF_8));
-      gateway.submit("SELL 1 -999".getBytes(UTF_8));
+      submitUntilAcknowledged("BUY 1 999".getBytes(UTF_8));
+      submitUntilAcknowledged("SELL 1 -999".getBytes(UTF_8));
       Polling.waitUntil(
           "every trade is published",
           () -> trades.hasLastOrder && trades.published.size() >= trades.expected.size());
@@ -198,6 +198,16 @@ class FeedClusterTest {
     assertEquals(trades.expected, trades.published);
   }
 
+  /** A stall of this process can close an order's window. */
+  private static void submitUntilAcknowledged(byte[] payload) throws Exception {
+    long gatewaySequence;
+    do {
+      gatewaySequence = gateway.submit(payload);
+      gateway.awaitOutcomes(Polling.TIMEOUT);
+    } while (gatewaySequence == GatewayClient.BACKPRESSURE
+        || refusedGatewaySequences.contains(gatewaySequence));
+  }
+
   private static CommandResult runTail(Object... options) {
     List<Object> arguments = new ArrayList<>(List.of("tail", "--credentials", participantFile));
     arguments.addAll(List.of(options));
@@ -206,6 +216,16 @@ class FeedClusterTest {
 
   private static Credentials addFirm(FirmSpec spec) throws IOException {
     return cluster.addFirms(List.of(spec)).getFirst();
+  }
+
+  private static final class RefusalRecorder implements GatewayListener {
+    @Override
+    public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
+
+    @Override
+    public void onRefused(long gatewaySequence, RefusalReason reason) {
+      refusedGatewaySequences.add(gatewaySequence);
+    }
   }
 
   /** Matches the feed's orders in a book of its own, and collects the feed's results. */

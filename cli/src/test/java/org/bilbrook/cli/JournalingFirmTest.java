@@ -27,6 +27,10 @@ class JournalingFirmTest {
   private static final String SOURCE_FILE =
       "../examples/journaling-firm/src/main/java/com/example/JournalingFirm.java";
   private static final int ORDER_COUNT = 2000;
+
+  /** Takes longer than the polling timeout, so that a process cannot finish before its kill. */
+  private static final int KILLED_RUN_ORDER_COUNT = 300_000;
+
   private static final int KILL_COUNT = 2;
   private static final int JOURNAL_BYTES_PER_KILL = 5000;
   private static final int KILLED_EXIT_STATUS = 137;
@@ -37,12 +41,13 @@ class JournalingFirmTest {
   void journalsOneOutcomeForEachOrderAcrossKills() throws Exception {
     var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
     try (var cluster = LocalCluster.start(directory, topology)) {
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
       var firm =
           new FirmSpec(
               "acme", Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT), 1, Firm.NO_RATE_LIMIT);
       Credentials credentials = cluster.addFirms(List.of(firm)).getFirst();
-      List<String> orders =
-          IntStream.range(0, ORDER_COUNT).mapToObj(index -> "order " + index).toList();
+      Path ordersFile =
+          Files.write(directory.resolve("orders"), createOrders(KILLED_RUN_ORDER_COUNT));
       Path journal = directory.resolve("journal");
       Path outputFile = directory.resolve("output");
       ProcessBuilder builder =
@@ -50,7 +55,7 @@ class JournalingFirmTest {
                   SOURCE_FILE,
                   Files.writeString(directory.resolve("credentials"), credentials.toFileText())
                       .toString(),
-                  Files.write(directory.resolve("orders"), orders).toString(),
+                  ordersFile.toString(),
                   journal.toString())
               .redirectOutput(outputFile.toFile());
 
@@ -64,6 +69,9 @@ class JournalingFirmTest {
             KILLED_EXIT_STATUS, process.destroyForcibly().waitFor(), Files.readString(outputFile));
         Files.writeString(journal, "SUBMIT", StandardOpenOption.APPEND);
       }
+      // Every order that a killed process submitted has a line in the journal.
+      List<String> orders = createOrders(Math.max(ORDER_COUNT, Files.readAllLines(journal).size()));
+      Files.write(ordersFile, orders);
       assertEquals(0, builder.start().waitFor(), Files.readString(outputFile));
 
       assertEquals(orders, readOrders(journal, orders, Set.of("ACKNOWLEDGED", "REFUSED")));
@@ -73,6 +81,10 @@ class JournalingFirmTest {
         assertEquals(expectedFeed, feed.awaitPayloads(expectedFeed.size()));
       }
     }
+  }
+
+  private static List<String> createOrders(int orderCount) {
+    return IntStream.range(0, orderCount).mapToObj(index -> "order " + index).toList();
   }
 
   /** Returns the order of each journaled outcome of one of {@code outcomeTypes}. */

@@ -64,8 +64,13 @@ class OperationsTest {
 
       runSuccessfully("halt", configOption);
       Polling.waitUntil("orders are refused", () -> sender.hasRefusal(RefusalReason.HALTED));
-      String status = runCommand("status", configOption).output();
-      assertTrue(status.contains("Trading is halted, because an operator"), status);
+      // Only a leader reports the cause, and there is none during an election.
+      Polling.waitUntil(
+          "status names the cause of the halt",
+          () ->
+              runCommand("status", configOption)
+                  .output()
+                  .contains("Trading is halted, because an operator"));
       runSuccessfully("resume", configOption);
       sender.awaitAcknowledgements(ORDER_COUNT);
 

@@ -21,8 +21,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.gateway.GatewayClient;
@@ -72,7 +70,7 @@ class OrderEntryClusterTest {
             directory.resolve("cluster"),
             LocalTopology.createDefault()
                 .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"200ms\"")
+                .withSetting("ingress.slack", "\"1s\"")
                 .withSetting("ingress.silence_timeout", "\"10s\"")
                 .withSetting("sequencer.eviction_timeout", "\"10s\""));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
@@ -87,11 +85,7 @@ class OrderEntryClusterTest {
 
   @Test
   void documentedExampleCompilesAndRuns() throws Exception {
-    Matcher example =
-        Pattern.compile("```java\n([^`]*)")
-            .matcher(Files.readString(Path.of("../docs/clients/gateway.md")));
-    assertTrue(example.find());
-    Path source = Files.writeString(directory.resolve("Gateway.java"), example.group(1));
+    Path source = DocumentedExample.writeSource("gateway.md", directory.resolve("Gateway.java"));
 
     ProcessResult result = runJava("", source.toString(), writeCredentials("example"));
 
@@ -155,12 +149,18 @@ class OrderEntryClusterTest {
         new GatewayListener() {
           @Override
           public void onAcknowledged(long gatewaySequence, long sequence, long boundNs) {
-            listenerEntered.release();
-            listenerReleased.acquireUninterruptibly();
+            blockListener();
           }
 
           @Override
-          public void onRefused(long gatewaySequence, RefusalReason reason) {}
+          public void onRefused(long gatewaySequence, RefusalReason reason) {
+            blockListener();
+          }
+
+          private void blockListener() {
+            listenerEntered.release();
+            listenerReleased.acquireUninterruptibly();
+          }
         };
     try (var client = GatewayClient.connect(addFirm("burst"), listener)) {
       client.submit(new byte[32]);
@@ -182,14 +182,17 @@ class OrderEntryClusterTest {
     Credentials credentials = addFirm("distant");
     try (var _ = GatewayClient.connect(credentials, new RecordingListener())) {
       String clusterFile = cluster.getConfig().getFile().toString();
-      ProcessResult result =
-          runJava("", BilbrookCommand.class.getName(), "status", "--config", clusterFile);
-
       String expectedText =
           "The window is set by gateway "
               + credentials.gatewayIds().getFirst()
               + " of firm distant";
-      assertTrue(result.output().contains(expectedText), result.output());
+
+      Polling.waitUntil(
+          "status prints '" + expectedText + "'",
+          () ->
+              CommandResult.runCommand("status", "--config", clusterFile)
+                  .output()
+                  .contains(expectedText));
     }
   }
 

@@ -38,7 +38,7 @@ public final class ClusterValues {
   /**
    * Returns each key of {@code tables}, written {@code table.key}, with its value in TOML syntax.
    */
-  static Map<String, String> formatSettings(List<Record> tables) {
+  public static Map<String, String> formatSettings(List<Record> tables) {
     Map<String, String> values = new TreeMap<>();
     for (Record table : tables) {
       SettingsBinder.formatValues(table)
