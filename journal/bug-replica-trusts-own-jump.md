@@ -17,8 +17,12 @@ took a jump for their own, and every node could adopt it. Each link now blames t
 wall clock. It compares with a sample that is at least 500 ms old, because the probes that queued during a pause still fit the old
 offset. Each probe costs three more readings of the wall clock.
 
+At first one such link sufficed. An independent model tester then stopped the market for 2.5 s with one relay that returned from a long
+pause: the healthy nodes took their ordinary drift since the old sample for their own jump. The change must now exceed that drift, and
+most links to other hosts must show it.
+
 **Limit.** If a host's two clocks jump together while only one other host runs, both hosts observe the same as if the other had
 jumped the opposite way. The larger group of nodes then decides.
 
-**Tests.** `TimeSynchronizerTest.replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica` and
-`jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost`.
+**Tests.** `TimeSynchronizerTest.replicaWhoseMonotonicClockJumpsFollowsOnlyOtherReplica`,
+`jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost` and `returnOfNodeWithWrongClockUnsynchronizesNoOtherNode`.

@@ -217,7 +217,9 @@ final class PeerLink implements ConnectionHandler {
     int sign = Long.signum(jumpNs);
     long ownChangeNs = sign * (host.measureOffsetNs() - previousOffsets.ownNs());
     long peerChangeNs = sign * (previousOffsets.peerNs() - peerHostOffsetNs);
-    if (Math.max(ownChangeNs, peerChangeNs) > Math.abs(jumpNs) / 2) {
+    long maxDriftNs =
+        (long) (WallClockFollower.MAX_HOST_SLEW * (receiveTimeNs - previousOffsets.timeNs()));
+    if (Math.max(ownChangeNs, peerChangeNs) > Math.max(maxDriftNs, Math.abs(jumpNs) / 2)) {
       return ownChangeNs > peerChangeNs ? JumpSource.OWN : JumpSource.PEER;
     }
     // In a connection's first exchange, a new offset only shows that the peer has rebooted.

@@ -184,7 +184,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
     referenceIndex = reference == null ? -1 : reference.index();
     directEstimate = null;
     updateMajorityBound(replicas, nowNs);
-    if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > 0
+    long remotePeerCount = peers.stream().filter(it -> !it.isKernelShared()).count();
+    if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
         || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.
       clock.setUnsynchronized();

@@ -15,7 +15,7 @@ final class WallClockFollower {
   private static final double DEADBAND_NS = 20_000;
 
   /** The largest oscillator error that Linux can correct. A faster change is a correction. */
-  private static final double MAX_HOST_SLEW = 500e-6;
+  static final double MAX_HOST_SLEW = 500e-6;
 
   /** Per nanosecond. */
   private static final double MAX_SLEW_CHANGE = 2e-6 / 1e9;

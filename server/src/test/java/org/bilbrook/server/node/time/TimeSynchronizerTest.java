@@ -406,6 +406,29 @@ class TimeSynchronizerTest {
     assertAllNearTrueTime(300_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 0", "7, -100", "2, 0"})
+  void returnOfNodeWithWrongClockUnsynchronizesNoOtherNode(int nodeCount, long hostStepMs) {
+    nodes.forEach(node -> node.rateError = 100e-6);
+    startNodes();
+    while (nodes.size() > nodeCount) {
+      nodes.removeLast().network.close();
+    }
+    Node pausedNode = nodes.removeLast();
+    pausedNode.network.setPaused(true);
+    simulation.runFor(15 * SECOND_NS);
+    nodes.getFirst().hostErrorNs += hostStepMs * MILLISECOND_NS;
+    simulation.runFor(15 * SECOND_NS);
+    pausedNode.originNs -= 3 * MILLISECOND_NS;
+    simulation.resetConnections("node" + pausedNode.index);
+    pausedNode.network.setPaused(false);
+
+    for (int step = 0; step < 300; step++) {
+      simulation.runFor(10 * MILLISECOND_NS);
+      nodes.forEach(node -> assertTrue(node.isSynchronized(), "node " + node.index));
+    }
+  }
+
   @Test
   void nodesOnOneKernelAgreeExactlyAcrossFailure() {
     shareKernel();
