@@ -20,10 +20,19 @@
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
  * RESTARTS, ENTRIES (at most 6), SUSPENDED (replicas whose suspension is committed at the start),
- * CHANGES (suspensions and resumptions that begin) and WRITE_DELAY (1 makes the leader's write a
- * separate step). A BUG_ macro plants a bug.
+ * CHANGES (suspensions and resumptions that begin), WRITE_DELAY (1 makes the leader's write a
+ * separate step), PROVISIONAL (1 if suspensions are provisional at the start), TOGGLES (changes of
+ * that flag that begin), DECLARE_LOST (1 allows declarations of loss) and FORWARDING (1 lets replicas
+ * extend their logs without a leader). FIRST_ENTRIES lowers ENTRIES for the first campaign. A BUG_
+ * macro plants a bug.
+ *
+ * A replica that is declared lost may return on its disk at any time. It counts as damaged only
+ * during a step in which a gate does without its report.
  */
 
+#ifndef FIRST_ENTRIES
+#define FIRST_ENTRIES ENTRIES
+#endif
 #ifndef SUSPENDED
 #define SUSPENDED 0
 #endif
@@ -32,6 +41,18 @@
 #endif
 #ifndef WRITE_DELAY
 #define WRITE_DELAY 0
+#endif
+#ifndef PROVISIONAL
+#define PROVISIONAL 0
+#endif
+#ifndef TOGGLES
+#define TOGGLES 0
+#endif
+#ifndef DECLARE_LOST
+#define DECLARE_LOST 0
+#endif
+#ifndef FORWARDING
+#define FORWARDING 0
 #endif
 
 #define MAJORITY (REPLICAS / 2 + 1)
@@ -49,6 +70,10 @@
 #define ADMITTED 2
 #define RESTRICTED 3
 
+/* One replica at a time holds declarations of loss for its elections and resumptions. */
+#define DECLARER 1
+#define LOST 2
+
 /* Whatever refers to a replica is stored in it, so that sorting the array removes symmetry. */
 typedef Replica {
   byte term;
@@ -57,6 +82,7 @@ typedef Replica {
   byte gate;
   byte floor;
   byte isDamaged;
+  byte declaration; /* DECLARER, LOST or 0 */
   byte current[CAMPAIGNS + 1]; /* by term, bit n: in that set of the entry that ends length n */
   byte previous[CAMPAIGNS + 1];
   byte campaign;            /* 1 + the campaign that it runs, or 0 */
@@ -70,6 +96,7 @@ typedef Campaign {
   byte isActive;
   byte hasWon;
   byte commitLength;
+  byte firstCommitLength; /* a lower bound of the commit length that an admission carries */
   byte changeLength /* up to the term's first entry, or the last that changed a set */
 }
 
@@ -78,6 +105,9 @@ Campaign campaigns[CAMPAIGNS];
 byte campaignCount = 1;
 byte restartCount;
 byte changeCount;
+byte toggleCount;
+byte currentFlags[CAMPAIGNS + 1]; /* the provisional flag, stored like a replica's membership */
+byte previousFlags[CAMPAIGNS + 1];
 short committedLog;
 byte commitTerm; /* the term in which committedLog was reached */
 
@@ -90,12 +120,13 @@ byte headerCommits[(CAMPAIGNS + 1) * (ENTRIES + 1)];
 
 /* The replica, campaign and entry counts of the current step; zero between steps. */
 byte i, c, k, knownLength;
-hidden byte j, count, excludedSet, isPermitted, isQuorum;
+hidden byte j, count, excludedSet, isPermitted, isQuorum, isSubstitutedQuorum, hasVoter;
 hidden short bestLog, reportedLog, electableLog, prefixLog;
 
 #define R replicas[i]
 #define C campaigns[c]
 #define IS_OWNER (R.campaign == c + 1)
+#define MAY_APPEND (LENGTH(C.log) < (c == 0 -> FIRST_ENTRIES : ENTRIES))
 
 c_decl {
   static size_t replicaSize;
@@ -112,6 +143,16 @@ inline countReplicas(condition) {
 #define IN_CURRENT(index, log) ((replicas[index].current[(log) & 3] >> LENGTH(log)) & 1)
 #define IN_PREVIOUS(index, log) ((replicas[index].previous[(log) & 3] >> LENGTH(log)) & 1)
 #define IS_EXCLUDED(index, log) (IN_CURRENT(index, log) | IN_PREVIOUS(index, log))
+#define HAS_FLAG(flags, log) ((flags[(log) & 3] >> LENGTH(log)) & 1)
+#define MAY_BE_PROVISIONAL(log) (HAS_FLAG(currentFlags, log) | HAS_FLAG(previousFlags, log))
+
+#if defined(BUG_SUBSTITUTE_ALWAYS)
+#define IS_PROVISIONAL(log) 1
+#elif defined(BUG_SUBSTITUTE_BEFORE_COMMIT)
+#define IS_PROVISIONAL(log) MAY_BE_PROVISIONAL(log)
+#else
+#define IS_PROVISIONAL(log) (HAS_FLAG(currentFlags, log) & HAS_FLAG(previousFlags, log))
+#endif
 
 #if defined(BUG_COUNT_SUSPENDED)
 #define IS_UNCOUNTED(log) 0
@@ -120,6 +161,8 @@ inline countReplicas(condition) {
 #else
 #define IS_UNCOUNTED(log) IS_EXCLUDED(j, log)
 #endif
+
+#define IS_FLAG_CHANGING (HAS_FLAG(currentFlags, C.log) != HAS_FLAG(previousFlags, C.log))
 
 /* The replicas that the campaign's last entry, or the last of entries, excludes. */
 inline findExcludedSet(entries) {
@@ -132,6 +175,24 @@ inline findExcludedSet(entries) {
 inline checkQuorum(isMember) {
   countReplicas(!((excludedSet >> j) & 1) && (isMember));
   isQuorum = count >= MAJORITY
+}
+
+/* Checks for a majority that has every replica that is neither excluded nor declared lost. */
+inline checkSubstitutedQuorum(isMember) {
+  findExcludedSet(C.log);
+  countReplicas(replicas[j].campaign == c + 1 && replicas[j].declaration == DECLARER);
+  isPermitted = count > 0 && IS_PROVISIONAL(C.log);
+  countReplicas(!(isMember) && !((excludedSet >> j) & 1) && replicas[j].declaration != LOST);
+  isPermitted = isPermitted && count == 0;
+  countReplicas(isMember);
+  isSubstitutedQuorum = isPermitted && count >= MAJORITY
+}
+
+inline clearDeclarations() {
+  isPermitted = R.declaration == DECLARER;
+  for (j : 0 .. REPLICAS - 1) {
+    replicas[j].declaration = (isPermitted -> 0 : replicas[j].declaration)
+  }
 }
 
 /*
@@ -188,6 +249,9 @@ inline appendEntry() {
   prefixLog = C.log;
   C.log = C.log * 4 + C.term;
   HEADER_COMMIT(C.log) = HEADER_COMMIT(prefixLog);
+  currentFlags[C.term] = currentFlags[C.term] | (HAS_FLAG(currentFlags, prefixLog) << LENGTH(C.log));
+  previousFlags[C.term] =
+    previousFlags[C.term] | (HAS_FLAG(previousFlags, prefixLog) << LENGTH(C.log));
   for (j : 0 .. REPLICAS - 1) {
     replicas[j].current[C.term] =
       replicas[j].current[C.term] | (IN_CURRENT(j, prefixLog) << LENGTH(C.log));
@@ -227,7 +291,7 @@ inline standForElection() {
     endCampaign();
     c = campaignCount; campaignCount++;
     R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
-    C.term = R.term; C.log = R.log; C.isActive = 1; C.changeLength = 1
+    C.term = R.term; C.log = R.log; C.isActive = 1; C.changeLength = LENGTH(C.log) + 1
   :: else
   fi
 }
@@ -242,18 +306,17 @@ inline handleVoteRequest() {
   observeTerm(C.term);
   findReportedLog(i);
   if
-  :: !R.isVoteSpent && VERSION(C.log) >= VERSION(reportedLog) && (C.log & 3) >= (R.log & 3) &&
-     MAY_VOTE ->
+  :: !R.isVoteSpent && VERSION(C.log) >= VERSION(reportedLog) && MAY_VOTE ->
     R.isVoteSpent = 1; R.counted[c] = C.isActive
   :: else
   fi
 }
 
 inline winElection() {
-  findExcludedSet(C.log);
+  checkSubstitutedQuorum(replicas[j].counted[c]);
   checkQuorum(replicas[j].counted[c]);
   if
-  :: isQuorum ->
+  :: isQuorum || isSubstitutedQuorum ->
     for (j : 0 .. CAMPAIGNS - 1) {
       assert(!(campaigns[j].hasWon && campaigns[j].term == C.term))
     }
@@ -268,6 +331,7 @@ inline winElection() {
 inline handleAppend() {
   observeTerm(C.term);
   endCampaign();
+  clearDeclarations();
   R.isVoteSpent = 1;
   do
   :: !IS_PREFIX(R.log, C.log) -> R.log = R.log >> 2
@@ -275,6 +339,15 @@ inline handleAppend() {
   od;
   R.log = (k > LENGTH(R.log) -> PREFIX(C.log, k) : R.log);
   R.counted[c] = (C.isActive -> k : 0)
+}
+
+/* Any leader's entries can arrive through other replicas. Nobody counts them as confirmed. */
+inline storeForwardedEntries() {
+  prefixLog = PREFIX(C.log, k);
+  if
+  :: IS_PREFIX(R.log, prefixLog) -> endCampaign(); R.log = prefixLog; observeTerm((R.log & 3))
+  :: else
+  fi
 }
 
 inline writeOwnEntries() {
@@ -292,6 +365,10 @@ inline commitEntries() {
   if
   :: (PREFIX(C.log, k) & 3) == C.term && isQuorum ->
     C.commitLength = k;
+#if DECLARE_LOST && !defined(BUG_ADMIT_AT_MARKER)
+    C.firstCommitLength = (C.firstCommitLength > 0 -> C.firstCommitLength : k);
+#endif
+    clearDeclarations();
     assert(IS_PREFIX(committedLog, PREFIX(C.log, k)) || IS_PREFIX(PREFIX(C.log, k), committedLog));
     for (j : 0 .. CAMPAIGNS - 1) {
       assert(!campaigns[j].hasWon || campaigns[j].term < C.term ||
@@ -317,7 +394,7 @@ inline changeSuspension() {
   isQuorum = 1;
 #endif
   countReplicas(IN_CURRENT(j, C.log) != IN_PREVIOUS(j, C.log));
-  isPermitted = count == 0 && !IS_OWNER && (IN_CURRENT(i, C.log) || isQuorum);
+  isPermitted = count == 0 && !IS_FLAG_CHANGING && !IS_OWNER && (IN_CURRENT(i, C.log) || isQuorum);
   countReplicas(IN_CURRENT(j, C.log) || j == i);
   if
   :: IN_CURRENT(i, C.log) != IN_PREVIOUS(i, C.log) ->
@@ -334,7 +411,45 @@ inline changeSuspension() {
   fi
 }
 
+/* Completes a change or begins a resumption, once a substituted quorum has the previous entry. */
+inline resumeSubstitute() {
+  checkSubstitutedQuorum(replicas[j].counted[c] >= C.changeLength);
+  if
+  :: isSubstitutedQuorum && IS_EXCLUDED(i, C.log) -> changeSuspension()
+  :: else
+  fi
+}
+
+inline toggleProvisional() {
+  countReplicas(IN_CURRENT(j, C.log) != IN_PREVIOUS(j, C.log));
+  if
+  :: IS_FLAG_CHANGING ->
+    appendEntry();
+    C.changeLength = LENGTH(C.log);
+    previousFlags[C.term] = previousFlags[C.term] ^ (1 << LENGTH(C.log))
+  :: !IS_FLAG_CHANGING && count == 0 && toggleCount < TOGGLES ->
+    toggleCount++;
+    appendEntry();
+    C.changeLength = LENGTH(C.log);
+    currentFlags[C.term] = currentFlags[C.term] ^ (1 << LENGTH(C.log))
+  :: else
+  fi
+}
+
 /* Faults. */
+
+/* The operator tells the replica that the process of replica k has ended. */
+inline declareLost() {
+  countReplicas(replicas[j].declaration == DECLARER && j != i);
+  if
+  :: count == 0 && k != i && replicas[k].gate == CLOSED ->
+    R.declaration = DECLARER; replicas[k].declaration = LOST;
+    for (j : 0 .. CAMPAIGNS - 1) {
+      replicas[k].admission[j] = 0
+    }
+  :: else
+  fi
+}
 
 inline restartReplica() {
   endCampaign();
@@ -379,7 +494,7 @@ inline hearIncarnation() {
 #endif
 
 inline admitReplica() {
-  R.gate = ADMITTED; R.floor = C.term * 8 + R.admission[c];
+  R.gate = ADMITTED; R.floor = C.term * 8 + MAX(R.admission[c], C.firstCommitLength);
   clearAdmissions();
   observeTerm(C.term);
   R.isVoteSpent = 1
@@ -407,6 +522,19 @@ inline admitReplica() {
 #define IS_COMPARED IS_REPORTING
 #endif
 
+#ifdef BUG_SKIP_WITHOUT_VOTER
+#define IS_SUSPENSION_TRUSTED 1
+#else
+#define IS_SUSPENSION_TRUSTED (hasVoter || !MAY_BE_PROVISIONAL(bestLog))
+#endif
+
+#define IS_MISSING (!IS_REPORTING && !(j != i && MAY_SKIP && IS_SUSPENSION_TRUSTED))
+
+/* A replica that holds a declaration was running before the lost one started again. */
+#define MAY_BE_LOST \
+  (DECLARE_LOST && j != i && replicas[j].gate == CLOSED && \
+   !(replicas[j].declaration == DECLARER && R.declaration == LOST))
+
 inline collectReports() {
   bestLog = 0; electableLog = 0;
   for (j : 0 .. REPLICAS - 1) {
@@ -418,18 +546,26 @@ inline collectReports() {
     :: else
     fi
   }
-  isPermitted = 1;
-  for (j : 0 .. REPLICAS - 1) {
-    isPermitted = isPermitted && (IS_REPORTING || (j != i && MAY_SKIP))
-  }
+  countReplicas(IS_REPORTING && replicas[j].gate == OPEN && !IS_EXCLUDED(j, bestLog));
+  hasVoter = count > 0;
+  countReplicas(IS_MISSING && !MAY_BE_LOST);
+  isPermitted = count == 0;
+  countReplicas(IS_MISSING || replicas[j].isDamaged);
+  isPermitted = isPermitted && count < MAJORITY;
   if
   :: isPermitted ->
     assert(VERSION(bestLog) >= VERSION(committedLog));
+#ifndef SAFETY_ONLY
     assert(VERSION(electableLog) >= VERSION(bestLog));
+#endif
     R.gate = RESTRICTED; R.floor = VERSION(bestLog);
     for (j : 0 .. REPLICAS - 1) {
       if
-      :: IS_REPORTING -> R.term = MAX(R.term, replicas[j].term)
+      :: IS_REPORTING ->
+#ifndef BUG_KEEP_DECLARATION
+        R.declaration = (j != i && replicas[j].declaration == DECLARER -> 0 : R.declaration);
+#endif
+        R.term = MAX(R.term, replicas[j].term)
       :: else
       fi
     }
@@ -487,6 +623,7 @@ inline selectCount(target, maximum) {
 init {
   d_step {
     C.term = 1; C.isActive = 1; C.hasWon = 1; R.campaign = 1;
+    currentFlags[0] = PROVISIONAL; previousFlags[0] = PROVISIONAL;
     for (j : 0 .. REPLICAS - 1) {
       replicas[j].term = 1; replicas[j].isVoteSpent = 1;
       replicas[j].current[0] = (j >= REPLICAS - SUSPENDED);
@@ -500,14 +637,20 @@ init {
       if
       :: STEP(R.gate == OPEN && campaignCount < CAMPAIGNS, standForElection())
       :: STEP(restartCount < RESTARTS, restartReplica())
+#if DECLARE_LOST
+      :: selectCount(k, REPLICAS - 1); STEP(true, declareLost())
+#endif
       :: R.gate != OPEN ->
 #if SUSPENDED + CHANGES > 0
         selectCount(knownLength, LENGTH(committedLog));
 #endif
-#if SUSPENDED + CHANGES > 0 || defined(BUG_SKIP_ONE_REPORT)
+#if SUSPENDED + CHANGES + DECLARE_LOST > 0 || defined(BUG_SKIP_ONE_REPORT)
         selectSkippedReplica();
 #endif
 #if SUSPENDED + CHANGES > 1 && REPLICAS > 3
+        selectSkippedReplica();
+#endif
+#if DECLARE_LOST && REPLICAS > 3
         selectSkippedReplica();
 #endif
         STEP(true, collectReports())
@@ -515,17 +658,28 @@ init {
         if
         :: STEP(!C.hasWon && R.gate != CLOSED && C.term >= R.term, handleVoteRequest())
         :: STEP(!C.hasWon && IS_OWNER, winElection())
-        :: STEP(C.hasWon && IS_OWNER && LENGTH(C.log) < ENTRIES, appendEntry())
+        :: STEP(C.hasWon && IS_OWNER && MAY_APPEND, appendEntry())
         :: STEP(C.hasWon && C.isActive && CHANGES > 0 && C.commitLength >= C.changeLength &&
-                LENGTH(C.log) < ENTRIES, changeSuspension())
+                MAY_APPEND, changeSuspension())
+#if DECLARE_LOST
+        :: STEP(C.hasWon && C.isActive && MAY_APPEND &&
+                (C.log & 3) == C.term, resumeSubstitute())
+#endif
+#if TOGGLES
+        :: STEP(C.hasWon && IS_OWNER && C.commitLength >= C.changeLength &&
+                MAY_APPEND, toggleProvisional())
+#endif
         :: STEP(C.hasWon && C.isActive && R.gate == CLOSED && R.admission[c] == 0 &&
-                LENGTH(C.log) < ENTRIES, hearIncarnation())
+                MAY_APPEND, hearIncarnation())
         :: STEP(R.gate == CLOSED && R.admission[c] > 0 && IS_MARKER_COMMITTED, admitReplica())
         :: C.hasWon -> selectCount(k, LENGTH(C.log));
           if
           :: STEP(R.gate != CLOSED && C.term >= R.term && !IS_OWNER && k >= R.counted[c],
                   handleAppend())
           :: STEP(IS_OWNER && k > LENGTH(R.log), writeOwnEntries())
+#if FORWARDING
+          :: STEP(R.gate != CLOSED && k > LENGTH(R.log), storeForwardedEntries())
+#endif
           :: STEP(IS_OWNER && k > C.commitLength, commitEntries())
           :: STEP(restartCount < RESTARTS && C.term <= R.term, restartOnOldDisk())
           :: else -> i = 0; c = 0; k = 0

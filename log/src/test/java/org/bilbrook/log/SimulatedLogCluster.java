@@ -31,6 +31,7 @@ final class SimulatedLogCluster {
   private final Map<SimulatedReplica, TestApplication> applications = new HashMap<>();
   private final Set<SimulatedReplica> stalledApplications = new HashSet<>();
   private long proposalIntervalNs = toNanos(4);
+  private boolean isHalted;
 
   SimulatedLogCluster(long seed, int replicaCount, LogSettings settings) {
     simulation = new Simulation(seed);
@@ -105,6 +106,11 @@ final class SimulatedLogCluster {
   /** Sets the mean interval between proposals; 0 stops them. */
   void setProposalIntervalMs(long intervalMs) {
     proposalIntervalNs = toNanos(intervalMs);
+  }
+
+  /** Sets what leaders report to their logs. Proposals continue, like a publisher's results. */
+  void setHalted(boolean isHalted) {
+    this.isHalted = isHalted;
   }
 
   void setApplicationStalled(SimulatedReplica replica, boolean isStalled) {
@@ -222,6 +228,7 @@ final class SimulatedLogCluster {
         nextProposalNs = simulation.getTimeNs() + random.nextLong(2 * proposalIntervalNs);
         application.proposeEntry(random.nextInt(random.nextInt(8) == 0 ? SEGMENT_LENGTH / 4 : 200));
       }
+      application.reportHalt(isHalted);
       return application.poll();
     }
 

@@ -173,6 +173,11 @@ public final class Consensus implements Agent {
     requestedTargetName.set(targetName);
   }
 
+  /** See {@link org.bilbrook.log.ReplicatedLog#setHalted}. Thread-safe. */
+  public void setHalted(boolean isHalted) {
+    leader.setHalted(isHalted);
+  }
+
   /**
    * Lets this follower stand and grant pre-votes although it hears the leader of {@code term}; 0
    * for none. Thread-safe.
@@ -201,7 +206,8 @@ public final class Consensus implements Agent {
 
   /**
    * Counts the replica {@code name} as an empty disk until it reports, so that this replica's
-   * recovery gate need not wait for it. Its process must have ended.
+   * recovery gate need not wait for it, and a provisionally suspended replica can substitute for
+   * it. Its process must have ended.
    *
    * @throws IllegalArgumentException if that replica is connected
    */
@@ -440,7 +446,9 @@ public final class Consensus implements Agent {
     }
 
     @Override
-    public void onStatusRequest(Connection connection, long round) {
+    public void onStatusRequest(Peer peer, Connection connection, long round) {
+      // This report can open the peer's gate, and a voter must not be left out of a substitution.
+      peer.isDeclaredLost = false;
       context.messages().sendStatusReport(connection, round, createReport());
     }
 

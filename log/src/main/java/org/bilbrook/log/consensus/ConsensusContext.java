@@ -43,6 +43,35 @@ record ConsensusContext(
     return (Suspensions.getExcludedSet(getSuspensions()) & localBit) != 0;
   }
 
+  int getLostSet() {
+    int lostSet = 0;
+    for (int index = 0; index < peers.size(); index++) {
+      lostSet |= peers.get(index).isDeclaredLost ? peers.get(index).bit : 0;
+    }
+    return lostSet;
+  }
+
+  void clearLostSet() {
+    peers.forEach(peer -> peer.isDeclaredLost = false);
+  }
+
+  /**
+   * Returns whether this replica and {@code peerSet} are a majority in which provisionally
+   * suspended replicas substitute for lost ones. It can elect and resume, but not commit. It must
+   * include every other replica, or one of those could confirm the suspension to a recovery gate.
+   */
+  boolean isSubstitutedQuorum(int peerSet) {
+    int lostSet = getLostSet();
+    if (lostSet == 0) {
+      return false;
+    }
+    int suspensions = getSuspensions();
+    int coveredSet = localBit | peerSet | lostSet | Suspensions.getExcludedSet(suspensions);
+    return Suspensions.isProvisional(suspensions)
+        && Integer.bitCount(coveredSet) > peers.size()
+        && Integer.bitCount(peerSet) + 1 >= quorumSize;
+  }
+
   /** Returns the latest report of each connected peer. */
   List<ReplicaReport> listPeerReports() {
     return peers.stream().map(peer -> peer.report).filter(Objects::nonNull).toList();

@@ -206,18 +206,18 @@ final class Election {
 
   private boolean isMajority(int peerSet) {
     int countedSet = peerSet & ~Suspensions.getExcludedSet(context.getSuspensions());
-    return Integer.bitCount(countedSet) + 1 >= context.quorumSize();
+    return Integer.bitCount(countedSet) + 1 >= context.quorumSize()
+        || context.isSubstitutedQuorum(peerSet);
   }
 
   /**
-   * A suspended replica cannot stand, so it must not block the others with records of its last term
-   * that it does not know to be committed.
+   * A suspended replica cannot stand, so it must not block the others with records that it does not
+   * know to be committed.
    */
   private boolean isLogSufficient(LogVersion candidateVersion) {
     LogTail tail = context.tail();
     return context.isLocalReplicaSuspended()
-        ? candidateVersion.isAtLeast(
-            new LogVersion(tail.getVersion().lastTerm(), tail.getCommitPosition()))
+        ? candidateVersion.isAtLeast(tail.getVersionAt(tail.getCommitPosition()))
         : candidateVersion.isAtLeast(tail.getVersion());
   }
 }

@@ -56,6 +56,11 @@ final class Leader {
     return isActive;
   }
 
+  /** See {@link SuspensionPolicy#setHalted}. */
+  void setHalted(boolean isHalted) {
+    suspensionPolicy.setHalted(isHalted);
+  }
+
   void startTerm() {
     Epoch epoch = context.state().getEpoch();
     if (epoch.id() == 0) {
@@ -270,6 +275,7 @@ final class Leader {
       return 0;
     }
     tail.advanceCommit(position);
+    context.clearLostSet();
     return 1;
   }
 

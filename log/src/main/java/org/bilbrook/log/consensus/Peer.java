@@ -25,6 +25,12 @@ final class Peer {
 
   long lastReportNs;
 
+  /**
+   * Whether the operator has declared the peer lost. That ends when the peer reports or requests a
+   * report, and when this replica follows a leader or commits as one.
+   */
+  boolean isDeclaredLost;
+
   /** How the peer's cluster or replica set differed in its last hello; empty if it did not. */
   String refusal = "";
 

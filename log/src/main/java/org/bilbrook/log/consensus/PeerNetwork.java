@@ -40,7 +40,7 @@ final class PeerNetwork {
 
     Follower getFollower();
 
-    void onStatusRequest(Connection connection, long round);
+    void onStatusRequest(Peer peer, Connection connection, long round);
 
     void onStatusReport(Peer peer, long round, ReplicaReport report);
   }
@@ -97,7 +97,7 @@ final class PeerNetwork {
       }
       case StatusRequestDecoder.TEMPLATE_ID ->
           receiver.onStatusRequest(
-              connection, statusRequest.wrapAndApplyHeader(buffer, offset, header).round());
+              peer, connection, statusRequest.wrapAndApplyHeader(buffer, offset, header).round());
       case VoteRequestDecoder.TEMPLATE_ID -> {
         voteRequest.wrapAndApplyHeader(buffer, offset, header);
         var version = new LogVersion(voteRequest.lastTerm(), voteRequest.endPosition());

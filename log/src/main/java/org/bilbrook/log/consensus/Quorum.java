@@ -44,14 +44,22 @@ final class Quorum {
   }
 
   boolean hasRepliedSince(long timeNs) {
-    int liveCount = 1;
+    int liveSet = 0;
     for (Replicator replicator : replicators) {
-      if (replicator.getLastReplyNs() > timeNs
-          && (replicator.getPeer().bit & getExcludedSet()) == 0) {
-        liveCount++;
-      }
+      liveSet |= replicator.getLastReplyNs() > timeNs ? replicator.getPeer().bit : 0;
     }
-    return liveCount >= context.quorumSize();
+    return Integer.bitCount(liveSet & ~getExcludedSet()) + 1 >= context.quorumSize()
+        || context.isSubstitutedQuorum(liveSet);
+  }
+
+  /** See {@link ConsensusContext#isSubstitutedQuorum}. */
+  boolean isDurableOnSubstitutedQuorum(long position) {
+    int holderSet = 0;
+    for (Replicator replicator : replicators) {
+      holderSet |= replicator.getMatchPosition() >= position ? replicator.getPeer().bit : 0;
+    }
+    return context.tail().getDurablePosition() >= position
+        && context.isSubstitutedQuorum(holderSet);
   }
 
   int getExcludedSet() {

@@ -29,9 +29,6 @@ final class Recovery {
 
   private boolean hasNewReport = true;
 
-  /** The replicas that the operator has declared lost, and that have not reported since. */
-  private int lostSet;
-
   private String refusal = "";
 
   Recovery(ConsensusContext context, Follower follower, Supplier<ReplicaReport> ownReport) {
@@ -49,14 +46,13 @@ final class Recovery {
     if (gate.tryOpen(context.tail().getDurableVersion())) {
       LOGGER.info("Caught up to {}; this replica now votes", gate.getFloor());
       context.state().markIntact();
-      lostSet = 0;
       return 1;
     }
     if (!hasNewReport && !context.peers().isEmpty()) {
       return 0;
     }
     hasNewReport = false;
-    ReportSet reports = gate.pollStableReports(ownReport.get(), lostSet);
+    ReportSet reports = gate.pollStableReports(ownReport.get(), context.getLostSet());
     if (reports == null
         || context.clock().getNowNs() < nextDecisionNs
         || follower.getLiveLeader() != null
@@ -75,7 +71,7 @@ final class Recovery {
 
   void onReport(Peer peer, long round, ReplicaReport report) {
     gate.addReport(peer.index, round, report);
-    lostSet &= ~peer.bit;
+    peer.isDeclaredLost = false;
     hasNewReport = true;
   }
 
@@ -91,9 +87,7 @@ final class Recovery {
       throw new IllegalArgumentException(
           name + " is running, and connected to " + context.membership().localName());
     }
-    if (!gate.isOpen()) {
-      lostSet |= lost.bit;
-    }
+    lost.isDeclaredLost = follower.getLiveLeader() == null;
   }
 
   /** See {@link Consensus#forceRecovery}. */
@@ -141,7 +135,7 @@ final class Recovery {
     }
     List<String> missingNames =
         context.peers().stream()
-            .filter(p -> p.report == null && (p.bit & lostSet) == 0)
+            .filter(p -> p.report == null && !p.isDeclaredLost)
             .map(p -> p.name)
             .toList();
     return "waiting for a leader" + (missingNames.isEmpty() ? "" : ", or for " + missingNames);

@@ -89,7 +89,7 @@ final class Replicator {
       case IDLE -> sendProbe(stream);
       case PROBING -> 0;
       case GATED -> appendAdmissionMarker();
-      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(stream) : 0;
+      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendAdmission(stream) : 0;
       case STREAMING -> stream.hasCapacity(MAX_APPEND_LENGTH) ? sendNext(stream) : 0;
     };
   }
@@ -124,6 +124,15 @@ final class Replicator {
         .sendProbe(stream, context.state().getEpoch(), term, tail, incarnation, admissionPosition);
     phase = Phase.PROBING;
     return 1;
+  }
+
+  /**
+   * The marker may have committed only through a later record that ends a suspension, so the floor
+   * is the commit position.
+   */
+  private int sendAdmission(StripedSender stream) {
+    admissionPosition = tail.getCommitPosition();
+    return sendProbe(stream);
   }
 
   /** The marker follows the news of the incarnation, so only other replicas can commit it. */

@@ -39,9 +39,20 @@ final class ReportSet {
     return reporterSet;
   }
 
-  /** Returns the replicas whose reports are not needed, because the best log suspends them. */
+  /**
+   * Returns the replicas whose reports are not needed, because the best log suspends them. A
+   * provisional suspension may have ended with the help of a disk that was then rolled back, so it
+   * counts only beside a replica whose gate is open.
+   */
   int getSuspendedSet() {
-    return Suspensions.getCommittedSet(findBestReport().suspensions());
+    int suspensions = findBestReport().suspensions();
+    int excludedSet = Suspensions.getExcludedSet(suspensions);
+    boolean hasVoter =
+        members.stream()
+            .anyMatch(report -> report.isVoter() && (report.replicaBit() & excludedSet) == 0);
+    return hasVoter || !Suspensions.mayBeProvisional(suspensions)
+        ? Suspensions.getCommittedSet(suspensions)
+        : 0;
   }
 
   RecoveryGate.Decision decideRecovery(int quorumSize) {

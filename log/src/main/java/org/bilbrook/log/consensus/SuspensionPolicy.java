@@ -14,6 +14,13 @@ import org.slf4j.LoggerFactory;
 final class SuspensionPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(SuspensionPolicy.class);
 
+  private enum TradingState {
+    /** The application has not reported in this term. */
+    UNKNOWN,
+    OPEN,
+    HALTED
+  }
+
   private final ConsensusContext context;
   private final LogTail tail;
   private final Quorum quorum;
@@ -24,6 +31,8 @@ final class SuspensionPolicy {
   /** The end of the term's first record, or of the last one that changed the suspensions. */
   private long changePosition;
 
+  private volatile TradingState tradingState = TradingState.UNKNOWN;
+
   SuspensionPolicy(ConsensusContext context, Quorum quorum) {
     this.context = context;
     this.quorum = quorum;
@@ -32,12 +41,22 @@ final class SuspensionPolicy {
 
   /** Appends the first record of a term, and returns false if there is no space. */
   boolean startTerm() {
+    tradingState = TradingState.UNKNOWN;
     return appendChange(context.getSuspensions());
   }
 
-  /** Takes the next step, once the previous one is committed. */
+  /** Records whether trading is halted. Thread-safe. */
+  void setHalted(boolean isHalted) {
+    tradingState = isHalted ? TradingState.HALTED : TradingState.OPEN;
+  }
+
+  /**
+   * Takes the next step, once the previous one is committed. A substituted quorum suffices for the
+   * steps that lead to a resumption.
+   */
   void updateSuspensions() {
-    if (tail.getCommitPosition() < changePosition) {
+    boolean isCommitted = tail.getCommitPosition() >= changePosition;
+    if (!isCommitted && !quorum.isDurableOnSubstitutedQuorum(changePosition)) {
       return;
     }
     int suspensions = tail.getSuspensions();
@@ -49,12 +68,22 @@ final class SuspensionPolicy {
       if (appendChange(Suspensions.startChange(suspensions, returned.bit))) {
         LOGGER.info("Resuming {}", returned.name);
       }
-    } else if (silent != null
+    } else if (isCommitted && needsProvisionalChange(suspensions)) {
+      appendChange(Suspensions.startChange(suspensions, Suspensions.PROVISIONAL_BIT));
+    } else if (isCommitted
+        && silent != null
         && Integer.bitCount(quorum.getExcludedSet()) + 1 < context.quorumSize()) {
       suspendReplica(silent);
     } else {
       markerPosition = 0;
     }
+  }
+
+  /** Suspensions that begin during a halt are provisional until it ends. */
+  private boolean needsProvisionalChange(int suspensions) {
+    return Suspensions.isProvisional(suspensions)
+        ? tradingState == TradingState.OPEN
+        : tradingState == TradingState.HALTED && suspensions == Suspensions.NONE;
   }
 
   /**

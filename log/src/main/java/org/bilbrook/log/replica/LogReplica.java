@@ -179,6 +179,11 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
+  public void setHalted(boolean isHalted) {
+    consensus.setHalted(isHalted);
+  }
+
+  @Override
   public void reportObservedCommit(long index) {
     consensus.reportObservedCommit(index);
   }
