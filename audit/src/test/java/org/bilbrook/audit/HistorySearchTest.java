@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
@@ -18,6 +19,7 @@ import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
@@ -105,6 +107,33 @@ class HistorySearchTest {
     assertEquals(5000, findRefusals(351).getFirst().maxOrdersPerSecond());
   }
 
+  @Test
+  void orderHasNoStampWhoseStoredOffsetIsSaturated() {
+    BatchView batch = new TestHistory().getBatch(1);
+    int stampsOffset = EntryView.HEADER_LENGTH + batch.getLength();
+    var entry = new UnsafeBuffer(new byte[stampsOffset + Integer.BYTES * batch.getOrderCount()]);
+    EntryView.writeHeader(entry, 1, 1, START_NS + SECOND_NS, batch.getLength(), 0, 0);
+    entry.putBytes(EntryView.HEADER_LENGTH, batch.getBuffer(), 0, batch.getLength());
+    entry.putInt(stampsOffset, Integer.MIN_VALUE);
+    commitEntry(entry);
+
+    List<OptionalLong> stampsNs = new ArrayList<>();
+    try (var search = new HistorySearch(directory)) {
+      search.findOutcomes(
+          new HistorySearch.Query(-START_NS, 2 * START_NS, null, false),
+          outcome -> {
+            if (outcome instanceof LoggedOutcome.Sequenced order) {
+              stampsNs.add(order.stampNs());
+            }
+          },
+          _ -> {});
+    }
+
+    assertEquals(
+        List.of(OptionalLong.empty(), OptionalLong.of(batch.getCorrectedTimeNs(1))),
+        stampsNs.subList(0, 2));
+  }
+
   private List<LoggedOutcome.Refusal> findRefusals(long utcSecond) {
     try (var search = new HistorySearch(directory)) {
       return findRefusals(search, utcSecond);
@@ -151,7 +180,11 @@ class HistorySearchTest {
     EntryView.writeHeader(entry, 1, 1, timeNs, 0, OutcomeBlock.HEADER_LENGTH, controlLength);
     EntryView.writeTimes(
         entry, timeNs, utcOffsetNs, hasVariation ? utcVariationNs : EntryView.UNKNOWN_VARIATION);
-    assertTrue(tail.appendEntry(tail.getWritableTerm(), entry, 0, ENTRY_LENGTH));
+    commitEntry(entry);
+  }
+
+  private void commitEntry(UnsafeBuffer entry) {
+    assertTrue(tail.appendEntry(tail.getWritableTerm(), entry, 0, entry.capacity()));
     tail.advanceCommit(tail.getEndPosition());
     tail.appendMarker(false);
     while (writer.hasPendingWrites()) {

@@ -63,8 +63,16 @@ class LogOperationsTest {
       assertEquals(
           replaced.getName() + " leads",
           runSuccessfully("log", "transfer", configOption, replaced.getName()).strip());
-      assertRefused("so recovery is not needed", "log", "recover", configOption);
+      // During an election, no replica leads and the command prints a plan.
+      Polling.waitUntil(
+          "the recovery is refused",
+          () -> {
+            CommandResult result = runCommand("log", "recover", configOption);
+            return result.exitStatus() == BilbrookCommand.ERROR_EXIT_STATUS
+                && result.output().contains("so recovery is not needed");
+          });
 
+      runSuccessfully("status", configOption, "--wait=90s");
       runSuccessfully("log", "replace", configOption, replaced.getName());
       wipeDisk(replaced);
       assertRefused("no majority", "log", "replace", configOption, replicas.get(0).getName());

@@ -220,7 +220,7 @@ public final class LogService implements AutoCloseable {
     }
   }
 
-  private static Disk openExportDirectory(Path directory, Path logDirectory) {
+  static Disk openExportDirectory(Path directory, Path logDirectory) {
     String requirement = "a writable directory";
     if (Files.isDirectory(directory) && Files.isWritable(directory)) {
       var disk = new FileDisk(directory);

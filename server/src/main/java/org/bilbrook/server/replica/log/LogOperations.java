@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.server.node.admin.AdminClient;
@@ -61,24 +62,51 @@ public final class LogOperations {
    * @param targetName empty for any follower
    */
   public String transferLeadership(String targetName) throws IOException {
-    NodeConfig leader = client.findLeader(ELECTION_TIMEOUT);
-    if (leader.name().equals(targetName)) {
-      return targetName;
+    if (targetName.isEmpty()) {
+      return endLeadership(client.findLeader(ELECTION_TIMEOUT).name());
     }
-    client.callNode(
-        leader,
-        LogNodeService.TRANSFER_COMMAND,
-        Map.of(LogNodeService.TARGET_ARGUMENT, targetName),
-        CALL_TIMEOUT);
+    checkReplicaName(targetName);
+    return transferUntil(targetName, targetName::equals);
+  }
+
+  /** Makes a replica other than {@code name} lead, unless one does, and returns its name. */
+  private String endLeadership(String name) throws IOException {
+    return transferUntil("", leaderName -> !leaderName.equals(name));
+  }
+
+  /** Repeats the request, because an election can reject it or elect another replica. */
+  private String transferUntil(String targetName, Predicate<String> isAcceptedLeader)
+      throws IOException {
     long deadlineNs = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNs < 0) {
-      String name = client.findLeader(ELECTION_TIMEOUT).name();
-      if (targetName.isEmpty() ? !name.equals(leader.name()) : name.equals(targetName)) {
-        return name;
+    String sourceName = "";
+    long requestTimeNs = 0;
+    String failure = "";
+    while (true) {
+      NodeConfig leader = client.findLeader(ELECTION_TIMEOUT);
+      if (isAcceptedLeader.test(leader.name())) {
+        return leader.name();
+      }
+      if (!failure.isEmpty() && System.nanoTime() - deadlineNs >= 0) {
+        throw new IOException(failure);
+      }
+      // A transfer blocks appends, so a leader that has started one gets no further request soon.
+      if (!leader.name().equals(sourceName)
+          || System.nanoTime() - requestTimeNs >= CALL_TIMEOUT.toNanos()) {
+        try {
+          client.callNode(
+              leader,
+              LogNodeService.TRANSFER_COMMAND,
+              Map.of(LogNodeService.TARGET_ARGUMENT, targetName),
+              CALL_TIMEOUT);
+          sourceName = leader.name();
+          requestTimeNs = System.nanoTime();
+          failure = "the transfer from " + sourceName + " did not complete";
+        } catch (IOException e) {
+          failure = String.valueOf(e.getMessage());
+        }
       }
       AdminClient.awaitRetry();
     }
-    throw new IOException("the transfer from " + leader.name() + " did not complete");
   }
 
   /**
@@ -103,7 +131,7 @@ public final class LogOperations {
     }
     LogStatus replaced = statusByName.get(name);
     if (replaced != null && replaced.role() == LogStatus.Role.LEADER) {
-      transferLeadership("");
+      endLeadership(name);
     }
   }
 

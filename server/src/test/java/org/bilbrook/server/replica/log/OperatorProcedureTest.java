@@ -1,0 +1,90 @@
+package org.bilbrook.server.replica.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.bilbrook.log.LogStatus;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@link LogOperations} against replicas whose leader changes at a scripted step. */
+class OperatorProcedureTest {
+  @AutoClose private ScriptedReplicas replicas;
+  private LogOperations operations;
+
+  @BeforeEach
+  void startReplicas(@TempDir Path directory) throws IOException {
+    replicas = new ScriptedReplicas(directory);
+    operations = new LogOperations(replicas.client);
+  }
+
+  /** The first request meets an election, elects another replica, or times out at the leader. */
+  @ParameterizedTest
+  @CsvSource({"replica-2, true", "replica-2, false", "replica-1, false"})
+  void transferReachesTargetAfterFailedRequest(String nextLeaderName, boolean isRefused)
+      throws IOException {
+    var requestCount = new AtomicInteger();
+    replicas.addCommand(
+        LogNodeService.TRANSFER_COMMAND,
+        (name, arguments) -> {
+          if (requestCount.incrementAndGet() == 1) {
+            replicas.leaderName = nextLeaderName;
+            if (isRefused) {
+              throw new IllegalArgumentException(name + " is not the leader");
+            }
+          } else if (name.equals(replicas.leaderName)) {
+            replicas.leaderName = arguments.get(LogNodeService.TARGET_ARGUMENT);
+          }
+          return true;
+        });
+
+    assertEquals("replica-3", operations.transferLeadership("replica-3"));
+    assertEquals(2, requestCount.get());
+  }
+
+  @Test
+  void transferRefusesUnknownTarget() {
+    var error = assertThrows(IOException.class, () -> operations.transferLeadership("relay-1"));
+
+    assertEquals("'relay-1' is not a replica", error.getMessage());
+  }
+
+  @Test
+  void replacementReturnsNoLeadershipToReplicaThatHasJustLostIt() throws IOException {
+    replicas.leaderName = "replica-2";
+    replicas.addCommand(
+        LogNodeService.STATUS_COMMAND, (name, _) -> createStatus(name, "replica-1"));
+    replicas.addCommand(
+        LogNodeService.TRANSFER_COMMAND, (_, _) -> replicas.leaderName = "replica-1");
+
+    operations.prepareReplacement("replica-1");
+
+    assertEquals("replica-2", replicas.leaderName);
+  }
+
+  @Test
+  void replacementIsRefusedWhileAnotherReplicaHearsNoLeader() {
+    replicas.addCommand(
+        LogNodeService.STATUS_COMMAND,
+        (name, _) -> createStatus(name, name.equals("replica-3") ? null : "replica-1"));
+
+    var error = assertThrows(IOException.class, () -> operations.prepareReplacement("replica-2"));
+
+    assertTrue(error.getMessage().startsWith("[replica-3] hear no leader"), error.getMessage());
+  }
+
+  private static LogStatus createStatus(String name, String leaderName) {
+    LogStatus.Role role = name.equals(leaderName) ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
+    return new LogStatus(
+        role, 1, 1, leaderName, 0, 1, 64, 64, 64, 0, 0, true, true, false, 0, 0, "", List.of());
+  }
+}
