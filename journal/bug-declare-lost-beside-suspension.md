@@ -1,27 +1,59 @@
-# `log declare-lost` fails after replicas were stopped one at a time
+# `log declare-lost` failed after replicas were stopped one at a time
 
-Open. Found by an independent model tester of the operator's tools, on real processes.
+Found by an independent model tester of the operator's tools, on real processes. Fixed for a planned stop. It remains, and
+cannot be fixed, if the market traded during the suspension.
 
-**Symptom.** The replicas were stopped 5 s apart, and the last one's host was lost. The command elected no leader.
+**Symptom.** The market was halted, the replicas were stopped 5 s apart, and the last one's host was lost. The command
+elected no leader.
 
-**Cause.** The first replica was suspended. The declaration only opens the recovery gates, and that replica's vote still does
-not count. A forced recovery works, but starts a new epoch.
+**Cause.** The first replica was suspended. The declaration only opened the recovery gates, and that replica's vote still did
+not count.
 
-**Failed attempts.**
+## No suspension can permit both restarts
+
+Let C be suspended, and all three replicas be stopped, with the disks a, b and c.
+
+1. A and B start on a and b, while C stays down. The purpose of the suspension is that they trade.
+2. A is declared lost. B and C start and commit an order, and stop. B's disk is put back to b, and A turns out to have
+   survived. A and B start on a and b, while C stays down.
+
+A and B have the same disks and messages in both executions, so they trade in the second too. That loses the order, although
+only one disk is damaged. No fence helps: A's disk cannot be written, B's forgets, and C's is not read. So each suspension
+can permit only one of the two restarts.
+
+## Fix
+
+A suspension during a halt now permits the second; see [suspension](../docs/concepts/replication.md#suspension). A flag in the
+record header, which changes in two records, makes it *provisional*.
+
+- A recovery gate skips the report of such a replica only if an unsuspended replica with an open gate reports. That one has
+  not been rolled back, so it would know of a substitution.
+- After a declaration, a majority may elect and resume if it has every replica that is neither suspended nor lost. The rule
+  for commits is unchanged.
+- A replica drops a declaration before it answers the declared replica.
+- A suspended replica votes for any log that has every commit that it knows. It used to require its own last term too, so
+  one uncommitted marker blocked the election.
+
+**Cost.** If a replica fails during a halt, and all others then stop too before trading resumes, they start without it only
+after `log declare-lost`. Each halt and its end append two markers.
+
+If the suspension is not provisional, starting the lost replica on an empty disk elects a leader without a loss.
+
+## Failed attempts
 
 1. Ending all suspensions with the declaration. Spin lost a commit with five replicas.
-2. Letting each lost replica make one suspended replica count, from the next term on. Spin found no violation, but only
-   because it counted the declared disk as damaged. An independent model tester of the log then lost 300 acknowledged orders
-   on real processes: C was suspended, A was declared lost, and B and C traded. Later B was wiped, and A returned on its
-   untouched disk before C. A's log still suspended C, so A and B elected it.
+2. Letting each lost replica make one suspended replica count. Spin found no violation, but only because it counted the
+   declared disk as damaged. An independent model tester of the log then lost 300 acknowledged orders in execution 2.
 3. The same, and skipping a report only if a majority of intact disks or a voter has reported. That covered a wiped B, but
-   the simulation lost the orders when B was silently rolled back.
+   not a rolled-back one.
+4. The fix above, with an admission's floor at its marker. Spin found that the marker can precede the resumption, so that the
+   returned replica opened its gate on a log that still suspended C. The floor is now the leader's commit position.
 
-The last case [cannot be told from a normal restart](bug-suspended-replica-in-majority.md), so the change was undone. A fix
-must keep the declared disk from ever counting again, even beside a disk that has forgotten the declaration.
+## Tests
 
-One part remains: a suspended replica votes for a log of its last term that has every commit that it knows. Otherwise it
-blocks the election when it alone has stored the record that suspends it.
+`ProvisionalSuspensionTest` has the scripted cases and a random search, for three and five replicas. `model/check` lets a
+declared replica return undamaged, and catches four planted bugs in these rules. With three replicas, two campaigns and three
+entries, Spin found no violation in 11,140,666 states with two restarts. A search with five replicas was stopped unfinished.
 
-**Tests.** `OpenLogBugsTest.replicasThatStoppedOneAtATimeRestartWithoutLostLeader` shows the bug, and
-`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` guards against the loss.
+`OpenLogBugsTest.replicasThatStoppedOneAtATimeRestartWithoutLostLeader` shows the remaining case, and
+`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` is execution 2.

@@ -11,7 +11,9 @@ would lose the order.
 
 Without suspension B and C could trade, but no replica could restart while another is down. That is the commoner case.
 
-**Remedy.** Bring A back, or force a recovery. [`log declare-lost` does not help](bug-declare-lost-beside-suspension.md).
+**Remedy.** Bring A back, on an empty disk if need be. `log declare-lost` helps only if the suspension is
+[provisional](bug-declare-lost-beside-suspension.md). Even then C cannot substitute automatically: A may be only cut off, and
+would confirm the suspension to a rolled-back B.
 
 **Not explained.** In one of four runs, a leader that was paused for 1.9 s was not replaced. That was not reproduced. A
 suspended follower or the [priority among pre-votes](bug-pre-vote-priority.md) would each cause it.

@@ -112,6 +112,18 @@ class ProvisionalSuspensionTest {
     assertTrue(cluster.awaitCommits(30) < 1000);
   }
 
+  @Test
+  void emptyReplacementElectsBesideReplicaSuspendedWhileTrading() {
+    startHaltedReplicas(3);
+    cluster.setHalted(false);
+    followers.forEach(this::stopForThreeSeconds);
+    cluster.wipeDisk(leader);
+
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.verifyCompleteHistory();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void keepsOneHistoryUnderRandomDeclarations(int replicaCount) {

@@ -254,6 +254,7 @@ public final class LogOperations {
                       "\n%s: %s"
                           .formatted(
                               otherName, status.restored() ? "ready to vote" : status.detail())));
+      message.append("\nIf one is suspended, start " + name + " on an empty data directory");
       throw new IOException(message.toString(), e);
     }
   }
