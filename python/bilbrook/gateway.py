@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Self
 
 from bilbrook import gateway_messages as messages
+from bilbrook.confirmation import ConfirmationTracker
 from bilbrook.credentials import Credentials
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
@@ -17,9 +18,6 @@ from bilbrook.wire import UNOBSERVED_BOUND_NS, Message, Prober, ServiceError, Sy
 
 _MAX_OUTSTANDING_COUNT = 100_000
 _MIN_FRAME_INTERVAL_NS = 250_000
-# A result reaches its callbacks in one iteration of the event loop, and needs one more for each
-# `gather`, `wait`, `wait_for` or `shield` between its future and the awaiting task.
-_DELIVERY_ITERATION_COUNT = 8
 
 
 class Gateway:
@@ -32,8 +30,9 @@ class Gateway:
     host's clock, if known. `on_missed_outcome` receives the outcomes that an earlier process of
     this gateway did not confirm, and those whose future was cancelled.
 
-    An outcome is confirmed after its future's callbacks have run and the awaiting task has resumed.
-    If a callback raises, the gateway stops, and its next client receives the unconfirmed outcomes.
+    An outcome is confirmed after its future's callbacks have run and the awaiting task has resumed,
+    also through `gather` or `wait`. If a callback raises, the gateway stops, and its next client
+    receives the unconfirmed outcomes.
     """
 
     def __init__(
@@ -63,6 +62,7 @@ class Gateway:
             self._start_session,
             self._end_session,
             self._process_outcomes,
+            self._handle_throttling,
         )
         self._clock = SystemClock()
         self._connector = IngressConnector(
@@ -73,10 +73,10 @@ class Gateway:
         )
         self._logon_attempts = itertools.count(1)
         self._instance_id = secrets.randbits(63)
-        self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
+        self._outstanding: dict[int, tuple[Order, OutcomeFuture]] = {}
         self._next_sequence = 0
         self._delivered_sequence = 0
-        self._confirmed_sequence = 0
+        self._confirmation = ConfirmationTracker(0, self._outstanding)
         self._epoch = 0
         self._link: IngressLink | None = None
         self._sender: asyncio.Task[None] | None = None
@@ -188,7 +188,8 @@ class Gateway:
         """Returns the first order to send."""
         if self._next_sequence == 0:
             self._next_sequence = next_sequence
-            self._delivered_sequence = self._confirmed_sequence = first_unconfirmed_sequence - 1
+            self._delivered_sequence = first_unconfirmed_sequence - 1
+            self._confirmation = ConfirmationTracker(self._delivered_sequence, self._outstanding)
             self._epoch = epoch
             self._has_logged_on.set()
         elif epoch != self._epoch:
@@ -223,7 +224,7 @@ class Gateway:
         base_time_ns = orders[0].stamp_ns if orders else probe.reading_ns
         link.connection.send(
             messages.encode_frames(
-                sequences.start, self._confirmed_sequence, base_time_ns, probe, orders
+                sequences.start, self._confirmation.confirmed_sequence, base_time_ns, probe, orders
             )
         )
         self._first_unsent_sequence = sequences.stop
@@ -233,6 +234,7 @@ class Gateway:
     async def _send_frames(self, link: IngressLink) -> None:
         while True:
             self._send_frame(link)
+            self._confirmation.schedule_confirmation(self._delivered_sequence)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(link.frame_interval_s):
                     await self._has_unsent_orders.wait()
@@ -241,17 +243,11 @@ class Gateway:
         for outcome in messages.decode_outcomes(message.data):
             if outcome.gateway_sequence > self._delivered_sequence and self._error is None:
                 self._deliver_outcome(outcome)
-        self._confirm_outcomes(
-            self._instance_id, self._delivered_sequence, _DELIVERY_ITERATION_COUNT
-        )
+        self._confirmation.schedule_confirmation(self._delivered_sequence)
 
-    def _confirm_outcomes(self, instance_id: int, last_sequence: int, iteration_count: int) -> None:
-        """Lets frames confirm `last_sequence` after `iteration_count` event loop iterations."""
-        if iteration_count > 0:
-            loop = asyncio.get_running_loop()
-            loop.call_soon(self._confirm_outcomes, instance_id, last_sequence, iteration_count - 1)
-        elif self._error is None and instance_id == self._instance_id:
-            self._confirmed_sequence = last_sequence
+    def _handle_throttling(self) -> None:
+        """Above the quota, the orders up to a barrier get no outcome before a confirmation."""
+        self._confirmation.confirm_outcomes(self._delivered_sequence)
 
     def _deliver_outcome(self, outcome: Outcome) -> None:
         if not self._delivered_sequence + 1 == outcome.gateway_sequence < self._next_sequence:
@@ -265,6 +261,7 @@ class Gateway:
             self._report_missed_outcome(outcome)
         else:
             future.set_result(outcome)
+            self._confirmation.add_resolved_future(outcome.gateway_sequence, future)
 
     def _report_missed_outcome(self, outcome: Outcome) -> None:
         # The guard has stopped the client with the exception as the cause.

@@ -47,6 +47,7 @@ class SessionCallbacks(NamedTuple):
     start_session: Callable[[IngressLink, Message], None]
     end_session: Callable[[], None]
     process_outcomes: Callable[[Message], None]
+    handle_throttling: Callable[[], None]
 
 
 class IngressConnector:
@@ -141,6 +142,8 @@ class IngressConnector:
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
                 link.is_evicted = code == messages.EVICTED_DISCONNECT_CODE
+                if link.is_logged_on and code == messages.THROTTLED_DISCONNECT_CODE:
+                    self._callbacks.handle_throttling()
                 is_fatal = link.is_logon_sent and code in messages.FATAL_DISCONNECT_CODES
                 raise (ServiceError if is_fatal else ConnectionError)(message.decode_text())
 

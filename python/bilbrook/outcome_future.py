@@ -2,7 +2,7 @@
 
 import asyncio
 import contextvars
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Self
 
@@ -28,6 +28,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
     """Calls `on_failure` with the exception of any done callback.
 
     Calls `on_missed` with an outcome that is still unread when the future is cancelled.
+    `is_observed` is set once the future has been awaited, read or given a callback.
     """
 
     def __init__(
@@ -37,6 +38,12 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         self._on_failure = on_failure
         self._on_missed = on_missed
         self._has_unread_outcome = False
+        self.is_observed = False
+
+    def __await__(self) -> Generator[Any, None, Outcome]:
+        # For a resolved future, the base class does not call the overridden `result`.
+        yield from super().__await__()
+        return self.result()
 
     def set_result(self, outcome: Outcome, /) -> None:
         super().set_result(outcome)
@@ -44,6 +51,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
 
     def result(self) -> Outcome:
         self._has_unread_outcome = False
+        self.is_observed = True
         return super().result()
 
     def cancel(self, msg: object = None) -> bool:
@@ -55,6 +63,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
     def add_done_callback(
         self, callback: Callable[[Self], object], /, *, context: contextvars.Context | None = None
     ) -> None:
+        self.is_observed = True
         super().add_done_callback(
             GuardedCallback(callback, self._on_failure),
             context=contextvars.copy_context() if context is None else context,

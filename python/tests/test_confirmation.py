@@ -2,11 +2,19 @@
 
 import asyncio
 import struct
+from collections.abc import Awaitable, Callable
 from functools import partial
 from unittest import mock
 
 import pytest
-from test_standby import TEST_TIMEOUT_S, ScriptedCluster, ScriptedConnection, run_script
+from test_standby import (
+    TEST_TIMEOUT_S,
+    ScriptedCluster,
+    ScriptedConnection,
+    run_script,
+    start_cluster,
+)
+from test_timeouts import VirtualTimeSelector
 
 from bilbrook import Acknowledgement, Gateway, ServiceError, ingress_connector
 from bilbrook import gateway_messages as messages
@@ -26,6 +34,14 @@ def read_confirmed_sequence(gateway: Gateway, connection: ScriptedConnection) ->
         gateway.flush()
     frame = decode_message(messages.SCHEMA_ID, send.call_args.args[0][4:], messages.SCHEMA_VERSION)
     return frame.unpack_fields("qq")[1]
+
+
+def run_script_in_virtual_time(script: Callable[[ScriptedCluster], Awaitable[None]]) -> None:
+    async def run_with_cluster() -> None:
+        async with start_cluster() as cluster:
+            await script(cluster)
+
+    VirtualTimeSelector().run_coroutine(run_with_cluster())
 
 
 @pytest.mark.parametrize("is_nested", [False, True])
@@ -131,7 +147,6 @@ def test_logs_on_as_new_client_when_entered_again() -> None:
     on_missed_outcome.assert_called_once_with(Acknowledgement(1, 70, 1000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-gather.md")
 def test_confirms_no_outcome_of_incomplete_gather() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         futures = [cluster.gateway.submit(b"order") for _ in range(2)]
@@ -143,6 +158,104 @@ def test_confirms_no_outcome_of_incomplete_gather() -> None:
         assert read_confirmed_sequence(cluster.gateway, cluster.active) == 0
 
     run_script(script)
+
+
+async def read_confirmation_after_delivery(cluster: ScriptedCluster) -> int:
+    for _ in range(ITERATION_COUNT):
+        read_confirmed_sequence(cluster.gateway, cluster.active)
+        await asyncio.sleep(0)
+    return read_confirmed_sequence(cluster.gateway, cluster.active)
+
+
+@pytest.mark.parametrize("combinator", ["gather", "wait", "gather_of_tasks", "deferred_gather"])
+def test_confirms_basket_once_it_is_complete(combinator: str) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        futures = [cluster.gateway.submit(b"order") for _ in range(2)]
+        if combinator == "gather":
+            basket = asyncio.gather(*futures)
+        elif combinator == "wait":
+            basket = asyncio.create_task(asyncio.wait(futures))
+        elif combinator == "gather_of_tasks":
+            basket = asyncio.gather(*(asyncio.wait_for(future, None) for future in futures))
+        cluster.active.send_acknowledgement(1, 70)
+        assert await read_confirmation_after_delivery(cluster) == 0
+        if combinator == "deferred_gather":
+            basket = asyncio.gather(*futures)
+            assert await read_confirmation_after_delivery(cluster) == 0
+
+        cluster.active.send_acknowledgement(2, 71)
+
+        assert await read_confirmation_after_delivery(cluster) == 2
+        assert basket.done()
+
+    run_script_in_virtual_time(script)
+
+
+def test_confirms_while_later_orders_stay_outstanding() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        cluster.gateway.submit(b"order")
+        for sequence in range(1, 5):
+            cluster.gateway.submit(b"order")
+            cluster.active.send_acknowledgement(sequence, 70 + sequence)
+            await asyncio.sleep(0.001)
+
+        assert await read_confirmation_after_delivery(cluster) == 3
+
+    run_script_in_virtual_time(script)
+
+
+def test_confirms_incomplete_basket_if_throttled() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        futures = [cluster.gateway.submit(b"order") for _ in range(2)]
+        asyncio.gather(*futures, return_exceptions=True)
+        cluster.active.send_acknowledgement(1, 70)
+        cluster.active.send_disconnect(messages.THROTTLED_DISCONNECT_CODE)
+        cluster.active = await cluster.accept_connection("b1")
+        cluster.active.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 2, 1, 1))
+        await cluster.active.read_request(messages.LOGON)
+
+        frame = await cluster.active.read_request(messages.FRAME)
+
+        assert frame.unpack_fields("qq") == (2, 1)
+
+    run_script_in_virtual_time(script)
+
+
+@pytest.mark.parametrize("action", ["await", "result", "discard", "keep"])
+def test_defers_confirmation_of_unobserved_future(action: str) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        cluster.active.send_acknowledgement(1, 70)
+        await asyncio.sleep(2)
+        assert await read_confirmation_after_delivery(cluster) == 0
+
+        if action == "await":
+            await future
+        elif action == "result":
+            future.result()
+        elif action == "discard":
+            del future
+        else:
+            await asyncio.sleep(2)
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
+def test_reports_no_missed_outcome_after_await_of_resolved_future() -> None:
+    on_missed_outcome = mock.Mock()
+
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        cluster.active.send_acknowledgement(1, 70)
+        await asyncio.sleep(0.001)
+        await future
+        future.cancel()
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=on_missed_outcome)):
+        run_script_in_virtual_time(script)
+    on_missed_outcome.assert_not_called()
 
 
 def test_raises_on_exit_if_missed_outcome_callback_raised() -> None:
