@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import inspect
 from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Self
@@ -38,6 +39,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         self._on_failure = on_failure
         self._on_missed = on_missed
         self._has_unread_outcome = False
+        self._combining_task: asyncio.Task[object] | None = None
         self.is_observed = False
 
     def __await__(self) -> Generator[Any, None, Outcome]:
@@ -50,6 +52,15 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         self._has_unread_outcome = True
 
     def result(self) -> Outcome:
+        task, loop = self._combining_task, self.get_loop()
+        if (
+            self._has_unread_outcome
+            and task
+            and loop.is_running()
+            and not asyncio.current_task(loop)
+        ):
+            # `gather` or `shield` reads the outcome, and then schedules the task's wake-up.
+            loop.call_soon(self._report_if_cancelled, task, task.cancelling())
         self._has_unread_outcome = False
         self.is_observed = True
         return super().result()
@@ -64,6 +75,8 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         self, callback: Callable[[Self], object], /, *, context: contextvars.Context | None = None
     ) -> None:
         self.is_observed = True
+        if inspect.isfunction(callback) and callback.__module__ == asyncio.gather.__module__:
+            self._combining_task = asyncio.current_task(self.get_loop())
         super().add_done_callback(
             GuardedCallback(callback, self._on_failure),
             context=contextvars.copy_context() if context is None else context,
@@ -71,3 +84,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
 
     def remove_done_callback(self, callback: Callable[[Self], object], /) -> int:
         return super().remove_done_callback(GuardedCallback(callback, self._on_failure))
+
+    def _report_if_cancelled(self, task: asyncio.Task[object], cancellation_count: int) -> None:
+        if task.cancelling() > cancellation_count:
+            self._on_missed(self.result())

@@ -126,6 +126,35 @@ def test_delivers_outcome_once_if_awaiting_task_is_cancelled(iteration_count: in
     assert received == [Acknowledgement(1, 70, 1000)]
 
 
+@pytest.mark.parametrize("iteration_count", range(6))
+@pytest.mark.parametrize("is_timer", [False, True])
+def test_delivers_basket_once_if_gathering_task_is_cancelled(
+    iteration_count: int, is_timer: bool
+) -> None:
+    received = []
+
+    async def receive_basket(gateway: Gateway) -> None:
+        received.extend(await asyncio.gather(gateway.submit(b"a"), gateway.submit(b"b")))
+        await asyncio.sleep(1)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        task = asyncio.create_task(receive_basket(cluster.gateway))
+        await asyncio.sleep(0.001)
+        cluster.active.send_acknowledgement(1, 70)
+        cluster.active.send_acknowledgement(2, 71)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        if is_timer:
+            asyncio.get_running_loop().call_later(0, task.cancel)
+        else:
+            task.cancel()
+        await asyncio.sleep(0.001)
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
+        run_script_in_virtual_time(script)
+    assert received == [Acknowledgement(1, 70, 1000), Acknowledgement(2, 71, 1000)]
+
+
 def test_logs_on_as_new_client_when_entered_again() -> None:
     on_missed_outcome = mock.Mock()
 
@@ -211,6 +240,7 @@ def test_confirms_incomplete_basket_if_throttled() -> None:
         cluster.active.send_acknowledgement(1, 70)
         cluster.active.send_disconnect(messages.THROTTLED_DISCONNECT_CODE)
         cluster.active = await cluster.accept_connection("b1")
+        await asyncio.sleep(0.001)
         cluster.active.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 2, 1, 1))
         await cluster.active.read_request(messages.LOGON)
 
