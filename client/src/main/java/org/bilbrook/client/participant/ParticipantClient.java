@@ -478,6 +478,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       }
       boolean isLastRelayNext =
           failureCount == 0 ? !closed.isRelayAtFault() : !relay.equals(lastRelay);
+      if (closed.isWorkerFull() && relay.equals(lastRelay)) {
+        lastRelay = relays.selectWorker(lastRelay);
+      }
       relay = isLastRelayNext ? lastRelay : relays.selectBackup(lastRelay);
       boolean hasTriedBoth = failureCount > 0 && failureCount % 2 == 0;
       nextDeadlineNs = lastCloseTimeNs + (hasTriedBoth ? RETRY_DELAY_NS : 0);

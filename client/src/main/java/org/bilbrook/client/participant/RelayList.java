@@ -29,6 +29,15 @@ final class RelayList {
     return endpoints.get(backupIndex);
   }
 
+  /** Returns the endpoint after {@code current} on the same node, or else {@code current}. */
+  Endpoint selectWorker(Endpoint current) {
+    int workerIndex = endpoints.indexOf(current);
+    do {
+      workerIndex = (workerIndex + 1) % endpoints.size();
+    } while (!endpoints.get(workerIndex).node().equals(current.node()));
+    return endpoints.get(workerIndex);
+  }
+
   /** Appends the endpoints of a {@code LogonReply} whose node is new or has another host. */
   void addDiscovered(String lines) {
     List<Endpoint> discovered =

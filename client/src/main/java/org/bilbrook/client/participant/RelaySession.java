@@ -102,6 +102,7 @@ final class RelaySession implements ConnectionHandler {
 
   private boolean isDegraded;
   private boolean isRejected;
+  private boolean isWorkerFull;
   private boolean isTimeoutSuspected;
 
   RelaySession(Context context, Endpoint relay, long logonTimeoutNs, boolean isCandidate) {
@@ -148,6 +149,10 @@ final class RelaySession implements ConnectionHandler {
   /** Returns whether the relay fell silent or rejected the session. */
   boolean isRelayAtFault() {
     return isTimeoutSuspected || isRejected;
+  }
+
+  boolean isWorkerFull() {
+    return isWorkerFull;
   }
 
   /** Runs the timers, and returns the time until they must run again. */
@@ -250,6 +255,7 @@ final class RelaySession implements ConnectionHandler {
 
   private void onReject(Status status, String reason) {
     isRejected = true;
+    isWorkerFull = status == Status.TOO_MANY_CONNECTIONS;
     close(reason);
     FeedException error =
         switch (status) {
