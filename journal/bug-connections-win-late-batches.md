@@ -6,11 +6,16 @@ Found by an independent model tester of the clients and the feed.
 
 **Cause.** An overdue batch goes out as backlog, and each turn started at a random session.
 
-**Fix.** Each turn draws once for each firm that has a backlog of the priority being served, and then among that firm's sessions.
+**Fix.** An overdue batch gets a new send window, which all workers of a relay share. Its seed comes from the batch, so a firm's
+offset is the same on every worker, and on every relay at which the same batches are overdue. A worker serves the due streams in that order.
 
-**Cost.** One more pass over a worker's sessions for each turn of a backlog.
+**Failed attempt.** One draw for each firm in each turn fixed a single worker. Workers drew independently, so a firm with feeds on
+several of them still got the earliest of their turns.
 
-**Not covered.** Workers draw independently, so a firm with feeds on several of them still gets the earliest of their turns.
+**Cost.** An overdue batch is later by up to half of `spread_target`, or the send window if that is longer.
 
-**Test.** `SustainedReleaseTest.moreConnectionsGiveNoFurtherDrawForOverdueBatch`. Against nine connections, a firm with one was
-first in 20 of 200 batches before the fix.
+**Not covered.** If only one relay is late, a firm with a feed on another has the batch on time, as that relay's other firms do.
+
+**Tests.** `SustainedReleaseTest.moreConnectionsGiveNoFurtherDrawForOverdueBatch`: against nine connections, a firm with one was
+first in 20 of 200 batches before the fix. `OverdueBatchFairnessTest`: one of four firms, with feeds on four workers, was first in
+192 to 200 of 200.

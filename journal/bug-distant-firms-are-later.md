@@ -1,12 +1,27 @@
-# Honest distant firms reliably receive batches later (open)
+# Honest distant firms reliably receive batches later (partly open)
 
 Found by a model's review of the release design, and in the investigation of bug-replay-starves-under-compensation.md.
 
-There are two causes, and no fix has been tried.
+## Fixed: compensation was limited to the batch interval
 
-1. Compensation is capped at the median delay of the firm's zone, or of the market, so that a firm gains little by inflating
-   its round trip (zone-compensation.md). A firm 900 µs away, beside two near ones, is 880 µs later.
-2. A relay worker sends one batch's keys at a time. A distant firm's key therefore cannot leave before the previous batch's
-   send window has ended, and the effective compensation is at most the batch interval, even with a pinned delay.
+**Cause.** A relay worker sent one batch's keys at a time, so a distant firm's key could not leave before the previous batch's send
+window had ended. With a pinned delay of 900 µs and a batch every 500 µs, it received every second batch 845 µs later.
 
-**Tests.** `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` and `compensatesPathThatExceedsBatchInterval` are expected to fail.
+**Fix.** A worker keeps the plans of up to 16 overlapping batches, and sends their keys in the order of their times.
+
+**Cost.** A ciphertext may now be sent in a gap between one batch's keys, if the whole round fits.
+
+**Test.** `SustainedReleaseTest.compensatesPathThatExceedsBatchInterval`, which now checks every batch instead of the last.
+
+## Open: measured compensation is limited to the zone's median
+
+A firm 900 µs away, beside two near ones, is 880 µs later, until the operator pins its delay or gives it a zone of three such firms.
+
+**No measurement can fix this.** Take a firm 25 µs away that runs the stock client behind a queue, which holds every packet for
+875 µs in each direction, and that reads the keys as they enter the queue. The relay sees the same packets at the same times as
+from the honest distant firm, with any clock reading and at any protocol layer. It must therefore send to both at the same time,
+and whatever it gives back to the honest firm is a lead for this one. A round trip only bounds a distance from above. The evidence must
+come from outside, which is what zones and pinned delays are; see zone-compensation.md.
+
+**Test.** `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` is expected to fail, and
+`EarlyKnowledgeTest.inflatedRoundTripGainsNothingAndIsReported` shows the promise that takes precedence.

@@ -1,27 +1,32 @@
-# Open: a wrong last batch is reported one batch late
+# A wrong last batch was delivered, and reported one batch late
 
 ## Symptom
 
-Found by a model that read [the design of the running hash](history-hash.md). If a replica's defect makes it replay an
-uncommitted batch as the last one, the client delivers it, and reports `HISTORY_CHANGED` only at the next batch. No such
+Found by a model that read [the design of the running hash](history-hash.md). If a replica's defect made it replay an
+uncommitted batch, the client delivered it, and reported `HISTORY_CHANGED` only at the next batch, if there was one. No such
 defect is known, and checksums and digests cover damage on a disk or a link.
 
 ## Cause
 
-The hash in a replayed batch's key is computed by the replica that reads the batch. Only the successor is independent
-evidence.
+The hash in a replayed batch's key is computed by the replica that reads the batch, so it is no independent evidence.
 
 ## Fix
 
-None yet. A client cannot fix it alone: holding each batch until its successor arrives would withhold the last batch of
-an idle market without limit. The relay could compare the hash with a second replica's, or with one in the leader's
-heartbeat. Neither was built; the first stops replay while only one replica is reachable, and the second does not cover
-a batch that a new leader has itself read from its log.
+The leader's heartbeat carries the running hash of the release position, from the replicated state that the next batch will
+continue. Relays pass it on in each fetch. A replica serves a batch only if that hash or the batch's successor confirms it.
+Otherwise it logs an error, and the relay asks another replica.
+
+## Limit
+
+Of several wrong batches that continue each other, only the last is withheld. Confirming the first would take reading the
+whole log up to the release position before each replay, or a second replica for every batch, which fails with a defect that
+both have and whenever one copy is the only intact one. For that last reason a batch whose successor is damaged is also served.
 
 ## Cost
 
-None.
+A replica reads one more batch for each request, and copies and checksums each once more. A lagging follower does not serve
+its own last batch.
 
 ## Test
 
-`WrongLastBatchTest`, an expected failure.
+`WrongLastBatchTest`

@@ -57,9 +57,11 @@ class Key:
     hash: int
     release_time_ns: int
     path_compensation_ns: int
+    clock_bound_ns: int
     key: bytes
     digest: bytes
     flags: int
+    max_lead_ns: int
 
     @property
     def is_replayed(self) -> bool:
@@ -71,7 +73,7 @@ def encode_logon(firm: str, token: str) -> bytes:
 
 
 def decode_key(message: Message) -> Key:
-    return Key(*message.unpack_fields("24xqQqi4x16s32sB"))
+    return Key(*message.unpack_fields("24xqQqii16s32sBi"))
 
 
 def unseal_message(secret: AESGCM, sealed: Message) -> Message:
@@ -160,7 +162,8 @@ class RelaySession:
         self._stalled_heartbeat_count = 0
         if key.flags & _FLAG_HOLD and self._relay_times_ns:
             # The lower bound trails market time by the path delay, which the relay has measured.
-            hold_end_ns = key.release_time_ns - key.path_compensation_ns
+            lead_ns = min(key.path_compensation_ns, key.max_lead_ns - key.clock_bound_ns)
+            hold_end_ns = key.release_time_ns - lead_ns
             await asyncio.sleep((hold_end_ns - self._compute_earliest_market_time_ns()) / 1e9)
         return key, plaintext
 
@@ -169,7 +172,7 @@ class RelaySession:
         if key.flags & _FLAG_LATE or not self._probe_arrivals_ns:
             return True
         lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
-        return bool(lag_ns > self._spread_target_ns)
+        return bool(key.max_lead_ns + lag_ns > self._spread_target_ns)
 
     def should_move(self) -> bool:
         """Returns whether the relay asks its participants to move, and names another."""

@@ -125,7 +125,7 @@ def test_holds_batch_until_release_time(monkeypatch: pytest.MonkeyPatch) -> None
         # The path delay is 4 ms, and market time is 104 ms when the key arrives.
         struct.pack_into("<q", preferred.key, 4 + 8, 100_000_000)
         struct.pack_into("<qi", preferred.key, 4 + 48, 114_000_000, 4_000_000)
-        preferred.key[-1] = FLAG_HOLD
+        struct.pack_into("<Bi", preferred.key, 4 + 112, FLAG_HOLD, 4_000_004)
         preferred.probe_receive_time_ns = 108_000_000
         await asyncio.sleep(1)
 

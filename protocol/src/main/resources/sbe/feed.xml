@@ -10,7 +10,7 @@
     <composite name="RelayTime" description="Lets a participant bracket market time">
       <type name="sendTimeNs" primitiveType="int64" description="Market time; 0 while the relay is not synchronized"/>
       <type name="probeMonotonicNs" primitiveType="int64" description="Copied from the participant's last probe"/>
-      <type name="probeReceiveTimeNs" primitiveType="int64" description="Market time of that probe's arrival; 0 before the first"/>
+      <type name="probeReceiveTimeNs" primitiveType="int64" description="Upper bound on the market time of that probe's arrival; 0 before the first"/>
     </composite>
     <set name="FeedFlags" encodingType="uint8">
       <choice name="late">0</choice>
@@ -65,6 +65,7 @@
     <field name="key" id="7" type="Bytes16"/>
     <field name="digest" id="8" type="Sha256" description="Of the ciphertext and its tag"/>
     <field name="flags" id="9" type="FeedFlags"/>
+    <field name="maxLeadNs" id="10" type="int32" description="No firm has the batch earlier than this before the release time"/>
   </sbe:message>
   <sbe:message name="Heartbeat" id="7">
     <field name="relayTime" id="1" type="RelayTime"/>
@@ -108,6 +109,7 @@
     <field name="resultsKey" id="15" type="Bytes16"/>
     <field name="resultsDigest" id="16" type="Sha256"/>
     <field name="fullLength" id="17" type="int32" description="Of the full batch's ciphertext, which that of its results follows"/>
+    <field name="maxLeadNs" id="18" type="int32" description="No relay sends the key earlier than this before the release time"/>
   </sbe:message>
   <sbe:message name="TreeHeartbeat" id="21" description="From the leader, forwarded unchanged">
     <field name="epoch" id="1" type="int64"/>
@@ -115,6 +117,7 @@
     <field name="heartbeatIndex" id="3" type="int64"/>
     <field name="timeNs" id="4" type="int64"/>
     <field name="releasedBatchNumber" id="5" type="int64" description="-1 until the leader has outwaited its predecessors' keys"/>
+    <field name="releasedHash" id="8" type="int64" description="The running hash of releasedBatchNumber; 0 if unknown"/>
     <data name="leader" id="6" type="text"/>
     <data name="excludedRelays" id="7" type="text" description="Names, separated by spaces"/>
   </sbe:message>
@@ -175,6 +178,8 @@
     <field name="lastBatchNumber" id="3" type="int64"/>
     <field name="sequence" id="4" type="int64"/>
     <field name="isGap" id="5" type="uint8" description="Served before old history"/>
+    <field name="releasedBatchNumber" id="6" type="int64" description="The requester's release position"/>
+    <field name="releasedHash" id="7" type="int64" description="Its running hash according to the leader; 0 if unknown"/>
   </sbe:message>
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>

@@ -14,6 +14,7 @@ final class PendingBatch {
   long releaseTimeNs;
   int pathCompensationNs;
   int clockBoundNs;
+  int maxLeadNs;
   boolean isLate;
   boolean isHeld;
   boolean isReplayed;
@@ -26,6 +27,7 @@ final class PendingBatch {
     releaseTimeNs = message.releaseTimeNs();
     pathCompensationNs = message.pathCompensationNs();
     clockBoundNs = message.clockBoundNs();
+    maxLeadNs = message.maxLeadNs();
     isLate = message.flags().late();
     isHeld = message.flags().hold();
     isReplayed = message.flags().replayed();

@@ -88,13 +88,14 @@ final class RelayClock {
       return true;
     }
     maxLagNs = Math.max(maxLagNs, marketTime.getEstimateNs(nowNs) - batch.releaseTimeNs);
-    return batch.isLate || marketTime.getUpperBoundNs(nowNs) - batch.releaseTimeNs > spreadTargetNs;
+    long earliestDeliveryTimeNs = batch.releaseTimeNs - batch.maxLeadNs;
+    return batch.isLate
+        || marketTime.getUpperBoundNs(nowNs) - earliestDeliveryTimeNs > spreadTargetNs;
   }
 
   /** The lower bound trails market time by the path delay, which the relay has measured. */
   long getRemainingHoldNs(PendingBatch batch, long nowNs) {
-    return batch.isHeld
-        ? batch.releaseTimeNs - batch.pathCompensationNs - marketTime.getLowerBoundNs(nowNs)
-        : 0;
+    long leadNs = Math.min(batch.pathCompensationNs, batch.maxLeadNs - batch.clockBoundNs);
+    return batch.isHeld ? batch.releaseTimeNs - leadNs - marketTime.getLowerBoundNs(nowNs) : 0;
   }
 }

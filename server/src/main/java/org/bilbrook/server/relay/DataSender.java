@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * batches for live participants, then backlogs in the order of {@link FeedStream.Priority}.
  */
 final class DataSender {
-  private static final FeedStream.Priority[] PRIORITIES = FeedStream.Priority.values();
+  private static final FeedStream.Priority[] PRIORITIES = {
+    FeedStream.Priority.CATCHING_UP, FeedStream.Priority.OLD_HISTORY
+  };
 
   private static final FeedStream.Priority[] PRIORITIES_FAVOURING_HISTORY = {
-    FeedStream.Priority.NEARLY_LIVE,
-    FeedStream.Priority.OLD_HISTORY,
-    FeedStream.Priority.CATCHING_UP
+    FeedStream.Priority.OLD_HISTORY, FeedStream.Priority.CATCHING_UP
   };
 
   /**
@@ -32,6 +32,7 @@ final class DataSender {
   private final List<ParticipantSession> sessions;
   private final SendCapacity capacity;
   private final Random orderRandom;
+  private final NearlyLiveQueue nearlyLive;
 
   /** The sessions that have yet to be sent the ciphertext of {@link #roundBatchNumber}. */
   private final List<ParticipantSession> round = new ArrayList<>();
@@ -45,6 +46,7 @@ final class DataSender {
     this.sessions = sessions;
     this.capacity = capacity;
     orderRandom = new Random(node.random().nextLong());
+    nearlyLive = new NearlyLiveQueue(sessions, orderRandom);
   }
 
   /**
@@ -64,7 +66,7 @@ final class DataSender {
   }
 
   /** Gives one backlog a turn if it ends within {@code waitNs}, and returns the work count. */
-  int sendBacklogWithin(long waitNs) {
+  private int sendBacklogWithin(long waitNs) {
     return waitNs > 2 * capacity.getWriteCostNs(FeedStream.TURN_LENGTH) ? sendBacklog() : 0;
   }
 
@@ -121,6 +123,9 @@ final class DataSender {
       return 0;
     }
     long nowNs = node.getMonotonicTimeNs();
+    if (nearlyLive.sendBacklog(releasedBatchNumber, nowNs)) {
+      return 1;
+    }
     boolean isHistoryTurn = orderRandom.nextInt(TURNS_PER_HISTORY_TURN) == 0;
     for (FeedStream.Priority priority : isHistoryTurn ? PRIORITIES_FAVOURING_HISTORY : PRIORITIES) {
       int startIndex = drawStartIndex(priority, releasedBatchNumber);
@@ -133,7 +138,7 @@ final class DataSender {
         }
       }
     }
-    return 0;
+    return nearlyLive.getMinWaitNs() < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
   }
 
   /**

@@ -55,7 +55,7 @@ final class DeliveryRecorder {
     deliveries = startEntry(batchNumber, releaseTimeNs);
   }
 
-  void addDelivery(ParticipantSession session, long sendOffsetNs, boolean isLate) {
+  void addDelivery(int firmId, int sendOffsetNs, int compensationNs, boolean isLate) {
     if (deliveryCount == MAX_DELIVERY_COUNT_PER_ENTRY) {
       finishBatch();
       deliveries = startEntry(batchNumber, releaseTimeNs);
@@ -63,9 +63,9 @@ final class DeliveryRecorder {
     deliveryCount++;
     deliveries
         .next()
-        .firmId(session.getFirm().id())
-        .sendOffsetNs(Math.clamp(sendOffsetNs, Integer.MIN_VALUE, Integer.MAX_VALUE))
-        .pathCompensationNs(session.plannedCompensationNs)
+        .firmId(firmId)
+        .sendOffsetNs(sendOffsetNs)
+        .pathCompensationNs(compensationNs)
         .isLate((short) (isLate ? 1 : 0));
   }
 

@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import java.util.concurrent.TimeUnit;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateDecoder;
@@ -8,6 +9,8 @@ import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.ByteRateLimit;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.time.MarketClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One participant's position in the feed. Catching up and live delivery are the same stream: the
@@ -35,23 +38,31 @@ final class FeedStream {
   /** What a key's encryption adds to a turn, in bytes of equal cost. */
   private static final int KEY_COST_BYTES = 4 << 10;
 
+  /** A participant whose live end is unconfirmed for this long is sent to another relay. */
+  private static final long MAX_LIVE_END_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final WorkerContext context;
   private final Spool spool;
   private final FeedWriter writer;
+  private final PathCompensation path;
   private final BatchReader reader;
   private final ByteRateLimit replayLimit;
   private final int firmId;
+  private final long logonTimeNs;
   private State state = State.IDLE;
   private long startSequence;
   private long nextBatchNumber;
   private long previousHash;
   private long modelVersion;
 
-  FeedStream(WorkerContext context, Spool spool, FeedWriter writer, int firmId) {
+  FeedStream(
+      WorkerContext context, Spool spool, FeedWriter writer, PathCompensation path, int firmId) {
     this.context = context;
     this.spool = spool;
     this.writer = writer;
+    this.path = path;
     this.firmId = firmId;
+    logonTimeNs = context.node.getMonotonicTimeNs();
     reader = new BatchReader(spool, context.fetcher, context.node.marketClock().getTimeNs());
     replayLimit = context.getReplayLimit(firmId);
   }
@@ -147,6 +158,18 @@ final class FeedStream {
     return state != previousState || nextBatchNumber != firstBatchNumber;
   }
 
+  /** Returns the time until this firm may be sent the first batch of the backlog. */
+  long computeWaitNs(long nowNs) {
+    OverdueWindows.Window window = findWindow(nowNs);
+    return window == null ? 0 : window.computeSendTimeNs(firmId, path.getCompensationNs()) - nowNs;
+  }
+
+  /** Returns the seed that orders the firms for the first batch of the backlog. */
+  long findOrderSeed(long defaultSeed, long nowNs) {
+    OverdueWindows.Window window = findWindow(nowNs);
+    return window == null ? defaultSeed : window.seed();
+  }
+
   long getHistoryBytes() {
     return reader.getHistoryBytes();
   }
@@ -156,15 +179,48 @@ final class FeedStream {
     reader.cancelFetch();
   }
 
+  /** The window must be long against the differences between the workers' wake-up times. */
+  private OverdueWindows.@Nullable Window findWindow(long nowNs) {
+    return state == State.STREAMING
+        ? spool.overdueWindows.findOrOpenWindow(
+            nextBatchNumber, context.node.settings().spreadTargetNs() / 2, nowNs)
+        : null;
+  }
+
   private void locateStart(long nowNs) {
     long batchNumber =
-        startSequence == 0
-            ? spool.getReleasedBatchNumber() + 1
-            : reader.locateSequence(startSequence, nowNs);
+        startSequence == 0 ? locateLiveEnd(nowNs) : reader.locateSequence(startSequence, nowNs);
     if (batchNumber > 0) {
       state = State.IDLE;
       writer.writeLocateReply(batchNumber);
     }
+  }
+
+  /**
+   * Returns the first batch that was not released at the logon, or 0 until the leader has sent a
+   * later heartbeat or key. Before that, this relay may be cut off from any number of batches.
+   */
+  private long locateLiveEnd(long nowNs) {
+    MarketClock clock = context.node.marketClock();
+    long logonMarketTimeNs = clock.toMarketTimeNs(logonTimeNs);
+    TreeKeyDecoder lastKey = spool.getKey(spool.getLastKeyBatchNumber());
+    long leaderTimeNs =
+        Math.max(spool.getLeaderTimeNs(), lastKey == null ? 0 : lastKey.commitTimeNs());
+    if (!clock.isSynchronized() || leaderTimeNs < logonMarketTimeNs) {
+      if (nowNs - logonTimeNs > MAX_LIVE_END_WAIT_NS) {
+        writer.rejectSession(
+            Status.UNAVAILABLE,
+            "the relay has no leader or no market time to confirm the live end");
+      }
+      return 0;
+    }
+    long batchNumber = Math.max(spool.getReleasedBatchNumber(), spool.getLastKeyBatchNumber());
+    TreeKeyDecoder key = spool.getKey(batchNumber);
+    while (key != null
+        && ArrivalMeasurements.getDueTimeNs(key) + key.sendWindowNs() > logonMarketTimeNs) {
+      key = spool.getKey(--batchNumber);
+    }
+    return batchNumber + 1;
   }
 
   /**
@@ -225,7 +281,9 @@ final class FeedStream {
         && nextBatchNumber <= releasedBatchNumber
         && replayLimit.hasAllowance(nowNs)) {
       SpoolEntry entry = reader.readBatch(nextBatchNumber, nowNs);
-      if (entry == null || !writer.writeBatch(entry, marketTimeNs, 0, false)) {
+      if (entry == null
+          || computeWaitNs(nowNs) > 0
+          || !writer.writeBatch(entry, marketTimeNs, 0, false)) {
         break;
       }
       int length = entry.requireCiphertext().getLength(writer.isResultsOnly());

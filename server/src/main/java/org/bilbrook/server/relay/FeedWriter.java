@@ -205,7 +205,8 @@ final class FeedWriter {
         wasLastKeyReplayed
             || isSilent
             || !clock.isSynchronized()
-            || lagNs + compensationNs + context.getClockMarginNs() > settings.spreadTargetNs();
+            || key.maxLeadNs() + lagNs + compensationNs + context.getClockMarginNs()
+                > settings.spreadTargetNs();
     context.deliveryCount.incrementAndGet();
     if (wasLastKeyLate) {
       context.lateDeliveryCount.incrementAndGet();
@@ -218,6 +219,7 @@ final class FeedWriter {
             .hash(key.hash())
             .releaseTimeNs(wasLastKeyReplayed ? 0 : key.releaseTimeNs())
             .pathCompensationNs(compensationNs)
+            .maxLeadNs(key.maxLeadNs())
             .clockBoundNs((int) Math.min(clock.getBoundNs(), Integer.MAX_VALUE));
     // In both messages, each digest directly follows its key.
     message

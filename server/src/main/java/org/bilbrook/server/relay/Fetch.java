@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ final class Fetch {
   /** The release position at the time of the request; no later batch is fetched. */
   final long releasedBatchNumber;
 
+  final long releasedHash;
+
   /** The market time at which the leader had released no later batch. */
   final long leaderTimeNs;
 
@@ -48,7 +51,9 @@ final class Fetch {
     this.batchNumber = batchNumber;
     this.sequence = sequence;
     leaderTimeNs = spool.getLeaderTimeNs();
-    releasedBatchNumber = spool.getReleasedBatchNumber();
+    ReleasePosition position = spool.getReleasePosition();
+    releasedBatchNumber = position.batchNumber();
+    releasedHash = position.hash();
     isGap = batchNumber > 0 && spool.isGap(batchNumber);
     lastBatchNumber = isGap ? findRequestEnd() : releasedBatchNumber;
   }

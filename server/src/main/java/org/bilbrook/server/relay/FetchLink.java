@@ -83,6 +83,8 @@ final class FetchLink implements ConnectionHandler {
         .fromBatchNumber(request.batchNumber)
         .lastBatchNumber(request.lastBatchNumber)
         .sequence(request.sequence)
+        .releasedBatchNumber(request.releasedBatchNumber)
+        .releasedHash(request.releasedHash)
         .isGap((short) (request.isGap ? 1 : 0));
     codec.sendMessage(link::send, message);
     link.restartIdleTimer();

@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.ReleaseSettings;
@@ -8,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each key to a worker's live participants at its release time, and advances the release
- * position. A batch that is already late for everyone is skipped here, and goes out as backlog.
+ * position. A batch that is already late for everyone is skipped here, and goes out as backlog. The
+ * plans of several batches overlap if a path compensation exceeds the batch interval.
  */
 final class KeyReleaser {
   /** The thread polls instead of sleeping when a key is due within this time. */
-  private static final long POLLING_LEAD_NS = 200_000;
+  static final long POLLING_LEAD_NS = 200_000;
+
+  private static final int MAX_PLAN_COUNT = FeedWriter.MAX_LEAD_COUNT / 4;
 
   private final WorkerContext context;
   private final ReleaseSettings settings;
@@ -21,13 +25,17 @@ final class KeyReleaser {
   private final List<ParticipantSession> sessions;
   private final SendCapacity capacity;
   private final DataSender data;
-  private final SendPlan plan = new SendPlan();
+  private final List<SendPlan> plans = new ArrayList<>();
+  private final List<SendPlan> sparePlans = new ArrayList<>();
   private final MeanLag lag = new MeanLag();
-  private @Nullable SpoolEntry plannedEntry;
+
+  /** The first batch that is neither planned nor skipped. */
   private long nextBatchNumber = 1;
 
   /** The first batch whose send window is not known to have ended. */
   private long nextUnreleasedBatchNumber = 1;
+
+  private boolean isBusy;
 
   KeyReleaser(
       WorkerContext context,
@@ -54,24 +62,46 @@ final class KeyReleaser {
 
   /** Returns whether a key is being sent, so that other work should wait. */
   boolean isBusy() {
-    return plannedEntry != null && plan.hasStarted();
+    return isBusy;
   }
 
   int doWork() {
     long nowNs = marketClock.getTimeNs();
-    if (plannedEntry == null) {
-      SpoolEntry entry = findNextEntry(nowNs);
-      if (entry != null) {
-        data.finishRound(nextBatchNumber);
-        plan.preparePlan(entry.requireKey(), sessions, spool.getReleasedBatchNumber());
-        plannedEntry = entry;
-        nowNs = marketClock.getTimeNs();
-      }
+    isBusy = false;
+    if (!plans.isEmpty()
+        && !plans.getFirst().hasStarted()
+        && isOverdue(plans.getFirst().getKey(), nowNs)) {
+      context.missedReleaseCount.incrementAndGet();
+      finishFirstPlan(nowNs);
+      return 1;
+    }
+    SpoolEntry entry = plans.isEmpty() ? findNextEntry(nowNs) : findOverlappingEntry();
+    if (entry != null) {
+      data.finishRound(nextBatchNumber++);
+      SendPlan plan = sparePlans.isEmpty() ? new SendPlan() : sparePlans.removeLast();
+      plan.preparePlan(entry, sessions, spool.getReleasedBatchNumber());
+      plans.add(plan);
+      nowNs = marketClock.getTimeNs();
     }
     advanceReleasePosition(nowNs);
-    return plannedEntry == null
-        ? data.sendNext(nextBatchNumber, Long.MAX_VALUE)
-        : sendDueKeys(plannedEntry, nowNs);
+    int workCount =
+        plans.isEmpty() ? data.sendNext(nextBatchNumber, Long.MAX_VALUE) : sendDueKeys(nowNs);
+    return workCount + (entry == null ? 0 : 1);
+  }
+
+  /** Returns the next batch if its first key can be due before the next planned key. */
+  private @Nullable SpoolEntry findOverlappingEntry() {
+    SpoolEntry entry = spool.getCompleteEntry(nextBatchNumber);
+    if (entry == null || plans.size() == MAX_PLAN_COUNT || !marketClock.isSynchronized()) {
+      return null;
+    }
+    TreeKeyDecoder key = entry.requireKey();
+    long earliestTimeNs = getEarliestTimeNs(key);
+    // A key takes a session's earlier batches with it, which must not precede their own limit.
+    return earliestTimeNs >= getEarliestTimeNs(plans.getLast().getKey())
+            && earliestTimeNs < getNextSendTimeNs(plans.getFirst())
+        ? entry
+        : null;
   }
 
   /** Skips the batches that have no key or are overdue, and returns the next if it is complete. */
@@ -84,12 +114,10 @@ final class KeyReleaser {
       TreeKeyDecoder key = entry == null ? null : entry.key();
       if (entry == null || key == null || key.releaseTimeNs() == 0) {
         nextBatchNumber++;
-      } else if (nextBatchNumber <= leaderBatchNumber
-          || (marketClock.isSynchronized()
-              && nowNs
-                  > getWindowEndNs(key) + settings.spreadTargetNs() + marketClock.getBoundNs())) {
+      } else if (nextBatchNumber <= leaderBatchNumber || isOverdue(key, nowNs)) {
         context.missedReleaseCount.incrementAndGet();
-        finishBatch(entry, nowNs);
+        finishBatch(key, nowNs);
+        nextBatchNumber++;
       } else {
         return entry.isComplete() && marketClock.isSynchronized() ? entry : null;
       }
@@ -97,49 +125,64 @@ final class KeyReleaser {
     return null;
   }
 
-  private int sendDueKeys(SpoolEntry entry, long startNs) {
-    TreeKeyDecoder key = entry.requireKey();
+  private boolean isOverdue(TreeKeyDecoder key, long nowNs) {
+    return marketClock.isSynchronized()
+        && nowNs > getWindowEndNs(key) + settings.spreadTargetNs() + marketClock.getBoundNs();
+  }
+
+  /** Sends the due keys of all plans in the order of their times, until the first plan ends. */
+  private int sendDueKeys(long startNs) {
+    SendPlan first = plans.getFirst();
     boolean isImmediate =
-        settings.trustedHold() || entry.batchNumber() <= spool.getLeaderBatchNumber();
-    long windowStartNs = key.releaseTimeNs() + context.getClockMarginNs();
+        settings.trustedHold() || first.getKey().batchNumber() <= spool.getLeaderBatchNumber();
     long nowNs = startNs;
-    while (plan.hasNext()) {
-      long waitNs = windowStartNs + plan.getNextOffsetNs() - nowNs;
+    while (first.hasNext()) {
+      SendPlan plan = isImmediate ? first : selectEarliestPlan();
+      long waitNs = getNextSendTimeNs(plan) - nowNs;
       if (waitNs > 0 && !isImmediate) {
-        // Plans leave no gap if the path compensation exceeds the batch interval.
-        return (plan.hasStarted()
-                ? data.sendBacklogWithin(waitNs)
-                : data.sendNext(nextBatchNumber, waitNs))
+        isBusy = first.hasStarted();
+        return data.sendNext(first.getKey().batchNumber(), waitNs)
             + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
-      if (!plan.hasStarted()) {
-        context.recorder.startBatch(key.batchNumber(), key.releaseTimeNs());
+      if (plan.sendNextKey(nowNs)) {
+        long endNs = marketClock.getTimeNs();
+        capacity.recordKey(endNs - nowNs);
+        nowNs = endNs;
       }
-      nowNs = sendKey(entry, plan.takeNext(), nowNs);
     }
-    if (plan.hasStarted()) {
-      context.recorder.finishBatch();
-    }
-    plannedEntry = null;
-    finishBatch(entry, nowNs);
+    do {
+      finishFirstPlan(nowNs);
+    } while (!plans.isEmpty() && !plans.getFirst().hasNext());
     return 1;
   }
 
-  /** Returns the market time after the write. */
-  private long sendKey(SpoolEntry entry, ParticipantSession session, long nowNs) {
-    if (!session.stream.sendDueBatch(entry, nowNs, session.plannedCompensationNs)) {
-      return nowNs;
+  private SendPlan selectEarliestPlan() {
+    SendPlan earliest = plans.getFirst();
+    for (int index = 1; index < plans.size(); index++) {
+      SendPlan plan = plans.get(index);
+      if (plan.hasNext() && getNextSendTimeNs(plan) < getNextSendTimeNs(earliest)) {
+        earliest = plan;
+      }
     }
-    session.writer.flush();
-    context.recorder.addDelivery(
-        session, nowNs - entry.requireKey().releaseTimeNs(), session.writer.wasLastKeyLate());
-    long endNs = marketClock.getTimeNs();
-    capacity.recordKey(endNs - nowNs);
-    return endNs;
+    return earliest;
   }
 
-  private void finishBatch(SpoolEntry entry, long nowNs) {
-    TreeKeyDecoder key = entry.requireKey();
+  private long getNextSendTimeNs(SendPlan plan) {
+    TreeKeyDecoder key = plan.getKey();
+    // The late mark relies on this limit, also before the leader learns of a larger compensation.
+    return Math.max(
+        getEarliestTimeNs(key) + marketClock.getBoundNs(),
+        key.releaseTimeNs() + context.getClockMarginNs() + plan.getNextOffsetNs());
+  }
+
+  private void finishFirstPlan(long nowNs) {
+    SendPlan plan = plans.removeFirst();
+    plan.finishPlan(context.recorder);
+    finishBatch(plan.getKey(), nowNs);
+    sparePlans.add(plan);
+  }
+
+  private void finishBatch(TreeKeyDecoder key, long nowNs) {
     // The margin counts without participants too, or they would return to a relay that needs one.
     lag.addSample(
         Math.max(
@@ -147,22 +190,30 @@ final class KeyReleaser {
             nowNs - ArrivalMeasurements.getDueTimeNs(key) - key.sendWindowNs()));
     context.spread.recordDuration(Math.max(0, nowNs - key.releaseTimeNs()));
     capacity.recordBatch(key.fullLength());
-    nextBatchNumber++;
   }
 
   private void advanceReleasePosition(long nowNs) {
     nextUnreleasedBatchNumber =
         Math.max(nextUnreleasedBatchNumber, nextBatchNumber - Spool.MAX_BATCH_COUNT);
-    while (nextUnreleasedBatchNumber < nextBatchNumber && marketClock.isSynchronized()) {
+    long endBatchNumber =
+        plans.isEmpty() ? nextBatchNumber : plans.getFirst().getKey().batchNumber();
+    while (nextUnreleasedBatchNumber < endBatchNumber && marketClock.isSynchronized()) {
       TreeKeyDecoder key = spool.getKey(nextUnreleasedBatchNumber);
       if (key != null) {
         if (nowNs - marketClock.getBoundNs() < getWindowEndNs(key)) {
           return;
         }
-        spool.advanceReleased(nextUnreleasedBatchNumber);
+        if (!isOverdue(key, nowNs)) {
+          spool.overdueWindows.recordRelease(key, context.node.getMonotonicTimeNs());
+        }
+        spool.advanceReleased(nextUnreleasedBatchNumber, key.hash());
       }
       nextUnreleasedBatchNumber++;
     }
+  }
+
+  private static long getEarliestTimeNs(TreeKeyDecoder key) {
+    return key.releaseTimeNs() - key.maxLeadNs();
   }
 
   private static long getWindowEndNs(TreeKeyDecoder key) {

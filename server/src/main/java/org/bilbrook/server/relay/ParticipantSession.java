@@ -33,9 +33,6 @@ final class ParticipantSession implements ConnectionHandler {
   final FeedStream stream;
   final PathCompensation path;
 
-  /** The compensation under which the key in progress was planned. */
-  int plannedCompensationNs;
-
   private final WorkerContext context;
   private final Spool spool;
   private final BiConsumer<ParticipantSession, String> onClosed;
@@ -62,8 +59,8 @@ final class ParticipantSession implements ConnectionHandler {
     this.firm = firm;
     this.onClosed = onClosed;
     writer = new FeedWriter(context, control, !firm.hasRole(FirmRole.PARTICIPANT));
-    stream = new FeedStream(context, spool, writer, firm.id());
     path = new PathCompensation(context.node.settings());
+    stream = new FeedStream(context, spool, writer, path, firm.id());
     path.updateCompensation(firm, context.state.zoneDelays);
     logonTimeNs = context.node.getMonotonicTimeNs();
     lastReportTimeNs = logonTimeNs;
@@ -170,7 +167,7 @@ final class ParticipantSession implements ConnectionHandler {
           context.probe.decode(
               progress.buffer(), progress.offset() + ProgressDecoder.probeEncodingOffset());
       backlogNs = measureBacklogNs(progress.nextBatchNumber(), marketTimeNs);
-      writer.setProbe(probe.getMonotonicNs(), marketTimeNs);
+      writer.setProbe(probe.getMonotonicNs(), marketTimeNs + clock.getBoundNs());
       // The round trips of a lagging reader measure its queue, not its path.
       if (!stream.hasBacklog(spool.getReleasedBatchNumber())
           && reportedLagNs <= context.node.settings().spreadTargetNs()) {

@@ -239,7 +239,7 @@ public final class RelayWorker implements Agent {
     return new TreeTiming(
         0,
         0,
-        maxCompensationNs,
+        maxCompensationNs + context.getClockLeadNs(),
         node.settings().trustedHold() ? 0 : keyCostNs,
         keyCostNs,
         sessions.size() * capacity.getWriteCostNs(0));

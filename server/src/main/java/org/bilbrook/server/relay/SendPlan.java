@@ -1,10 +1,11 @@
 package org.bilbrook.server.relay;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.bilbrook.core.SplitMix64;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each participant of a worker is sent one key.
@@ -14,52 +15,87 @@ import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
  * relays it uses, however many connections it opens and however full its worker is.
  */
 final class SendPlan {
-  private static final int INDEX_BIT_COUNT = 24;
+  private static final int DELIVERY_FIELD_COUNT = 4;
 
-  private final List<ParticipantSession> sessions = new ArrayList<>();
+  private final SessionQueue queue = new SessionQueue();
+  private final IntArrayList compensationsNs = new IntArrayList();
 
-  /** Offsets from the release time in the high bits, indexes into the sessions in the low bits. */
-  private long[] entries = new long[0];
+  /** The arguments of {@link DeliveryRecorder#addDelivery} for each key that was sent. */
+  private final IntArrayList deliveries = new IntArrayList();
 
-  private int position;
+  private @Nullable SpoolEntry entry;
 
-  /** Plans the key for the sessions that are live. */
+  /** Plans the key of {@code newEntry} for the sessions that are live. */
   void preparePlan(
-      TreeKeyDecoder key, List<ParticipantSession> candidates, long releasedBatchNumber) {
-    if (entries.length < candidates.size()) {
-      entries = new long[2 * candidates.size()];
-    }
-    sessions.clear();
+      SpoolEntry newEntry, List<ParticipantSession> candidates, long releasedBatchNumber) {
+    entry = newEntry;
+    TreeKeyDecoder key = getKey();
+    queue.clear();
+    compensationsNs.clear();
+    deliveries.clear();
     for (int i = 0; i < candidates.size(); i++) {
       ParticipantSession session = candidates.get(i);
       if (session.stream.isLiveFor(key.batchNumber(), releasedBatchNumber)) {
-        session.plannedCompensationNs = session.path.getCompensationNs();
-        long offsetNs =
+        int compensationNs = session.path.getCompensationNs();
+        compensationsNs.addInt(compensationNs);
+        queue.addSession(
+            session,
             drawOffsetNs(key.shuffleSeed(), session.getFirm().id(), key.sendWindowNs())
-                - session.plannedCompensationNs;
-        entries[sessions.size()] = offsetNs << INDEX_BIT_COUNT | sessions.size();
-        sessions.add(session);
+                - compensationNs);
       }
     }
-    Arrays.sort(entries, 0, sessions.size());
-    position = 0;
+    queue.sortByKey();
+  }
+
+  TreeKeyDecoder getKey() {
+    return Objects.requireNonNull(entry).requireKey();
   }
 
   boolean hasNext() {
-    return position < sessions.size();
+    return queue.hasNext();
   }
 
   boolean hasStarted() {
-    return position > 0;
+    return queue.hasStarted();
   }
 
   /** Returns the next send time, relative to the release time. */
   long getNextOffsetNs() {
-    return entries[position] >> INDEX_BIT_COUNT;
+    return queue.getNextKey();
   }
 
-  ParticipantSession takeNext() {
-    return sessions.get((int) (entries[position++] & ((1 << INDEX_BIT_COUNT) - 1)));
+  /** Sends the key to the next session, and returns false if that has fallen behind instead. */
+  boolean sendNextKey(long marketTimeNs) {
+    int index = queue.takeNextIndex();
+    ParticipantSession session = queue.getSession(index);
+    int compensationNs = compensationsNs.getInt(index);
+    if (!session.stream.sendDueBatch(Objects.requireNonNull(entry), marketTimeNs, compensationNs)) {
+      return false;
+    }
+    session.writer.flush();
+    deliveries.addInt(session.getFirm().id());
+    deliveries.addInt(
+        Math.clamp(marketTimeNs - getKey().releaseTimeNs(), Integer.MIN_VALUE, Integer.MAX_VALUE));
+    deliveries.addInt(compensationNs);
+    deliveries.addInt(session.writer.wasLastKeyLate() ? 1 : 0);
+    return true;
+  }
+
+  /** Records the deliveries together, since those of overlapping plans interleave. */
+  void finishPlan(DeliveryRecorder recorder) {
+    queue.clear();
+    if (deliveries.isEmpty()) {
+      return;
+    }
+    recorder.startBatch(getKey().batchNumber(), getKey().releaseTimeNs());
+    for (int index = 0; index < deliveries.size(); index += DELIVERY_FIELD_COUNT) {
+      recorder.addDelivery(
+          deliveries.getInt(index),
+          deliveries.getInt(index + 1),
+          deliveries.getInt(index + 2),
+          deliveries.getInt(index + 3) != 0);
+    }
+    recorder.finishBatch();
   }
 
   /** Returns a uniform value in {@code [0, windowNs)}, from the output function of SplitMix64. */

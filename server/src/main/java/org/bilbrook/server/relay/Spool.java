@@ -2,16 +2,18 @@ package org.bilbrook.server.relay;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,8 @@ final class Spool {
     }
   }
 
+  final OverdueWindows overdueWindows = new OverdueWindows(this);
+
   private final long epoch;
   private final long maxChunkCount;
   private final IntFunction<ByteBuffer> allocator;
@@ -51,7 +55,8 @@ final class Spool {
       new AtomicReferenceArray<>(MAX_BATCH_COUNT);
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private final Queue<UnsafeBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
-  private final AtomicLong releasedBatchNumber = new AtomicLong(FeedCodec.UNKNOWN_BATCH_NUMBER);
+  private final AtomicReference<ReleasePosition> releasePosition =
+      new AtomicReference<>(ReleasePosition.UNKNOWN);
 
   private boolean isDiscarded;
   private volatile long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
@@ -146,16 +151,22 @@ final class Spool {
 
   /** Returns the last batch that any firm may have, or {@link FeedCodec#UNKNOWN_BATCH_NUMBER}. */
   long getReleasedBatchNumber() {
-    return releasedBatchNumber.get();
+    return getReleasePosition().batchNumber();
   }
 
-  void advanceReleased(long batchNumber) {
-    releasedBatchNumber.accumulateAndGet(batchNumber, Math::max);
+  ReleasePosition getReleasePosition() {
+    return Objects.requireNonNull(releasePosition.get());
+  }
+
+  void advanceReleased(long batchNumber, long hash) {
+    releasePosition.updateAndGet(
+        current ->
+            batchNumber > current.batchNumber() ? new ReleasePosition(batchNumber, hash) : current);
   }
 
   /** Records the leader's release position as of the market time {@code timeNs}. */
-  void setLeaderReleasePosition(long batchNumber, long timeNs) {
-    advanceReleased(batchNumber);
+  void setLeaderReleasePosition(long batchNumber, long hash, long timeNs) {
+    advanceReleased(batchNumber, hash);
     leaderBatchNumber = batchNumber;
     leaderTimeNs = timeNs;
   }

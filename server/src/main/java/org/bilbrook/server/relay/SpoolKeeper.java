@@ -10,6 +10,7 @@ import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.FetchServer;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.transport.Connection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   }
 
   @Override
-  public int sendBatch(long batchNumber, Connection connection) {
+  public int sendBatch(long batchNumber, ReleasePosition released, Connection connection) {
     Spool spool = state.spool;
     SpoolEntry entry = spool == null ? null : spool.getCompleteEntry(batchNumber);
     if (entry == null || batchNumber > verifiedBatchNumber || state.isDegraded) {

@@ -212,7 +212,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
             .contains(node.config().name());
     Spool spool = state.spool;
     if (spool != null && heartbeat.releasedBatchNumber() != FeedCodec.UNKNOWN_BATCH_NUMBER) {
-      spool.setLeaderReleasePosition(heartbeat.releasedBatchNumber(), heartbeat.timeNs());
+      spool.setLeaderReleasePosition(
+          heartbeat.releasedBatchNumber(), heartbeat.releasedHash(), heartbeat.timeNs());
     }
     return true;
   }

@@ -62,8 +62,13 @@ final class WorkerContext {
    * makes one early by more than a quarter of the spread target.
    */
   long getClockMarginNs() {
+    return Math.max(0, node.marketClock().getBoundNs() - getClockLeadNs());
+  }
+
+  /** Returns the part of the clock's bound by which a key may be early despite the margin. */
+  long getClockLeadNs() {
     MarketClock clock = node.marketClock();
     long toleranceNs = clock.isDoubtful() ? 0 : node.settings().spreadTargetNs() / 4;
-    return Math.max(0, clock.getBoundNs() - toleranceNs);
+    return Math.min(clock.getBoundNs(), toleranceNs);
   }
 }

@@ -13,7 +13,6 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,18 +70,35 @@ class CutOffRelayTest {
     assertEquals(50, participant.getLastBatchNumber());
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-stale-live-start.md")
-  void startsAtLiveEndOfLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1500})
+  void startsAtLiveEndOfLeader(int partitionAgeMs) {
     tree.simulation.partitionHosts("relay-1", "replica-1");
     tree.runBatches(20);
-    tree.simulation.runFor(1500 * MILLISECOND_NS);
+    tree.simulation.runFor(partitionAgeMs * MILLISECOND_NS);
 
     RecordingParticipant participant =
         tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault());
     tree.simulation.runFor(3 * SECOND_NS);
 
     assertEquals(0, participant.deliveries.size());
+    tree.runBatches(1);
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+    assertEquals(71, participant.getLastBatchNumber());
+  }
+
+  @Test
+  void skipsNoBatchWhileLiveEndIsUnconfirmed() {
+    tree.simulation.setDelay("replica-1", "relay-1", 100 * MILLISECOND_NS, 0);
+    tree.runBatches(20);
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+    RecordingParticipant participant =
+        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault());
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+
+    tree.runBatches(200);
+
+    assertEquals(71, participant.deliveries.getFirst().batchNumber());
   }
 
   @Test

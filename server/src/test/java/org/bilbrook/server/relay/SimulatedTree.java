@@ -160,6 +160,7 @@ final class SimulatedTree {
   /** Starts a new term; the previous leader is not told. */
   void electLeader(int replicaIndex) {
     leader = distributors.get(replicaIndex);
+    reportCommittedHash();
     leader.onLeadershipGained(++term, log.getLastBatchNumber());
   }
 
@@ -238,6 +239,7 @@ final class SimulatedTree {
 
   void commitBatch(byte[] batch) {
     log.appendBatch(batch);
+    reportCommittedHash();
     leader.onCommitted(log.getLastBatchNumber(), log.getLastBatchNumber());
   }
 
@@ -277,7 +279,7 @@ final class SimulatedTree {
         assertTrue(received.timeNs() >= earliestNs - toleranceNs, () -> "early: " + received);
         long lagNs = received.timeNs() - firstTimesNs.get(received.batchNumber());
         assertTrue(
-            received.isLate() || lagNs <= 2 * settings.spreadTargetNs(),
+            received.isLate() || lagNs <= settings.spreadTargetNs(),
             () -> "unmarked late: " + received);
         assertTrue(
             received.isLate()
@@ -293,6 +295,12 @@ final class SimulatedTree {
         500_000 + (int) modelVersion,
         PreparedModel.createInitial().getModel().getDefaultEntry(),
         Map.of());
+  }
+
+  private void reportCommittedHash() {
+    long batchNumber = log.getLastBatchNumber();
+    leader.setCommittedHash(
+        batchNumber, batchNumber == 0 ? 0 : log.getBatch(batchNumber).computeHash());
   }
 
   private boolean isSettled(RecordingParticipant participant) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
@@ -42,14 +43,16 @@ class SustainedReleaseTest {
     tree.assertPromisesHold();
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-distant-firms-are-later.md")
-  void compensatesPathThatExceedsBatchInterval() {
+  @ParameterizedTest
+  @ValueSource(ints = {32, 4096})
+  void compensatesPathThatExceedsBatchInterval(int payloadLength) {
+    tree.payloadLength = payloadLength;
     addNearAndDistantParticipants();
     runFrequentBatches(100);
     tree.awaitLive();
 
-    assertDeliveredTogether(100);
+    LongStream.rangeClosed(1, 100).forEach(this::assertDeliveredTogether);
+    tree.assertPromisesHold();
   }
 
   @Test
@@ -64,7 +67,6 @@ class SustainedReleaseTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-on-time-deliveries-exceed-spread.md")
   void marksDeliveryThatIsBeyondSpreadTargetFromFirst() {
     tree.simulation.setTickNs(25_000);
     tree.simulation.setDelay(25_000, 0);

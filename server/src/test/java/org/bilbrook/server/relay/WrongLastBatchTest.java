@@ -1,13 +1,15 @@
 package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +36,6 @@ class WrongLastBatchTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-wrong-last-batch.md")
   void deliversNoUncommittedLastBatch() {
     RecordingParticipant participant =
         tree.addParticipant(
@@ -45,5 +46,21 @@ class WrongLastBatchTest {
     assertTrue(
         participant.getLastBatchNumber() < 10 || participant.position.hash() == committedHash,
         "an uncommitted batch 10 was delivered");
+    assertEquals(9, participant.getLastBatchNumber());
+  }
+
+  @Test
+  void deliversNoBatchThatItsSuccessorContradicts() {
+    byte[] successor = tree.proposeBatch();
+    BatchWriter.writeHistoryFields(new UnsafeBuffer(successor), 0, tree.epoch, committedHash);
+    tree.commitBatch(successor);
+    tree.simulation.runFor(SECOND_NS);
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+
+    tree.simulation.runFor(2 * SECOND_NS);
+
+    assertEquals(9, participant.getLastBatchNumber());
   }
 }

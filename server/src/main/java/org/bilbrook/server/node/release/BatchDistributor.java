@@ -14,6 +14,12 @@ public interface BatchDistributor extends Agent {
    */
   void onLeadershipGained(long term, long lastCommittedBatchNumber);
 
+  /**
+   * Sets the running hash of the batch that the next {@link #onLeadershipGained} or {@link
+   * #onCommitted} names. A replay of that batch is verified against it.
+   */
+  default void setCommittedHash(long batchNumber, long hash) {}
+
   /** Ends the leadership and discards the keys of batches that have not committed. */
   void onLeadershipLost();
 

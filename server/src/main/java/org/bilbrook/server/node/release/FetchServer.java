@@ -22,8 +22,10 @@ public final class FetchServer implements Agent {
 
     /**
      * Sends a {@code TreeKey} with its ciphertexts; returns their length, or 0 without the batch.
+     *
+     * @param released the requester's release position
      */
-    int sendBatch(long batchNumber, Connection connection);
+    int sendBatch(long batchNumber, ReleasePosition released, Connection connection);
 
     /** Returns why {@link #sendBatch} returned 0. */
     FetchResult explainMissingBatch(long batchNumber);
@@ -93,6 +95,7 @@ public final class FetchServer implements Agent {
     private long nextBatchNumber;
     private long lastBatchNumber;
     private long sequence;
+    private ReleasePosition released = ReleasePosition.UNKNOWN;
     private int replyLength;
 
     Requester(Connection connection) {
@@ -111,6 +114,7 @@ public final class FetchServer implements Agent {
       nextBatchNumber = request.fromBatchNumber();
       lastBatchNumber = request.lastBatchNumber();
       sequence = request.sequence();
+      released = new ReleasePosition(request.releasedBatchNumber(), request.releasedHash());
       replyLength = 0;
       (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
     }
@@ -140,7 +144,7 @@ public final class FetchServer implements Agent {
     }
 
     private void sendNextBatch() {
-      int length = source.sendBatch(nextBatchNumber, connection);
+      int length = source.sendBatch(nextBatchNumber, released, connection);
       if (length > 0) {
         nextBatchNumber++;
         replyLength += Math.max(length, MIN_CHARGED_LENGTH);

@@ -16,13 +16,15 @@ import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.FetchServer;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A replica's committed batches, encrypted under new keys. It answers {@code UNAVAILABLE} for what
- * it has not committed or cannot read, since another replica may have it.
+ * it has not committed, or cannot read or verify, since another replica may have it.
  */
 final class ArchiveBatchSource implements FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBatchSource.class);
@@ -32,6 +34,15 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   private final BatchEncryptor encryptor;
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
+  private final BatchView batch = new BatchView();
+  private final ExpandableArrayBuffer successorBuffer = new ExpandableArrayBuffer();
+  private final BatchView successor = new BatchView();
+
+  /** The batch in {@link #successor}, which serves only the next read, or 0. */
+  private long successorBatchNumber;
+
+  private long lastReadEpoch;
+  private long lastMismatchBatchNumber;
 
   ArchiveBatchSource(BatchArchive archive, LongSupplier epoch, RandomGenerator random) {
     this.archive = archive;
@@ -45,20 +56,22 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   }
 
   @Override
-  public int sendBatch(long batchNumber, Connection connection) {
-    EntryView entry;
+  public int sendBatch(long batchNumber, ReleasePosition released, Connection connection) {
+    BatchView stored;
     try {
-      entry = archive.readBatch(batchNumber);
+      stored = readBatch(batchNumber);
     } catch (CorruptLogException | UncheckedIOException e) {
       LOGGER.warn("cannot read batch {} for a relay: {}", batchNumber, e.getMessage());
       return 0;
     }
-    if (entry == null) {
+    if (stored == null) {
       return 0;
     }
-    BatchView batch = entry.getBatch();
-    plaintext.putBytes(0, batch.getBuffer(), batch.getOffset(), batch.getLength());
+    copyBatch(stored, plaintext, batch);
     int length = encryptor.encryptBatch(plaintext, batch.getLength(), key.epoch(getEpoch()));
+    if (!verifyHash(batchNumber, batch.computeHash(), released)) {
+      return 0;
+    }
     encryptor.writeDigests(key);
     connection.send(key.buffer(), 0, key.limit(), encryptor.getCiphertexts(), 0, length);
     return length;
@@ -73,6 +86,52 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   @Override
   public FetchResult locateSequence(long sequence, long lastBatchNumber) {
     return runSearch(() -> searchSequence(sequence, lastBatchNumber));
+  }
+
+  private @Nullable BatchView readBatch(long batchNumber) {
+    long currentEpoch = getEpoch();
+    boolean isCached = batchNumber == successorBatchNumber && currentEpoch == lastReadEpoch;
+    successorBatchNumber = 0;
+    lastReadEpoch = currentEpoch;
+    if (isCached) {
+      return successor;
+    }
+    EntryView entry = archive.readBatch(batchNumber);
+    return entry == null ? null : entry.getBatch();
+  }
+
+  private static void copyBatch(BatchView source, ExpandableArrayBuffer buffer, BatchView copy) {
+    buffer.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
+    copy.wrap(buffer, 0, source.getLength());
+  }
+
+  /** Returns whether the leader's release position or the next batch confirms {@code hash}. */
+  private boolean verifyHash(long batchNumber, long hash, ReleasePosition released) {
+    long expectedHash = released.hash();
+    if (batchNumber != released.batchNumber()) {
+      try {
+        BatchView stored = readBatch(batchNumber + 1);
+        if (stored == null) {
+          return false;
+        }
+        copyBatch(stored, successorBuffer, successor);
+        successorBatchNumber = batchNumber + 1;
+        expectedHash = successor.getPreviousHash();
+      } catch (CorruptLogException | UncheckedIOException e) {
+        // This may be the only intact copy of the batch, which a damaged successor must not hide.
+        return true;
+      }
+    }
+    boolean isConfirmed = hash == expectedHash || expectedHash == ReleasePosition.UNKNOWN_HASH;
+    if (!isConfirmed && batchNumber != lastMismatchBatchNumber) {
+      lastMismatchBatchNumber = batchNumber;
+      LOGGER.error(
+          "not replaying batch {}: its running hash is {}, expected {}",
+          batchNumber,
+          Long.toHexString(hash),
+          Long.toHexString(expectedHash));
+    }
+    return isConfirmed;
   }
 
   private static FetchResult runSearch(Supplier<FetchResult> search) {

@@ -10,6 +10,7 @@ import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.FetchServer;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.PassiveAgent;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     long term;
     long logIndex;
     long batchNumber;
+    long hash;
     long proposeTimeNs;
     int batchLength;
   }
@@ -58,6 +60,8 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   private final LongSupplier logEpoch;
   private final LongConsumer onCommitObserved;
   private ReleaseCoordinator.@Nullable ObservedCommit reportedCommit;
+  private long committedBatchNumber;
+  private long committedHash;
   private volatile long epoch;
 
   /**
@@ -120,6 +124,12 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     event.epoch = epoch;
     event.term = term;
     publishEvent(event);
+  }
+
+  @Override
+  public void setCommittedHash(long batchNumber, long hash) {
+    committedBatchNumber = batchNumber;
+    committedHash = hash;
   }
 
   @Override
@@ -187,6 +197,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     Event event = spare == null ? new Event() : spare;
     event.type = type;
     event.batchNumber = batchNumber;
+    event.hash = batchNumber == committedBatchNumber ? committedHash : ReleasePosition.UNKNOWN_HASH;
     return event;
   }
 
@@ -204,13 +215,13 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     }
     switch (event.type) {
       case LEADERSHIP_GAINED ->
-          coordinator.onLeadershipGained(event.epoch, event.term, event.batchNumber);
+          coordinator.onLeadershipGained(event.epoch, event.term, event.batchNumber, event.hash);
       case LEADERSHIP_LOST -> coordinator.onLeadershipLost();
       case PROPOSED -> {
         coordinator.onProposed(event.proposeTimeNs, event.batch, event.batchLength);
         queuedBatchBytes.addAndGet(-event.batchLength);
       }
-      case COMMITTED -> coordinator.onCommitted(event.batchNumber, event.logIndex);
+      case COMMITTED -> coordinator.onCommitted(event.batchNumber, event.hash, event.logIndex);
     }
     spareEvents.offer(event);
     return 1;

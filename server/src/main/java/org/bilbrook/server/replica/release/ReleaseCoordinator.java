@@ -13,6 +13,7 @@ import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.protocol.sbe.feed.ZoneDelaysEncoder;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
@@ -51,15 +52,17 @@ final class ReleaseCoordinator {
   private final FeedCodec codec = new FeedCodec();
   private final PooledQueue<Proposal> proposals = new PooledQueue<>(Proposal::new);
 
-  /** Pairs of a market time and the batch number that counts as released from then on. */
+  /** Triples of a market time, the batch that counts as released from then on, and its hash. */
   private final LongArrayQueue pendingReleases = new LongArrayQueue();
 
   private volatile long epoch;
   private long term = NOT_LEADING;
   private long lastCiphertextId;
   private long inheritedBatchNumber;
+  private long inheritedHash;
   private boolean isHoldOffPending;
   private long publishedBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
+  private long releasedHash;
   private long heartbeatIndex;
   private long nextTimerTimeNs;
   private volatile long releasedBatchNumber;
@@ -81,7 +84,7 @@ final class ReleaseCoordinator {
     nextTimerTimeNs = node.getMonotonicTimeNs();
   }
 
-  void onLeadershipGained(long newEpoch, long newTerm, long lastCommittedBatchNumber) {
+  void onLeadershipGained(long newEpoch, long newTerm, long lastCommittedBatchNumber, long hash) {
     onLeadershipLost();
     if (newEpoch != epoch) {
       pendingReleases.clear();
@@ -91,6 +94,7 @@ final class ReleaseCoordinator {
     term = newTerm;
     lastCiphertextId = newTerm << COUNTER_BIT_COUNT;
     inheritedBatchNumber = lastCommittedBatchNumber;
+    inheritedHash = hash;
     isHoldOffPending = true;
     sendHeartbeat();
   }
@@ -120,7 +124,7 @@ final class ReleaseCoordinator {
     encryptor.writeDigests(proposal.encoder);
   }
 
-  void onCommitted(long batchNumber, long logIndex) {
+  void onCommitted(long batchNumber, long hash, long logIndex) {
     // The sequencer proposes only with a synchronized clock.
     startHoldOff();
     long commitTimeNs = marketClock.getTimeNs();
@@ -134,6 +138,7 @@ final class ReleaseCoordinator {
       key.logIndex(logIndex)
           .commitTimeNs(commitTimeNs)
           .releaseTimeNs(releaseTimeNs)
+          .maxLeadNs(schedule.getMaxLeadNs())
           .sendWindowNs(schedule.getSendWindowNs());
       children.broadcastMessage(key.buffer(), key.limit());
     } else {
@@ -142,7 +147,7 @@ final class ReleaseCoordinator {
     }
     // After the whole window, so that an acknowledgement does not precede anyone's feed.
     addPendingRelease(
-        Math.max(releaseTimeNs, commitTimeNs) + schedule.getSendWindowNs(), batchNumber);
+        Math.max(releaseTimeNs, commitTimeNs) + schedule.getSendWindowNs(), batchNumber, hash);
   }
 
   int doWork() {
@@ -208,6 +213,7 @@ final class ReleaseCoordinator {
         .heartbeatIndex(++heartbeatIndex)
         .timeNs(marketClock.getTimeNs())
         .releasedBatchNumber(publishedBatchNumber)
+        .releasedHash(releasedHash)
         .leader(node.config().name())
         .excludedRelays(String.join(" ", status.excludedRelays()));
     children.broadcastMessage(heartbeat.buffer(), heartbeat.limit());
@@ -237,13 +243,15 @@ final class ReleaseCoordinator {
       isHoldOffPending = false;
       long endNs = marketClock.getTimeNs() + node.settings().maxReleaseDelayNs();
       schedule.postponeUntil(endNs);
-      addPendingRelease(endNs + 2 * marketClock.getBoundNs(), inheritedBatchNumber);
+      addPendingRelease(endNs + 2 * marketClock.getBoundNs(), inheritedBatchNumber, inheritedHash);
     }
   }
 
-  private void addPendingRelease(long timeNs, long batchNumber) {
+  private void addPendingRelease(long timeNs, long batchNumber, long hash) {
     pendingReleases.addLong(timeNs);
     pendingReleases.addLong(batchNumber);
+    pendingReleases.addLong(
+        hash == pendingReleases.nullValue() ? ReleasePosition.UNKNOWN_HASH : hash);
   }
 
   private int advanceReleasePosition() {
@@ -252,7 +260,10 @@ final class ReleaseCoordinator {
       return 0;
     }
     pendingReleases.pollLong();
-    long batchNumber = Math.max(releasedBatchNumber, pendingReleases.pollLong());
+    long dueBatchNumber = pendingReleases.pollLong();
+    long dueHash = pendingReleases.pollLong();
+    long batchNumber = Math.max(releasedBatchNumber, dueBatchNumber);
+    releasedHash = batchNumber == dueBatchNumber ? dueHash : releasedHash;
     releasedBatchNumber = batchNumber;
     if (isLeading() && batchNumber >= inheritedBatchNumber) {
       boolean isFirst = publishedBatchNumber == FeedCodec.UNKNOWN_BATCH_NUMBER;

@@ -66,6 +66,11 @@ final class ReleaseSchedule {
     return releaseTimeNs;
   }
 
+  /** Returns how long before a release time a relay may send the key. */
+  int getMaxLeadNs() {
+    return Math.clamp(timing.pathCompensationNs(), 0, (int) settings.spreadTargetNs());
+  }
+
   /** Returns the period after a release time over which every worker spreads its keys. */
   long getSendWindowNs() {
     return Math.clamp(

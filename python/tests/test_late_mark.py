@@ -1,0 +1,22 @@
+"""The late mark counts from the earliest time at which another firm can have the batch."""
+
+import contextlib
+from dataclasses import replace
+
+import pytest
+from test_vectors import read_key_vector
+
+from bilbrook import relay_session
+
+
+@pytest.mark.parametrize(("max_lead_ns", "is_late"), [(0, False), (600, False), (601, True)])
+def test_adds_max_lead_to_lag(
+    monkeypatch: pytest.MonkeyPatch, max_lead_ns: int, is_late: bool
+) -> None:
+    monkeypatch.setattr(relay_session, "_read_unslewed_clock_ns", lambda: 0)
+    key = replace(read_key_vector(), flags=0, max_lead_ns=max_lead_ns)
+    session = relay_session.RelaySession(contextlib.ExitStack())
+    session._spread_target_ns = 2000
+    session._probe_arrivals_ns.append((0, key.release_time_ns + 1400))
+
+    assert session.is_late(key) == is_late

@@ -1,0 +1,100 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Firm 0 has a feed on each of four workers, and firms 1 to 3 share the first worker. */
+class OverdueBatchFairnessTest {
+  private static final int WORKER_COUNT = 4;
+  private static final int TRIAL_COUNT = 200;
+
+  enum Fault {
+    SLOW_COMMIT,
+    PAUSE_BEFORE_KEY,
+    PAUSE_AFTER_KEY
+  }
+
+  private SimulatedTree tree;
+
+  @ParameterizedTest
+  @CsvSource({"1, SLOW_COMMIT", "2, SLOW_COMMIT", "1, PAUSE_BEFORE_KEY", "1, PAUSE_AFTER_KEY"})
+  void feedsOnSeveralWorkersGiveNoFurtherDraw(int relayCount, Fault fault, @TempDir Path directory)
+      throws IOException {
+    tree =
+        new SimulatedTree(
+            1,
+            directory,
+            LocalTopology.createDefault().withRelays(relayCount, WORKER_COUNT / relayCount));
+    tree.simulation.setDelay(25_000, 0);
+    List<Endpoint> workers = tree.cluster.getRelayEndpoints(0);
+    assertEquals(WORKER_COUNT, workers.size());
+    addFirm(workers);
+    for (int count = 0; count < 3; count++) {
+      addFirm(workers.subList(0, 1));
+    }
+    tree.awaitLive();
+
+    int firstCount = 0;
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      releaseOverdueBatch(fault);
+      firstCount += isFirmZeroFirst() ? 1 : 0;
+    }
+
+    assertEquals(TRIAL_COUNT / 4.0, firstCount, TRIAL_COUNT / 8.0);
+    tree.assertPromisesHold();
+  }
+
+  private void addFirm(List<Endpoint> workers) {
+    Credentials firm = tree.addFirm();
+    for (Endpoint worker : workers) {
+      tree.addParticipant(
+          new Credentials(
+              firm.firm(),
+              firm.token(),
+              firm.caCertificate(),
+              List.of(),
+              List.of(),
+              List.of(worker)),
+          ParticipantSettings.createDefault());
+    }
+  }
+
+  private void releaseOverdueBatch(Fault fault) {
+    if (fault == Fault.SLOW_COMMIT) {
+      byte[] batch = tree.proposeBatch();
+      tree.simulation.runFor(40 * MILLISECOND_NS);
+      tree.commitBatch(batch);
+    } else {
+      if (fault == Fault.PAUSE_AFTER_KEY) {
+        // A new leader's hold-off keeps the key waiting at the relay.
+        tree.electLeader(0);
+      }
+      tree.setPaused("relay-1", fault == Fault.PAUSE_BEFORE_KEY);
+      tree.runBatches(fault == Fault.PAUSE_BEFORE_KEY ? 5 : 1);
+      tree.setPaused("relay-1", true);
+      tree.simulation.runFor(40 * MILLISECOND_NS);
+      tree.setPaused("relay-1", false);
+    }
+    tree.simulation.runFor(5 * MILLISECOND_NS);
+  }
+
+  private boolean isFirmZeroFirst() {
+    List<Long> timesNs =
+        tree.participants.stream()
+            .map(participant -> participant.getDelivery(tree.log.getLastBatchNumber()).timeNs())
+            .toList();
+    return timesNs.indexOf(Collections.min(timesNs)) < WORKER_COUNT;
+  }
+}
