@@ -12,11 +12,11 @@ It changed its endpoint only after a failure.
 ## Fix
 
 Every 10 to 20 s it logs on at the preferred endpoint beside its session, and moves once that path is measured, unless
-the relay is degraded.
+the relay is degraded or [behind](bug-return-to-lagging-relay.md).
 
 ## Cost
 
-The subscription takes one round trip, in which a batch can become late.
+The client has two sessions for about a second.
 
 ## Test
 

@@ -11,7 +11,8 @@ A candidate session took over at its first replayed batch, which is meant for a 
 
 ## Fix
 
-A client that is live on a healthy relay closes such a candidate, and tries again later.
+A client that is live on a healthy relay closes such a candidate, and tries again later. The Python client, which moved
+before it subscribed, now also subscribes first, and waits for a live key or heartbeat.
 
 ## Cost
 
@@ -19,4 +20,4 @@ None.
 
 ## Test
 
-`RelayReturnTest`
+`RelayReturnTest`, and `test_keeps_live_session_while_preferred_relay_lags` in `python/tests/test_relay_changes.py`

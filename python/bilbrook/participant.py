@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -44,8 +44,12 @@ class Delivery:
 class _RelayConnector:
     """Opens sessions at the endpoints in turn, and in the background at the preferred one."""
 
-    def __init__(self, credentials: Credentials) -> None:
+    def __init__(
+        self, credentials: Credentials, find_subscription: Callable[[int], tuple[int, int] | None]
+    ) -> None:
+        """`find_subscription` maps an epoch to the next batch number and its previous hash."""
         self._credentials = credentials
+        self._find_subscription = find_subscription
         self._endpoints = list(credentials.relays)
         self._rotation = EndpointRotation(self._endpoints)
         self._endpoint_index: int | None = None
@@ -57,7 +61,7 @@ class _RelayConnector:
         return self._candidate is not None
 
     async def open_session(self, cleanup: contextlib.ExitStack) -> RelaySession:
-        """Returns a session without a subscription, which `cleanup` closes."""
+        """Returns a session, which `cleanup` closes. Only a candidate is already subscribed."""
         if session := self._candidate:
             self._candidate, self._endpoint_index = None, 0
             cleanup.push(self._candidate_cleanup)
@@ -87,7 +91,12 @@ class _RelayConnector:
             ):
                 session = RelaySession(cleanup)
                 await session.connect(self._credentials, self._endpoints[0])
-                if await session.check_health():
+                is_healthy = await session.check_health()
+                subscription = self._find_subscription(session.epoch)
+                if not is_healthy or subscription is None:
+                    continue
+                session.send_subscription(*subscription)
+                if await session.check_liveness():
                     self._candidate, self._candidate_cleanup = session, cleanup.pop_all()
 
 
@@ -114,20 +123,28 @@ async def read_feed(
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure.
     deadline: float | None = time.monotonic() + timeout_s
-    with contextlib.closing(_RelayConnector(credentials)) as connector:
+
+    def find_subscription(epoch: int) -> tuple[int, int] | None:
+        if position is not None:
+            return position.next_batch_number, position.hash
+        batch_number = start_batch_numbers_by_epoch.get(epoch)
+        return None if batch_number is None else (batch_number, 0)
+
+    with contextlib.closing(_RelayConnector(credentials, find_subscription)) as connector:
         while True:
             try:
                 with contextlib.ExitStack() as cleanup:
                     session = await connector.open_session(cleanup)
-                    if position is not None:
-                        session.send_subscription(position.next_batch_number, position.hash)
-                    else:
-                        if session.epoch not in start_batch_numbers_by_epoch:
-                            batch_number = await session.locate_sequence(start_sequence)
-                            start_batch_numbers_by_epoch[session.epoch] = batch_number
-                        session.send_subscription(start_batch_numbers_by_epoch[session.epoch], 0)
+                    if (subscription := find_subscription(session.epoch)) is None:
+                        batch_number = await session.locate_sequence(start_sequence)
+                        start_batch_numbers_by_epoch[session.epoch] = batch_number
+                        subscription = batch_number, 0
+                    if not session.is_subscribed:
+                        session.send_subscription(*subscription)
                     while not session.should_move() and not connector.has_candidate():
-                        if batch := await session.receive_batch():
+                        batch = await session.receive_batch()
+                        # A candidate repeats the batches that its predecessor delivered meanwhile.
+                        if batch and batch[0].batch_number >= subscription[0]:
                             delivery = _verify_delivery(session, *batch, position, start_sequence)
                             position = delivery.position
                             yield delivery

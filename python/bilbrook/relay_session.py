@@ -92,6 +92,7 @@ class RelaySession:
         self.is_results_only = False
         self.is_live = False
         self.is_stalled = False
+        self.is_subscribed = False
         self.endpoints: list[Endpoint] = []
         self._cleanup = cleanup
         self._next_batch_number = 0
@@ -144,7 +145,15 @@ class RelaySession:
                 await self._process_message()
         return not self._is_degraded
 
+    async def check_liveness(self) -> bool:
+        """Waits for the subscription's first key or live heartbeat; False if it is a replay."""
+        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+            while not self._keys and not self.is_live:
+                await self._process_message()
+        return not any(key.is_replayed for key in self._keys.values())
+
     def send_subscription(self, batch_number: int, previous_hash: int) -> None:
+        self.is_subscribed = True
         self._next_batch_number = batch_number
         block = struct.pack("<qQq", batch_number, previous_hash, 0)
         self._control.send(_encode_feed_message(_SUBSCRIBE, block))

@@ -145,6 +145,41 @@ def test_returns_to_preferred_relay_once_it_is_healthy() -> None:
     read_batch_during(script)
 
 
+def test_keeps_live_session_while_preferred_relay_lags() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.reject_status = UNAVAILABLE
+        await asyncio.sleep(1)
+        preferred.reject_status, preferred.heartbeat_flags = 0, FLAG_REPLAYED
+        await asyncio.sleep(30)
+        assert (backup.subscription_count, backup.connection_count) == (1, 2)
+
+        preferred.heartbeat_flags = 0
+        await asyncio.sleep(30)
+
+        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+
+    read_batch_during(script)
+
+
+def test_repeats_no_batch_that_both_sessions_receive() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.reject_status = UNAVAILABLE
+        with mock.patch.object(ScriptedRelay, "_send_batch"):
+            await asyncio.sleep(1)
+            preferred.reject_status, preferred.heartbeat_flags = 0, FLAG_REPLAYED
+            async with asyncio.timeout(30):
+                while preferred.subscription_count == 0:
+                    await asyncio.sleep(0.1)
+        for relay in (backup, preferred):
+            relay._send_batch()
+            await asyncio.sleep(0.5)
+
+        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+        assert preferred.subscription_count == 1
+
+    read_batch_during(script)
+
+
 @pytest.mark.parametrize("offset", range(21))
 def test_recovers_from_flipped_bit_in_ciphertext_message(offset: int) -> None:
     async def script(preferred: ScriptedRelay, _backup: ScriptedRelay) -> None:

@@ -8,8 +8,7 @@ import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
  *
  * @param keyDelayNs tail of the time from commit until the key is at the edge
  * @param dataDelayNs tail of the time from proposal until the ciphertext is at the edge
- * @param pathCompensationNs largest compensation of any participant, plus the error by which its
- *     relay's clock may be ahead
+ * @param pathCompensationNs largest compensation of any participant
  * @param sendWindowNs period over which a worker spreads one key
  * @param keyCostNs a worker's time to send one key; 0 if the subtree has no participant
  * @param roundCostNs a worker's time to send one ciphertext, apart from the cost per byte
