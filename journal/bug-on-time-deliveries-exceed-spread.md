@@ -13,7 +13,8 @@ so clients of 0.2.0 keep working, with their weaker mark.
 lower bound trails by its path delay. Counting only the compensation above the measured delay assumes a symmetric path, which a firm controls.
 
 **Cost.** The period in which a delivery is on time is shorter by the largest compensation and two clock bounds. After a firm's
-compensation grows, it takes full effect only with the relay's next report, within about 100 ms.
+compensation grows, it takes full effect only with the relay's next report, within about 100 ms. The system simulation, whose
+longest step makes every hop and clock bound 400 µs, can prove only 2.07 ms, so its clusters now have a target of 2.2 ms.
 
 **Not covered.** The Java client's bound can be wrong during the first 100 ms of a fast slew; see client-clock-bounds.md.
 

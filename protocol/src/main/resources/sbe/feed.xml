@@ -145,6 +145,7 @@
     <field name="sendLagNs" id="11" type="int64" description="Mean time by which the slowest worker overran the send window"/>
     <field name="participantCount" id="12" type="int32"/>
     <field name="participantCapacity" id="13" type="int32" description="0 unless the relay is an edge"/>
+    <field name="maxLeadNs" id="20" type="int64"/>
     <group name="firms" id="14">
       <field name="firmId" id="15" type="int32"/>
       <field name="delayNs" id="16" type="int32"/>

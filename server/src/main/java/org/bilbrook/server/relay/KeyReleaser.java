@@ -138,7 +138,7 @@ final class KeyReleaser {
     long nowNs = startNs;
     while (first.hasNext()) {
       SendPlan plan = isImmediate ? first : selectEarliestPlan();
-      long waitNs = getNextSendTimeNs(plan) - nowNs;
+      long waitNs = plan.getKey().releaseTimeNs() + getNextOffsetNs(plan) - nowNs;
       if (waitNs > 0 && !isImmediate) {
         isBusy = first.hasStarted();
         return data.sendNext(first.getKey().batchNumber(), waitNs)
@@ -168,11 +168,13 @@ final class KeyReleaser {
   }
 
   private long getNextSendTimeNs(SendPlan plan) {
-    TreeKeyDecoder key = plan.getKey();
+    return plan.getKey().releaseTimeNs() + getNextOffsetNs(plan);
+  }
+
+  private long getNextOffsetNs(SendPlan plan) {
     // The late mark relies on this limit, also before the leader learns of a larger compensation.
-    return Math.max(
-        getEarliestTimeNs(key) + marketClock.getBoundNs(),
-        key.releaseTimeNs() + context.getClockMarginNs() + plan.getNextOffsetNs());
+    long minOffsetNs = marketClock.getBoundNs() - plan.getKey().maxLeadNs();
+    return Math.max(minOffsetNs, context.getClockMarginNs() + plan.getNextOffsetNs());
   }
 
   private void finishFirstPlan(long nowNs) {

@@ -239,9 +239,10 @@ public final class RelayWorker implements Agent {
     return new TreeTiming(
         0,
         0,
-        maxCompensationNs + context.getClockLeadNs(),
+        maxCompensationNs,
         node.settings().trustedHold() ? 0 : keyCostNs,
         keyCostNs,
-        sessions.size() * capacity.getWriteCostNs(0));
+        sessions.size() * capacity.getWriteCostNs(0),
+        maxCompensationNs + context.getClockLeadNs());
   }
 }

@@ -12,6 +12,7 @@ import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
  * @param sendWindowNs period over which a worker spreads one key
  * @param keyCostNs a worker's time to send one key; 0 if the subtree has no participant
  * @param roundCostNs a worker's time to send one ciphertext, apart from the cost per byte
+ * @param maxLeadNs largest compensation, plus the error by which its relay's clock may be ahead
  */
 public record TreeTiming(
     long keyDelayNs,
@@ -19,9 +20,10 @@ public record TreeTiming(
     long pathCompensationNs,
     long sendWindowNs,
     long keyCostNs,
-    long roundCostNs) {
+    long roundCostNs,
+    long maxLeadNs) {
   /** The timing of a subtree without participants. */
-  public static final TreeTiming EMPTY = new TreeTiming(0, 0, 0, 0, 0, 0);
+  public static final TreeTiming EMPTY = new TreeTiming(0, 0, 0, 0, 0, 0, 0);
 
   /** Reads the fields from {@code report}. */
   public static TreeTiming decode(RelayReportDecoder report) {
@@ -31,7 +33,8 @@ public record TreeTiming(
         report.pathCompensationNs(),
         report.sendWindowNs(),
         report.keyCostNs(),
-        report.roundCostNs());
+        report.roundCostNs(),
+        report.maxLeadNs());
   }
 
   /** Writes the fields into {@code report}. */
@@ -42,7 +45,8 @@ public record TreeTiming(
         .pathCompensationNs(pathCompensationNs)
         .sendWindowNs(sendWindowNs)
         .keyCostNs(keyCostNs)
-        .roundCostNs(roundCostNs);
+        .roundCostNs(roundCostNs)
+        .maxLeadNs(maxLeadNs);
   }
 
   /** Returns a timing that satisfies both this one and {@code other}. */
@@ -53,6 +57,7 @@ public record TreeTiming(
         Math.max(pathCompensationNs, other.pathCompensationNs),
         Math.max(sendWindowNs, other.sendWindowNs),
         Math.max(keyCostNs, other.keyCostNs),
-        Math.max(roundCostNs, other.roundCostNs));
+        Math.max(roundCostNs, other.roundCostNs),
+        Math.max(maxLeadNs, other.maxLeadNs));
   }
 }

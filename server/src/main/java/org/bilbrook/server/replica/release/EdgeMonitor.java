@@ -150,7 +150,8 @@ final class EdgeMonitor {
         selectMaxWithoutOutliers(timings, TreeTiming::pathCompensationNs),
         Math.min(maxWindowNs, selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs)),
         selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs));
+        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs),
+        selectMaxWithoutOutliers(timings, TreeTiming::maxLeadNs));
   }
 
   private Stream<Edge> streamReportingEdges() {

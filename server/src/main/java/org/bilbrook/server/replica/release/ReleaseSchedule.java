@@ -68,7 +68,7 @@ final class ReleaseSchedule {
 
   /** Returns how long before a release time a relay may send the key. */
   int getMaxLeadNs() {
-    return Math.clamp(timing.pathCompensationNs(), 0, (int) settings.spreadTargetNs());
+    return Math.clamp(timing.maxLeadNs(), 0, (int) settings.spreadTargetNs());
   }
 
   /** Returns the period after a release time over which every worker spreads its keys. */

@@ -20,7 +20,7 @@ class ReleaseScheduleTest {
   @BeforeEach
   void setTiming() {
     schedule.setTiming(
-        new TreeTiming(KEY_DELAY_NS, DATA_DELAY_NS, 0, WINDOW_NS, WINDOW_NS, ROUND_NS));
+        new TreeTiming(KEY_DELAY_NS, DATA_DELAY_NS, 0, WINDOW_NS, WINDOW_NS, ROUND_NS, 0));
   }
 
   @Test
