@@ -76,7 +76,7 @@ final class KeyReleaser {
       return 1;
     }
     SpoolEntry entry = plans.isEmpty() ? findNextEntry(nowNs) : findOverlappingEntry();
-    if (entry != null) {
+    for (; entry != null; entry = findOverlappingEntry()) {
       data.finishRound(nextBatchNumber++);
       SendPlan plan = sparePlans.isEmpty() ? new SendPlan() : sparePlans.removeLast();
       plan.preparePlan(entry, sessions, spool.getReleasedBatchNumber());
@@ -84,9 +84,7 @@ final class KeyReleaser {
       nowNs = marketClock.getTimeNs();
     }
     advanceReleasePosition(nowNs);
-    int workCount =
-        plans.isEmpty() ? data.sendNext(nextBatchNumber, Long.MAX_VALUE) : sendDueKeys(nowNs);
-    return workCount + (entry == null ? 0 : 1);
+    return plans.isEmpty() ? data.sendNext(nextBatchNumber, Long.MAX_VALUE) : sendDueKeys(nowNs);
   }
 
   /** Returns the next batch if its first key can be due before the next planned key. */
@@ -99,6 +97,7 @@ final class KeyReleaser {
     long earliestTimeNs = getEarliestTimeNs(key);
     // A key takes a session's earlier batches with it, which must not precede their own limit.
     return earliestTimeNs >= getEarliestTimeNs(plans.getLast().getKey())
+            && plans.getFirst().hasNext()
             && earliestTimeNs < getNextSendTimeNs(plans.getFirst())
         ? entry
         : null;
@@ -130,19 +129,25 @@ final class KeyReleaser {
         && nowNs > getWindowEndNs(key) + settings.spreadTargetNs() + marketClock.getBoundNs();
   }
 
-  /** Sends the due keys of all plans in the order of their times, until the first plan ends. */
+  /** Sends the due keys of all plans in the order of their times. */
   private int sendDueKeys(long startNs) {
-    SendPlan first = plans.getFirst();
-    boolean isImmediate =
-        settings.trustedHold() || first.getKey().batchNumber() <= spool.getLeaderBatchNumber();
     long nowNs = startNs;
-    while (first.hasNext()) {
+    int workCount = 0;
+    while (!plans.isEmpty()) {
+      SendPlan first = plans.getFirst();
+      if (!first.hasNext()) {
+        finishFirstPlan(nowNs);
+        workCount++;
+        continue;
+      }
+      long batchNumber = first.getKey().batchNumber();
+      boolean isImmediate = settings.trustedHold() || batchNumber <= spool.getLeaderBatchNumber();
       SendPlan plan = isImmediate ? first : selectEarliestPlan();
       long waitNs = plan.getKey().releaseTimeNs() + getNextOffsetNs(plan) - nowNs;
       if (waitNs > 0 && !isImmediate) {
-        isBusy = first.hasStarted();
-        return data.sendNext(first.getKey().batchNumber(), waitNs)
-            + (waitNs < POLLING_LEAD_NS ? 1 : 0);
+        // Overlapping plans may never all end, so other work runs after each one.
+        isBusy = first.hasStarted() && workCount == 0;
+        return workCount + data.sendNext(batchNumber, waitNs) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (plan.sendNextKey(nowNs)) {
         long endNs = marketClock.getTimeNs();
@@ -150,10 +155,7 @@ final class KeyReleaser {
         nowNs = endNs;
       }
     }
-    do {
-      finishFirstPlan(nowNs);
-    } while (!plans.isEmpty() && !plans.getFirst().hasNext());
-    return 1;
+    return workCount;
   }
 
   private SendPlan selectEarliestPlan() {
