@@ -9,6 +9,9 @@ Either clock could lengthen or shorten the overlap.
 registry only once it has that time, and until then answers logons with "retry". It was not ready before then anyway.
 Each `firm` command makes one more request to the leader for each read.
 
+An independent model tester of this fix ended an overlap early with a jump of one relay's monotonic clock. A node that reads no
+majority now advances that time by the slower of its two clocks (`TimeSynchronizerTest.utcIgnoresStepOfEitherOwnClock`).
+
 **Not built.** Remembering an expiry would let clocks that are briefly ahead end an overlap for good.
 
 **Limit.** A restored backup lacks the revocations that followed it, and no node can learn of them. The feed and publishing

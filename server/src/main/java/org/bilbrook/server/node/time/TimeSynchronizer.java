@@ -76,6 +76,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private final long startTimeNs;
   private long updateTimeNs;
   private long stepFloorNs;
+  private long utcTimeNs;
   private long medianLinkBoundNs;
   private long majorityBoundNs = Long.MAX_VALUE;
   private int maxTrackedReplicaCount;
@@ -217,9 +218,20 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long timeNs = clock.toMarketTimeNs(nowNs);
     clock.setUtcOffsetNs(
         wallClocks.clampToMedianNs(timeNs + clock.getUtcOffsetNs(), replicas) - timeNs);
-    if (clock.isSynchronized()) {
-      clock.setUtcTimeMs(NANOSECONDS.toMillis(timeNs + clock.getUtcOffsetNs()));
+    updateUtcTime(timeNs + clock.getUtcOffsetNs(), replicas.size() > replicaCount / 2, elapsedNs);
+  }
+
+  /**
+   * Without a majority, UTC follows the slower of this host's clocks, so it takes neither's step.
+   */
+  private void updateUtcTime(long medianTimeNs, boolean hasMajority, long elapsedNs) {
+    long hostElapsedNs = elapsedNs + host.measureOffsetNs() - ownTime.hostOffsetNs();
+    if (hasMajority && (utcTimeNs != 0 || clock.isSynchronized())) {
+      utcTimeNs = medianTimeNs;
+    } else if (utcTimeNs != 0) {
+      utcTimeNs += Math.max(0, Math.min(elapsedNs, hostElapsedNs));
     }
+    clock.setUtcTimeMs(NANOSECONDS.toMillis(utcTimeNs));
   }
 
   /** Returns the synchronized replicas that have followed the latest step to a logged time. */

@@ -429,6 +429,23 @@ class TimeSynchronizerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"600, 0, false", "600, 0, true", "0, 600, true", "0, -600, true"})
+  void utcIgnoresStepOfEitherOwnClock(long monotonicStepS, long hostStepS, boolean isCutOff) {
+    startNodes();
+    nodes.subList(0, isCutOff ? REPLICA_COUNT : 0).forEach(node -> node.network.close());
+    simulation.runFor(SECOND_NS);
+    Node node = nodes.get(3);
+    node.originNs += monotonicStepS * SECOND_NS;
+    node.hostErrorNs += hostStepS * SECOND_NS;
+
+    for (int step = 0; step < 500; step++) {
+      simulation.runFor(10 * MILLISECOND_NS);
+      long expectedMs = (EPOCH_NS + simulation.getTimeNs()) / MILLISECOND_NS;
+      assertEquals(0, (double) (node.clock.getUtcTimeMs() - expectedMs), 50);
+    }
+  }
+
   @Test
   void nodesOnOneKernelAgreeExactlyAcrossFailure() {
     shareKernel();
