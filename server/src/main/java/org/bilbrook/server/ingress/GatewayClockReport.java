@@ -24,9 +24,6 @@ public record GatewayClockReport(
     double stampPosition,
     @Nullable Outlier outlier) {
 
-  /** Orders that occur at random have a position of at least 0.5. */
-  private static final double MIN_STAMP_POSITION = 0.25;
-
   private static final long MAX_CORRECTION_NS = 100_000;
 
   /** A round trip stands out beyond this plus twice the worker's median. */
@@ -61,14 +58,14 @@ public record GatewayClockReport(
               estimator.getBoundNs(),
               estimator.getRoundTripNs(),
               estimator.getStampPosition(),
-              findOutlier(estimator, roundTripsNs[roundTripsNs.length / 2])));
+              findOutlier(session, roundTripsNs[roundTripsNs.length / 2])));
     }
     return reports;
   }
 
-  private static @Nullable Outlier findOutlier(
-      GatewayClockEstimator estimator, long medianRoundTripNs) {
-    if (estimator.getStampPosition() < MIN_STAMP_POSITION) {
+  private static @Nullable Outlier findOutlier(GatewaySession session, long medianRoundTripNs) {
+    GatewayClockEstimator estimator = session.estimator;
+    if (session.pace.stampPosition.isOutlier()) {
       return Outlier.STAMP_POSITION;
     }
     if (Math.abs(estimator.getErrorNs()) > MAX_CORRECTION_NS) {

@@ -68,8 +68,6 @@ class ClockFlagTest {
 
   @Test
   void statusListsEveryGatewayAndNamesOutlier() {
-    // Orders in step with the frames would have a fixed position in them, which is an outlier too.
-    fixture.gateways.forEach(it -> it.setOrderRate(1870));
     fixture.runMilliseconds(2000);
     gateway.clockErrorNs -= 300_000;
     fixture.runMilliseconds(1000);
