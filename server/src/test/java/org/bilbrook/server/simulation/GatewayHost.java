@@ -3,6 +3,7 @@ package org.bilbrook.server.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -31,6 +32,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private static final int SURGE_ORDER_COUNT = 1000;
   private static final int MIN_PAYLOAD_LENGTH = 6;
   private static final int MAX_PAYLOAD_LENGTH = 27;
+  private static final long MAX_BOUND_EXCESS_NS = 1_000_000;
   private static final long[] BOUNDS_NS = {20_000, 100_000, 500_000};
 
   private final int gatewayId;
@@ -42,6 +44,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   /** The true time of the order with gateway sequence number n is at index n - 1. */
   private final List<Long> trueTimesNs = new ArrayList<>();
 
+  /** The gateway sequence numbers of the orders that were stamped beyond the reported bound. */
+  private final BitSet misreportedOrders = new BitSet();
+
   private ClientProcess newestProcess;
   private ClientProcess sessionOwner;
   private long misreportedErrorNs;
@@ -52,7 +57,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private boolean isBoundReported = true;
   private boolean isSurgeDue;
   private boolean wasClockFaulted;
+  private boolean hadHighDeviation;
   private long lastAcknowledgedTrueTimeNs;
+  private long lastDeclaredBoundNs;
 
   GatewayHost(SimulatedCluster cluster, int gatewayId, boolean isPublisher) {
     super(cluster, "gateway-" + gatewayId);
@@ -116,6 +123,14 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     return lastAcknowledgedTrueTimeNs;
   }
 
+  /** Returns whether the last declared bound is wider than this gateway's clock explains. */
+  boolean hasLooseBound() {
+    // A correction can be as large as the reported bound, and is added to it.
+    return !hasMisreported
+        && !hadHighDeviation
+        && lastDeclaredBoundNs > 2 * boundNs + MAX_BOUND_EXCESS_NS;
+  }
+
   RefusalReason getLastRefusalReason() {
     return lastRefusalReason;
   }
@@ -132,13 +147,15 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   String describeState() {
     EmbeddedGatewayClient client = newestProcess.client;
-    return "%s: %s, last failure: %s, %d outstanding, last refusal: %s"
+    return "%s: %s, last failure: %s, %d outstanding, last refusal: %s, declared bound %d ns, reported %d ns"
         .formatted(
             name,
             client.getState(),
             client.getLastFailure(),
             client.getOutstandingCount(),
-            lastRefusalReason);
+            lastRefusalReason,
+            lastDeclaredBoundNs,
+            boundNs);
   }
 
   @Override
@@ -217,8 +234,13 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
       checkOutcomeSequence(gatewaySequence);
       cluster.checker.recordAcknowledgement(gatewayId, gatewaySequence, sequence, declaredBoundNs);
-      lastAcknowledgedTrueTimeNs =
-          Math.max(lastAcknowledgedTrueTimeNs, trueTimesNs.get((int) gatewaySequence - 1));
+      long trueTimeNs = trueTimesNs.get((int) gatewaySequence - 1);
+      lastAcknowledgedTrueTimeNs = Math.max(lastAcknowledgedTrueTimeNs, trueTimeNs);
+      lastDeclaredBoundNs = declaredBoundNs;
+      if (!settings.isPublisher() && !misreportedOrders.get((int) gatewaySequence)) {
+        cluster.checker.declaredBounds.addOrder(
+            new DeclaredBoundCheck.Order(gatewayId, sequence, trueTimeNs, declaredBoundNs));
+      }
     }
 
     @Override
@@ -233,6 +255,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     public void onClockStatus(ClockStatus status) {
       // The drawn jitter can truly exceed max_clock_deviation.
       wasClockFaulted |= status.isDegraded() && status != ClockStatus.HIGH_DEVIATION;
+      hadHighDeviation |= status == ClockStatus.HIGH_DEVIATION;
     }
 
     @Override
@@ -252,6 +275,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       // The order of a fenced process is not recorded, so it is a violation if it is in the feed.
       if (equals(sessionOwner)) {
         trueTimesNs.add(nowNs);
+        misreportedOrders.set((int) gatewaySequence, misreportedErrorNs != 0);
         long timeNs = EPOCH_NS + nowNs;
         cluster.checker.recordGatewayEvent(
             it ->

@@ -18,11 +18,18 @@ import org.bilbrook.server.replica.SequencerSettings;
  * @param settings values that replace the defaults, by settings class and component name
  * @param segmentLength limits a log entry to a quarter of it
  * @param hasSurges whether a gateway submits more at once than an ingress retains
+ * @param hasLargeHosts false to let the seed decide whether the small-host profile applies
  */
 record RunLimits(
-    Map<Class<?>, Map<String, Object>> settings, int segmentLength, boolean hasSurges) {
+    Map<Class<?>, Map<String, Object>> settings,
+    int segmentLength,
+    boolean hasSurges,
+    boolean hasLargeHosts) {
   /** Small segments, so that a run takes several snapshots. */
-  static final RunLimits DEFAULTS = new RunLimits(Map.of(), 128 * 1024, false);
+  static final RunLimits DEFAULTS = new RunLimits(Map.of(), 128 * 1024, false, false);
+
+  /** The settings of a cluster file that sets nothing. */
+  static final RunLimits PRODUCTION = new RunLimits(Map.of(), 1 << 20, false, true);
 
   /** Draws limits that a few gateways can reach. */
   static RunLimits drawLimits(Random random) {
@@ -38,7 +45,8 @@ record RunLimits(
             SequencerSettings.class, Map.of("maxEntriesInFlight", 1 << random.nextInt(4)),
             ReleaseSettings.class, Map.of("replayRateBytes", 16L << random.nextInt(20, 27))),
         hasSurges ? 8 << 20 : DEFAULTS.segmentLength << random.nextInt(2),
-        hasSurges);
+        hasSurges,
+        false);
   }
 
   /** Returns {@code defaults} with this run's values. */

@@ -58,7 +58,7 @@ final class SimulatedCluster {
     config = template.config();
     releaseSettings = config.getSettings(ReleaseSettings.DEFAULTS);
     Random random = simulation.getRandom();
-    int coreCount = random.nextBoolean() ? 2 : 32;
+    int coreCount = random.nextBoolean() && !limits.hasLargeHosts() ? 2 : 32;
     ingressSettings = IngressSettings.createDefaults(coreCount);
     sequencerSettings = SequencerSettings.createDefaults(coreCount);
     registry =

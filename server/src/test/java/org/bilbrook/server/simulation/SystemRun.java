@@ -26,6 +26,8 @@ final class SystemRun {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final long RECOVERY_TIMEOUT_NS = 5000 * MILLISECOND_NS;
   private static final long STEADY_DURATION_NS = 100 * MILLISECOND_NS;
+  private static final long FAULT_FREE_DURATION_NS = 500 * MILLISECOND_NS;
+  private static final long BOUND_TIMEOUT_NS = 15_000 * MILLISECOND_NS;
   private static final int ROUND_COUNT = 3;
 
   private final Simulation simulation;
@@ -34,16 +36,21 @@ final class SystemRun {
   private final FeedChecker checker;
   private final FaultInjector faults;
   private final long stepNs;
+  private final boolean hasDefaultSettings;
 
-  SystemRun(long seed, ClusterTemplate template, PlantedBug bug) {
+  /** A run with {@code hasDefaultSettings} also checks bounds, and service before any fault. */
+  SystemRun(long seed, ClusterTemplate template, PlantedBug bug, boolean hasDefaultSettings) {
+    this.hasDefaultSettings = hasDefaultSettings;
     // The first values of java.util.Random are correlated for consecutive seeds.
     simulation = new Simulation(new SplittableRandom(seed).nextLong());
     simulation.setTickNs(1);
     random = simulation.getRandom();
-    stepNs = STEPS_NS[random.nextInt(STEPS_NS.length)];
+    // Each hop takes a step, and the longest step leaves too little of the default spread target.
+    stepNs = STEPS_NS[random.nextInt(STEPS_NS.length - (hasDefaultSettings ? 1 : 0))];
     simulation.setSocketBufferLength(
         SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)]);
-    cluster = new SimulatedCluster(simulation, template, RunLimits.drawLimits(random), bug);
+    RunLimits limits = hasDefaultSettings ? RunLimits.PRODUCTION : RunLimits.drawLimits(random);
+    cluster = new SimulatedCluster(simulation, template, limits, bug);
     checker = cluster.checker;
     faults = new FaultInjector(cluster, this::runFor);
   }
@@ -59,6 +66,9 @@ final class SystemRun {
       stackTrace = writer.toString();
     }
     checker.verifyHistory();
+    if (hasDefaultSettings) {
+      checker.verifyDeclaredBounds();
+    }
     return new Result(
         checker.getViolations(),
         checker.computeFeedHash(),
@@ -68,6 +78,9 @@ final class SystemRun {
 
   private void runScenario() {
     awaitTrading();
+    if (hasDefaultSettings) {
+      tradeWithoutFaults();
+    }
     if (random.nextInt(4) == 0) {
       // Lets the clock estimates converge, so that the faults meet narrow declared bounds.
       runFor(4000 * MILLISECOND_NS);
@@ -96,10 +109,25 @@ final class SystemRun {
         () ->
             simulation.getTimeNs() - Math.max(tradingStartNs, checker.getLastDegradationTimeNs())
                 > STEADY_DURATION_NS);
+    if (hasDefaultSettings) {
+      waitUntil(
+          "every good clock has a narrow declared bound",
+          () -> cluster.gateways.stream().noneMatch(GatewayHost::hasLooseBound),
+          BOUND_TIMEOUT_NS);
+    }
     cluster.gateways.forEach(GatewayHost::stopSubmitting);
     // This participant reads the whole history from the replicas' disks.
     cluster.addParticipant();
     waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
+  }
+
+  private void tradeWithoutFaults() {
+    long startNs = simulation.getTimeNs();
+    runFor(FAULT_FREE_DURATION_NS);
+    if (checker.getLastDegradationTimeNs() > startNs) {
+      checker.reportViolation(
+          Violation.Kind.NO_PROGRESS, "a refusal or a late delivery before the first fault");
+    }
   }
 
   private void tradeWithFaultyNode() {
@@ -127,7 +155,11 @@ final class SystemRun {
   }
 
   private void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNs = simulation.getTimeNs() + RECOVERY_TIMEOUT_NS;
+    waitUntil(description, condition, RECOVERY_TIMEOUT_NS);
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition, long timeoutNs) {
+    long deadlineNs = simulation.getTimeNs() + timeoutNs;
     while (checker.getViolations().isEmpty() && !condition.getAsBoolean()) {
       runFor(5 * MILLISECOND_NS);
       cluster.gateways.forEach(GatewayHost::repair);

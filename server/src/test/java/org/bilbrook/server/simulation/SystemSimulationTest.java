@@ -47,12 +47,21 @@ class SystemSimulationTest {
 
   @Test
   void keepsPromisesUnderRandomFaults() {
+    assertSeedsPass(SEED_COUNT, false);
+  }
+
+  @Test
+  void keepsPromisesWithDefaultSettings() {
+    assertSeedsPass(Math.ceilDiv(SEED_COUNT, 10), true);
+  }
+
+  private static void assertSeedsPass(long seedCount, boolean hasDefaultSettings) {
     List<String> failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
             .boxed()
             .gather(
                 Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_SEEDS, SystemSimulationTest::describeFailure))
+                    MAX_CONCURRENT_SEEDS, seed -> describeFailure(seed, hasDefaultSettings)))
             .filter(failure -> !failure.isEmpty())
             .toList();
     assertTrue(
@@ -85,13 +94,18 @@ class SystemSimulationTest {
   }
 
   private static SystemRun.Result runSeed(long seed, PlantedBug bug) {
-    return new SystemRun(seed, templates.get(Math.floorMod(seed, templates.size())), bug)
+    return runSeed(seed, bug, false);
+  }
+
+  private static SystemRun.Result runSeed(long seed, PlantedBug bug, boolean hasDefaultSettings) {
+    return new SystemRun(
+            seed, templates.get(Math.floorMod(seed, templates.size())), bug, hasDefaultSettings)
         .runSimulation();
   }
 
   /** Returns an empty string if the seed passes. */
-  private static String describeFailure(long seed) {
-    SystemRun.Result result = runSeed(seed, PlantedBug.NONE);
+  private static String describeFailure(long seed, boolean hasDefaultSettings) {
+    SystemRun.Result result = runSeed(seed, PlantedBug.NONE, hasDefaultSettings);
     return result.violations().isEmpty()
         ? ""
         : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s%n%s"
