@@ -32,7 +32,7 @@ record RunLimits(
   static final RunLimits PRODUCTION = new RunLimits(Map.of(), 1 << 20, false, true);
 
   /** Draws limits that a few gateways can reach. */
-  static RunLimits drawLimits(Random random) {
+  static RunLimits drawLimits(Random random, long spreadTargetNs) {
     boolean hasSurges = random.nextInt(8) == 0;
     return new RunLimits(
         Map.of(
@@ -43,7 +43,12 @@ record RunLimits(
                     "maxFramesPerSecond",
                     1000 << (3 * random.nextInt(3))),
             SequencerSettings.class, Map.of("maxEntriesInFlight", 1 << random.nextInt(4)),
-            ReleaseSettings.class, Map.of("replayRateBytes", 16L << random.nextInt(20, 27))),
+            ReleaseSettings.class,
+                Map.of(
+                    "replayRateBytes",
+                    16L << random.nextInt(20, 27),
+                    "spreadTargetNs",
+                    spreadTargetNs)),
         hasSurges ? 8 << 20 : DEFAULTS.segmentLength << random.nextInt(2),
         hasSurges,
         false);

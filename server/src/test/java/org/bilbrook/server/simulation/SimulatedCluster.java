@@ -56,7 +56,7 @@ final class SimulatedCluster {
     this.template = template;
     this.bug = bug;
     config = template.config();
-    releaseSettings = config.getSettings(ReleaseSettings.DEFAULTS);
+    releaseSettings = limits.applySettings(config.getSettings(ReleaseSettings.DEFAULTS));
     Random random = simulation.getRandom();
     int coreCount = random.nextBoolean() && !limits.hasLargeHosts() ? 2 : 32;
     ingressSettings = IngressSettings.createDefaults(coreCount);

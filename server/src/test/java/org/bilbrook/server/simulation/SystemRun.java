@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.transport.Simulation;
 
 /**
@@ -49,7 +50,10 @@ final class SystemRun {
     stepNs = STEPS_NS[random.nextInt(STEPS_NS.length - (hasDefaultSettings ? 1 : 0))];
     simulation.setSocketBufferLength(
         SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)]);
-    RunLimits limits = hasDefaultSettings ? RunLimits.PRODUCTION : RunLimits.drawLimits(random);
+    // An on-time mark must cover a round trip and two clock bounds, which take about five steps.
+    long spreadTargetNs = Math.max(ReleaseSettings.DEFAULTS.spreadTargetNs(), 11 * stepNs / 2);
+    RunLimits limits =
+        hasDefaultSettings ? RunLimits.PRODUCTION : RunLimits.drawLimits(random, spreadTargetNs);
     cluster = new SimulatedCluster(simulation, template, limits, bug);
     checker = cluster.checker;
     faults = new FaultInjector(cluster, this::runFor);
