@@ -1,0 +1,60 @@
+# Review of loosened tests and checks
+
+An independent model reviewer, which wrote none of the code, examined each test and checker rule that was loosened or
+deleted up to 0.2.0, and each assertion that changed since. "Fails" and "passes" mean that the old form was run against
+the code of `1b1eaf5c`. The other verdicts come from the history.
+
+## These hid a defect
+
+| Change | Finding | Now |
+|---|---|---|
+| `compensatesPathUpToCap` got zones (`c125b7eb`) | Fails: a firm beyond the median gets 700 µs of compensation, not 1,000 | `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` covers [that bug](bug-distant-firms-are-later.md) |
+| `sweep` exempted hidden skews (`27f2f9fb`) | Fails in 6 of 11 such kinds of market | The exemption is gone, and [the bug](bug-hidden-skew.md) is open |
+| `overloadedWorkerFlagsNobody` lost its limit, and was deleted (`69888c3b`, `59d4ab6e`) | Its first form passes, with errors under 2 µs. Its last form, which delays every frame, flags a good clock at one of five settings | Both are in `MarketFitTest`; see [the bug](bug-good-clocks-are-flagged.md) |
+| `statusListsEveryGatewayAndNamesOutlier` moved to 1,870 orders a second (`bab8c62f`) | Fails: an honest gateway is an outlier | Restored, and [fixed](bug-periodic-orders-are-outliers.md) |
+| `late_accepted`, `declared_bound` and `early_release` were widened (`cb48806b`) | An allowance is sound only for the delayed gateway. The lead of market time was excused, although it is [a bug](bug-market-time-starts-off.md) | The allowance is that of the gateway and the time, and the lead that of the second. A lead is no violation, since offset host clocks cause one |
+
+## These lost cover
+
+| Change | Finding | Now |
+|---|---|---|
+| The second checker was merged into the first (`f98828c0`) | Every kind of violation survived. The spread between deliveries that are marked on time did not | `on_time_spread`, and its figure |
+| `clock_flag` accepted a quarter of the peak penalty (`1fcefb0f`, `ed6632ff`) | A stuck penalty passed. Zero would be wrong too, since healthy jitter has a small penalty | A limit of 8 µs, and a relapse counts |
+| `halt` was excused by any gap in the feed (`67df0c75`) | A wrong halt stops the feed, and so excused itself | Only a fault that can silence every relay excuses a halt |
+| Eight test classes went with the old delivery (`c125b7eb`) | Seven tested removed code. A forged ciphertext no longer reached any client in a test; the client does reject it | `ForgedCiphertextTest`, which fails without the digest check |
+| Two cases of `FramePacerTest` were deleted (`f6156255`) | Gateways stay on demand in both. An idle market's interval under congestion is 3.7 ms by the new design, not over 8 | Restored, with an interval that must rise |
+| `MalformedDatagramTest` went from 50 to 25 rounds (`22e32ba6`) | Fails, because a session without frames rightly ends after 5 s | 50 rounds over two sessions |
+| `DatagramTest` starts its faults after 400 ms, not 200 (`9ed0915a`) | Two cases fail, because the first path test has not ended. No order is refused or delayed | `FirstPathTestFaultTest` |
+
+## These hid nothing
+
+| Change | Finding |
+|---|---|
+| `followsOffsetWhenMostFirmsHaveWideIntervals` allowed 150 µs (`53c4fe2f`) | Errors reach 99 µs behind uplinks of 1 ms, of which 87 are common to all gateways, and 26 otherwise. The limits are now 110 and 40, and 40 between gateways |
+| `OrderEntryClusterTest` retries on `BACKPRESSURE` (`0b9a82e8`) | That is the documented contract. Another case asserts the exact burst limit |
+| The idle stall of `WindowTest` has 3,100 frames a second, not 20,000 (`f6156255`) | The old settings pass on refusals and latency, but put no gateway on demand, which is the test's subject |
+| `CatchUpTest` dropped "no log reads" (`b2848392`) | Fails with 259 reads, since a gap is now read from siblings and followers together. Two cases require a sibling to suffice, and fewer reads than batches |
+| `OrderPathAllocationTest` left real sockets (`9790bec7`) | Sockets work for each message, and the test measures the cost of each order. It also lost its second attempt |
+| `OperationsTest` polls for refusals (`984b288b`) | The state lasts until `resume`, and an accepted publisher still fails the test |
+| `LogOperationsTest` kills two replicas at once (`d4f8535d`) | Otherwise the first is suspended, and the test does not reach a forced recovery |
+| Three tests of clocks, and the planted bugs' faults (`b2315966`, `638fb762`, `039b1d6a`) | All were restored before 0.2.0 |
+| Acceptance seeds draw other faults (`2ece2445`) | Those runs depend on real time, so a seed never was a regression test |
+| `TimeSynchronizerTest` went from ±50 to ±200 µs (`53c4fe2f`) | That is the assertion of 0.1.0 |
+| The spool of `CatchUpTest` grew to 24 MiB (`f7064dcb`) | So did its backlog, and a spool keeps one chunk spare |
+| `EarlyKnowledgeTest` waits 5 ms (`1bb4888d`) | It had matched the previous batch's public number |
+| Scenarios, skips and reruns | No scenario was loosened, no test is disabled or rerun, and skips need a missing tool or system feature |
+
+## Changes since 0.2.0
+
+| Change | Finding |
+|---|---|
+| `OutcomeStoreTest` no longer requires a revocation or an oversized snapshot to free memory | Right: both dropped outcomes, and a revoked firm can be reinstated |
+| Its loop obeys the quota itself | Only one firm's quota was tested through the leader. `SharedOutcomeQuotaTest` now tests the shared total |
+| The model's planted bugs `SUSPEND_NEEDED_REPLICA` and `SUSPENDED_STANDS` break only liveness | They broke safety in 0.2.0. Without the liveness assertion, neither broke safety with up to four entries and two changes (6.9 and 6.3 million states). A suspended replica now reports only its committed entries |
+| The simulation's `spread_target` became 2.2 ms with the corrected late mark | Only seeds with a step of 400 µs need it. All others are back at 2 ms |
+| `ResentOrderTest` expects `OVERLOADED`, not `WINDOW_CLOSED` | As strict: it requires one reason, and these orders were punctual |
+| The simulation's market time leaves out a host whose monotonic clock was stepped | No random fault steps that clock, so no existing case changed |
+
+Nine fixes were reverted, since their tests had never been seen failing: the three of `54110fe9`, `f9bd73ab`, `42374a22`,
+`76f3cb5d`, `9f7aac38` and the two of `dcdffb2a`. A test failed for each. Those of `log replace` and of lost stamps covered only
+a part of the fix, so `OperatorProcedureTest` and `HistorySearchTest` have a case each.
