@@ -7,4 +7,4 @@ total of 4,096 gateways, and a dry run does not ask it.
 
 **Fix.** The separator is the one beside the heading `name`, and the reader checks the total.
 
-**Tests.** `FirmCsvReaderTest.ignoresCommaInFirstHeading` and `ClusterFileTest.dryRunRefusesMoreGatewaysThanClusterHas`.
+**Tests.** `FirmCsvReaderTest.takesSeparatorBesideName` and `ClusterFileTest.dryRunRefusesMoreGatewaysThanClusterHas`.

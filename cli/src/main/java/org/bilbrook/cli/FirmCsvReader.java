@@ -44,7 +44,7 @@ final class FirmCsvReader {
    * the separators beside that cell.
    */
   private static final Pattern HEADER_LINE =
-      Pattern.compile("(?im)^(?:.*([,;\t]))?[\\h\"]*?name[\\h\"]*?(?:([,;\t]).*)?$");
+      Pattern.compile("(?im)^(?:.*?([,;\t]))?[\\h\"]*?name[\\h\"]*?(?:([,;\t]).*)?$");
 
   private final List<String> ignoredColumns;
   private final List<String> columns = new ArrayList<>();

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.server.ingress.IngressSettings;
+import org.bilbrook.server.node.HttpSettings;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.setup.SettingsTables;
@@ -77,6 +78,13 @@ class ClusterFileTest {
 
     int lineNumber = Files.readAllLines(directory.resolve("cluster.toml")).indexOf(line) + 1;
     assertTrue(error.getMessage().contains("cluster.toml:" + lineNumber + ":"), error.getMessage());
+  }
+
+  @Test
+  void acceptsHttpAddressInBrackets() throws IOException {
+    ClusterConfig cluster = loadEditedFile("# bind = .*", "bind = '[::1]'");
+
+    assertEquals("[::1]", cluster.getSettings(HttpSettings.DEFAULTS).bind());
   }
 
   @Test

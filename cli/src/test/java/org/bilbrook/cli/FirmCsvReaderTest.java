@@ -46,8 +46,14 @@ class FirmCsvReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"a, b\";name\nx;acme", "a, b;name\nx;acme", "a, b\tname\nx\tacme"})
-  void ignoresCommaInFirstHeading(String text) throws IOException {
+  @ValueSource(
+      strings = {
+        "\"a, b\";name\nx;acme",
+        "a, b;name\nx;acme",
+        "zone,\tname\nx,\tacme",
+        "a, b\tname\nx\tacme"
+      })
+  void takesSeparatorBesideName(String text) throws IOException {
     assertEquals("acme", FirmCsvReader.readFirms(text, List.of("a, b")).getFirst().name());
   }
 

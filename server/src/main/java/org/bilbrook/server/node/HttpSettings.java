@@ -13,7 +13,7 @@ public record HttpSettings(String bind) {
 
   /** Validates {@code bind}. */
   public HttpSettings {
-    if (!bind.isEmpty() && !NodeConfig.isValidHost(bind)) {
+    if (!bind.isEmpty() && !NodeConfig.isValidHost(bind.replaceFirst("^\\[(.*:.*)]$", "$1"))) {
       throw new IllegalArgumentException(
           "expected a host name or an IP address, without a port, but got \"" + bind + "\"");
     }

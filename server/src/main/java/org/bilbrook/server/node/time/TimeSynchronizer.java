@@ -299,12 +299,13 @@ public final class TimeSynchronizer implements ScheduledAgent {
    * Returns the first replica whose links are about as tight as any other's. Half of a one-way
    * delay is an error in the reading of a peer's clock, and shows only as a wide bound.
    */
-  private static int selectBootstrapIndex(List<PeerView> replicas) {
-    long minBoundNs =
-        replicas.stream().mapToLong(it -> it.time().majorityBoundNs()).min().orElseThrow();
+  static int selectBootstrapIndex(List<PeerView> replicas) {
+    // The order is total, so replicas that see different peers cannot all defer to another.
     return replicas.stream()
-        .filter(it -> it.time().majorityBoundNs() - minBoundNs <= MAX_KNOWN_ERROR_NS)
-        .findFirst()
+        .min(
+            Comparator.comparingLong(
+                    (PeerView it) -> it.time().majorityBoundNs() / MAX_KNOWN_ERROR_NS)
+                .thenComparingInt(PeerView::index))
         .orElseThrow()
         .index();
   }

@@ -447,6 +447,21 @@ class TimeSynchronizerTest {
   }
 
   @Test
+  void replicasWithDifferentPeersDoNotAllDeferStartToAnother() {
+    long[] boundsNs = {400_000, 300_000, 100_000};
+    List<PeerView> views = new ArrayList<>();
+    for (long boundNs : boundsNs) {
+      var time = new NodeTime(new TimeMapping(0, 0, 0), 0, 0, 0, 0, boundNs, null, false, true);
+      views.add(new PeerView(views.size(), time, 0, 0, 0, boundNs, false));
+    }
+
+    // Replicas 1 and 2 are linked only in the view of replica 2.
+    assertTrue(
+        TimeSynchronizer.selectBootstrapIndex(views) != 1
+            || TimeSynchronizer.selectBootstrapIndex(views.subList(0, 2)) == 1);
+  }
+
+  @Test
   void nodesOnOneKernelAgreeExactlyAcrossFailure() {
     shareKernel();
     startNodes();
