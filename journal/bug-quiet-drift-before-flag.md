@@ -1,9 +1,19 @@
 # A quietly drifting clock is misordered until it is flagged
 
-**Open.** Found in benchmark runs; see [offset estimation](offset-estimation.md) and [flags in backlogs](flags-in-backlogs.md).
+Found in benchmark runs; see [offset estimation](offset-estimation.md) and [flags in backlogs](flags-in-backlogs.md).
 
-**Symptom.** A clock that drifts beyond its report keeps its narrow bound until the flag, which took up to 4.6 s. In a backlog its penalty lags further.
+**Symptom.** A clock that drifted beyond its report kept its narrow bound until the flag, which took up to 4.6 s. Its penalty lagged by seconds more.
 
-**Cause.** A shift must exceed the path's noise before it counts, and errors under 90 µs are never flagged. The test shows this part, not the lag of the penalty.
+| Cause | Fix | Test |
+|---|---|---|
+| The bound waited for the filter, which needs several times the path's noise | It also covers the [proven shift](bug-good-clocks-leave-reported-bounds.md) that the filter has not followed, from 15 µs on | `KnownClockIssuesTest.quietDriftStaysWithinDeclaredBounds` |
+| Outside a backlog, a penalty waited for a full model, which takes up to 1 s. Its growth waited for the model interval | A new flag, or growth by a quarter, revises the penalty at the summary's market time | `PenaltyDelayTest` |
+| The histogram of the jitter's shape forgot over thousands of readings | It restarts when the deviation has grown fourfold | `JitterPenaltyTest` |
 
-**Test.** `KnownClockIssuesTest.quietDriftStaysWithinDeclaredBounds`, an expected failure.
+**Cost.** A revision takes about 1 ms of the sequencer's thread, at most once in 100 ms. Healthy gateways' bound ratios in `simulate` are unchanged.
+
+**Still open.** A clock that falls behind by x lengthens its uplink transits by x, and shortens its downlink transits by x. While every downlink
+probe queues for longer than x, a right clock with a longer uplink queue and a shorter downlink queue gives the same probes. Covering that would
+widen every reporting gateway's bound to its queueing, and following it was the cause of the false flags. So the report is believed.
+
+**Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, an expected failure.

@@ -12,11 +12,12 @@ moved between the sessions. A change of the half round trip explains as much of 
 **Failed attempt.** The tolerance for a repair first included the market offset's uncertainty. An independent model tester of the fix showed that peers' reports of 500 µs
 then cleared a clock that was still 400 µs slow. It is now the error that is never flagged, and up to twice that where market time is uncertain.
 
-**What remains.** If the clock is repaired and the half round trip also changes by about the error or more, both explanations fit the
-probes. Without peers at the new distance, the service takes the one that gives no lead: a slow clock stays flagged, and a fast one counts as repaired.
-Keeping both, as the fix first did, gave a right clock on a distant standby host a lasting lead of 1 ms, which the same tester showed.
+**A new path.** If the half round trip also changes by about the error or more, both a repair and the old error fit the probes. Without peers at the new
+distance, the correction is the one that gives no lead: a slow clock keeps it, and a fast one loses it. Keeping both, as the fix first did, gave a right
+clock on a distant standby host a lasting lead of 1 ms, which the same tester showed. A fast clock then also lost its flag. It now keeps the flag and the
+wide bound while its offset is nearer to the old error than to a repair.
 
-**Test.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers`.
+**What remains.** An error of x on an even path and a right clock behind a downlink that is 2x longer than its uplink give the same probes. A clock that is repaired
+and moves to such a path at the same time therefore stays flagged.
 
-**Still open.** A clock that is still fast counts as repaired if its new path can explain the error.
-`ClockHistoryTest.fastClockOnLongerPathKeepsItsFlag` is expected to fail.
+**Tests.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers` and `fastClockOnLongerPathKeepsItsFlag`.

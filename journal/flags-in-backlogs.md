@@ -47,8 +47,4 @@ jitter's extent, which bounds rely on, still decays as slowly as before.
 The two changes were not measured apart on the cluster. `ClockDegradationTest` has the second alone: at 50
 probes a second the flag clears within 2.5 s, and did not before.
 
-## Not fixed
-
-The histogram of the jitter's shape forgets over thousands of readings. After a clock with no jitter at all
-jumped to ±500 µs, its penalty in `ClockFlagTest` was 47 µs after 0.5 s and 227 µs after 2 s. From ±5 µs it
-is above 100 µs within 0.7 s, since the old shape then fits the new scale.
+Revisions now also run in live trading, and the shape follows sooner; see [the lag of a penalty](bug-quiet-drift-before-flag.md).

@@ -42,6 +42,7 @@ public record ClockSummary(
   public static final int ENCODED_LENGTH =
       28 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH + ClockHistory.ENCODED_LENGTH;
   private static final byte VERSION = 5;
+  private static final double MIN_PENALTY_GROWTH_FACTOR = 1.25;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -93,6 +94,20 @@ public record ClockSummary(
         isPenaltyWaived,
         path,
         newHistory);
+  }
+
+  /**
+   * Returns whether the clock is degraded, and needs a much larger penalty than {@code previous}.
+   */
+  public boolean needsLargerPenaltyThan(ClockSummary previous) {
+    return underlyingStatus.isDegraded()
+        && (underlyingStatus != previous.underlyingStatus
+            || estimateLeadNs() > MIN_PENALTY_GROWTH_FACTOR * previous.estimateLeadNs());
+  }
+
+  /** Returns a measure of how early the gateway's times can be. */
+  private double estimateLeadNs() {
+    return 2.0 * offsetDeviationNs + backdatingExcessNs - jitterKnotsNs[1];
   }
 
   /** Returns {@link #ENCODED_LENGTH} bytes. */

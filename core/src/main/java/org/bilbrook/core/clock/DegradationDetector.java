@@ -33,6 +33,7 @@ final class DegradationDetector {
   private final double maxDeviationNs;
   private double refutationScore;
   private double deviationScore;
+  private double previousJitterNs;
   private long previousTimeNs;
   private long lastExcessTimeNs;
   private long lastNoisyTimeNs;
@@ -65,6 +66,7 @@ final class DegradationDetector {
       isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
       hasRecentRefutation &= nowNs - lastExcessTimeNs < WIDE_BOUND_DURATION_NS;
     }
+    previousJitterNs = estimator.getReadingJitterNs();
     if (estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT) {
       testDeviation(estimator, nowNs);
     }
@@ -98,6 +100,9 @@ final class DegradationDetector {
   }
 
   private boolean isOutsideBound(OffsetEstimator estimator) {
+    if (isRefuted && estimator.hasUncorrectedError()) {
+      return true;
+    }
     double boundNs = estimator.getReportedBoundNs();
     double jitterNs = estimator.getReadingJitterNs();
     if (estimator.getMinErrorNs() + jitterNs > boundNs
@@ -118,6 +123,13 @@ final class DegradationDetector {
       // A clock that reports no bound is held to its own baseline.
       isShifted &= Math.abs(estimator.shift.getClockShiftNs()) > harmlessNs;
       return (isRefuted || isShifted) && Math.abs(errorNs) > harmlessNs;
+    }
+    if (isNoisy || estimator.jitter.getRecentDeviationNs() > maxDeviationNs) {
+      // The mean of skewed jitter can be anywhere in the report, so only the range refutes it.
+      return Math.abs(jitterNs - previousJitterNs) > 2 * (boundNs + MIN_SLACK_NS)
+          || ((isRefuted || isShifted)
+              && Math.abs(errorNs)
+                  > Math.max(boundNs + 2 * estimator.getDeviationNs(), harmlessNs));
     }
     if (isRefuted || isShifted) {
       return Math.abs(errorNs + jitterNs) > Math.max(boundNs + MIN_SLACK_NS, harmlessNs);

@@ -59,9 +59,12 @@ public final class GatewayClockEstimator {
   private double errorNs;
   private double decayedOrderCount;
   private double stampPosition = 0.5;
+  private long fittedOffsetNs;
+
+  /** The part of {@link #fittedOffsetNs} that the correction includes. */
   private long marketOffsetNs;
 
-  /** Whether a narrow causal bracket has agreed with {@link #marketOffsetNs}. */
+  /** Whether a narrow causal bracket has agreed with {@link #fittedOffsetNs}. */
   private boolean isMarketOffsetConfirmed;
 
   private long maxUplinkDelayNs = -1;
@@ -340,8 +343,9 @@ public final class GatewayClockEstimator {
     }
     hasProbe = true;
     nowNs = receiveTimeNs;
-    isMarketOffsetConfirmed &= marketOffsetNs == worker.getFit().getMarketOffsetNs();
-    marketOffsetNs = worker.getFit().getMarketOffsetNs();
+    isMarketOffsetConfirmed &= fittedOffsetNs == worker.getFit().getMarketOffsetNs();
+    fittedOffsetNs = worker.getFit().getMarketOffsetNs();
+    marketOffsetNs = fittedOffsetNs - worker.getOffsetLagNs(nowNs);
   }
 
   /** Without an echo nothing limits how early the clock is, so the frame's orders are refused. */
@@ -420,7 +424,9 @@ public final class GatewayClockEstimator {
     boolean hasReport = !Double.isInfinite(reportedNs);
     double radiusNs =
         hasReport
-            ? Math.max(reportedNs + Math.abs(errorNs), 3 * estimator.jitter.getDeviationNs())
+            ? Math.max(
+                reportedNs + Math.abs(errorNs) + estimator.shift.getUnfollowedShiftNs(),
+                3 * estimator.jitter.getDeviationNs())
             : 0;
     // One reading does not refute a report, but it may follow a step. The orders before the step
     // can be assigned the times of those after it, so their bound must not wait for the flag.

@@ -34,6 +34,10 @@ final class JitterModel {
   private static final int BIN_COUNT = 192;
   private static final double BIN_WIDTH = 2 * RANGE / BIN_COUNT;
   private static final int MAX_HISTOGRAM_WEIGHT = 16_384;
+
+  /** Jitter that has grown by this factor has another source, and so another shape. */
+  private static final double MAX_SHAPE_GROWTH_FACTOR = 4;
+
   private static final int PRIOR_WEIGHT = 16;
   private static final int RESTORED_WEIGHT = 256;
   private static final int INTERVAL_COUNT = ClockSummary.KNOT_COUNT - 1;
@@ -43,6 +47,10 @@ final class JitterModel {
   private double recentVariance = INITIAL_VARIANCE;
   private double stableVariance = INITIAL_VARIANCE;
   private double deviationNs = Math.sqrt(INITIAL_VARIANCE);
+
+  /** The lowest deviation since the histogram was reset. */
+  private double histogramDeviationNs;
+
   private long sampleCount;
   private double stableSampleCount;
   private double peakNs;
@@ -57,6 +65,13 @@ final class JitterModel {
   private double minScore;
 
   JitterModel() {
+    resetHistogram();
+  }
+
+  private void resetHistogram() {
+    Arrays.fill(binWeights, 0);
+    histogramWeight = 0;
+    histogramDeviationNs = deviationNs;
     for (int bin = 0; bin < BIN_COUNT; bin++) {
       double density =
           Math.exp(-Numbers.square((bin + 0.5) * BIN_WIDTH - RANGE) / 2) / Math.sqrt(2 * Math.PI);
@@ -87,6 +102,10 @@ final class JitterModel {
     }
     deviationNs = Math.sqrt(stableVariance);
     peakNs -= peakNs * gain / 4;
+    histogramDeviationNs = Math.min(histogramDeviationNs, deviationNs);
+    if (deviationNs > MAX_SHAPE_GROWTH_FACTOR * histogramDeviationNs) {
+      resetHistogram();
+    }
   }
 
   /** Updates the shape from a prediction error and its ratio to the expected standard deviation. */
@@ -118,6 +137,7 @@ final class JitterModel {
     recentVariance = Math.max(MIN_VARIANCE, variance);
     stableVariance = recentVariance;
     deviationNs = Math.sqrt(stableVariance);
+    histogramDeviationNs = deviationNs;
     sampleCount = RESTORED_WEIGHT;
     stableSampleCount = RESTORED_WEIGHT;
     Arrays.fill(binWeights, 0);

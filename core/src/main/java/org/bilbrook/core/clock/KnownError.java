@@ -30,4 +30,11 @@ public record KnownError(double errorNs, double asymmetryNs, double halfRoundTri
     boolean isUnconfirmedLead = errorNs > 0 && minErrorNs <= 0 && maxErrorNs >= 0;
     return isRepaired || isUnconfirmedLead ? 0 : nearestErrorNs;
   }
+
+  /**
+   * Returns whether the clock was fast, and {@code offsetNs} is nearer to that than to a repair.
+   */
+  boolean isLikelyStillFast(double offsetNs, double toleranceNs) {
+    return errorNs > 0 && offsetNs - asymmetryNs > Math.max(toleranceNs, errorNs / 2);
+  }
 }

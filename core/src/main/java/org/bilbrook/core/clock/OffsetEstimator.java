@@ -53,6 +53,8 @@ final class OffsetEstimator {
   /** The error at the baseline that follows from {@link #inherited}, or 0. */
   private double inferredErrorNs;
 
+  private boolean hasUncorrectedError;
+
   /**
    * The error that the fit is given: the inherited one, unless the inferred one clearly differs.
    */
@@ -141,6 +143,11 @@ final class OffsetEstimator {
     return jumpNs;
   }
 
+  /** Returns whether an inherited error probably remains, but is too uncertain to correct. */
+  boolean hasUncorrectedError() {
+    return hasUncorrectedError;
+  }
+
   /** Returns the reported bound, or infinity. */
   double getReportedBoundNs() {
     return boundNs;
@@ -198,7 +205,7 @@ final class OffsetEstimator {
   /** Returns the error that the next session inherits, or {@link KnownError#NONE}. */
   KnownError createKnownError() {
     boolean isBaselineFitted = shift.isSettled() && fittedBaselineId == shift.getStartTimeNs();
-    if (!isBaselineFitted && inherited.errorNs() != 0) {
+    if (hasUncorrectedError || (!isBaselineFitted && inherited.errorNs() != 0)) {
       return inherited;
     }
     double errorNs = getErrorNs();
@@ -255,14 +262,21 @@ final class OffsetEstimator {
     }
     double harmlessNs =
         DegradationDetector.HARMLESS_DEVIATION_COUNT * worker.settings.maxClockDeviationNs();
-    inferredErrorNs =
-        inherited.inferErrorNs(
-            shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs,
-            getBaselineDelayNs(),
-            harmlessNs + Math.min(2 * marketBoundNs, harmlessNs));
+    double offsetNs = shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs;
+    double toleranceNs = harmlessNs + Math.min(2 * marketBoundNs, harmlessNs);
+    if (hasUncorrectedError && shift.getClockShiftNs() < -inherited.errorNs() / 2) {
+      // The clock is being repaired, which confirms that it had the error at this baseline.
+      inherited =
+          new KnownError(inherited.errorNs(), offsetNs - inherited.errorNs(), getBaselineDelayNs());
+    }
+    inferredErrorNs = inherited.inferErrorNs(offsetNs, getBaselineDelayNs(), toleranceNs);
+    hasUncorrectedError =
+        inferredErrorNs == 0 && inherited.isLikelyStillFast(offsetNs, toleranceNs);
     if (inferredErrorNs == 0) {
-      inherited = KnownError.NONE;
+      inherited = hasUncorrectedError ? inherited : KnownError.NONE;
+      inheritedErrorNs = 0;
       baselineErrorNs = 0;
+      return;
     }
     // A smaller change can be the difference between two ingresses' market times.
     boolean hasChanged = Math.abs(inferredErrorNs - inherited.errorNs()) > 2 * marketBoundNs;

@@ -292,6 +292,14 @@ final class ShiftTracker {
         getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs)));
   }
 
+  /** Returns the magnitude of the proven shift that the filter has not followed, as under noise. */
+  double getUnfollowedShiftNs() {
+    double provenNs = Math.abs(proven.getShiftNs());
+    return provenNs > MIN_SHIFT_NS && isSettled()
+        ? Math.max(0, provenNs - Math.abs(getClockShiftNs()))
+        : 0;
+  }
+
   /** Returns the variance of the error of {@link #getClockShiftNs()}. */
   double getClockShiftVariance() {
     return isShifted()

@@ -21,6 +21,12 @@ public final class WorkerClocks {
   /** The highest rate at which market time approaches the service hosts' wall clocks. */
   private static final double MAX_MARKET_SLEW_RATE = 20e-6;
 
+  /** At this rate, the corrections of frames that are 20 ms apart differ by 2 us. */
+  private static final double OFFSET_SLEW_RATE = 100e-6;
+
+  /** A larger change of the market offset follows a step of the clocks, and applies at once. */
+  private static final long MAX_OFFSET_LAG_NS = 1_000_000;
+
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
@@ -46,6 +52,7 @@ public final class WorkerClocks {
   private long firstFitEndNs = Long.MAX_VALUE;
   private long offsetChangeNs;
   private long offsetChangeTimeNs;
+  private long initialOffsetLagNs;
 
   // Until these times, another worker can still hold a fit whose uncertainty is unproven or proven.
   private long unprovenFitEndNs = Long.MIN_VALUE;
@@ -68,6 +75,9 @@ public final class WorkerClocks {
     long changeNs = Math.abs(newFit.getMarketOffsetNs() - fit.getMarketOffsetNs());
     if (changeNs != 0) {
       offsetChangeNs = Math.min(getOffsetChangeNs() + changeNs, 2 * settings.getMaxBracketNs());
+      long lagNs =
+          getOffsetLagNs(marketTimeNs) + newFit.getMarketOffsetNs() - fit.getMarketOffsetNs();
+      initialOffsetLagNs = fit.isFitted() && Math.abs(lagNs) <= MAX_OFFSET_LAG_NS ? lagNs : 0;
       offsetChangeTimeNs = marketTimeNs;
     }
     if (!fit.isFitted()) {
@@ -124,12 +134,22 @@ public final class WorkerClocks {
   }
 
   /**
+   * Returns the part of the market offset that corrections do not include yet. Each gateway would
+   * take a step at another time, which would invert their orders.
+   */
+  long getOffsetLagNs(long marketTimeNs) {
+    double slewNs = OFFSET_SLEW_RATE * Math.max(0, marketTimeNs - offsetChangeTimeNs);
+    return initialOffsetLagNs - (long) Numbers.clampMagnitude((double) initialOffsetLagNs, slewNs);
+  }
+
+  /**
    * Returns how far the times of another worker can be from this one's, because it holds another
    * market offset. A worker trusts reports only within a narrow causal bracket of market time,
    * which limits the distance. See journal/declared-bounds.md.
    */
   long getDisagreementNs() {
-    return getOffsetChangeNs() + (blockStartNs < firstFitEndNs ? settings.getMaxBracketNs() : 0);
+    return Math.max(getOffsetChangeNs(), Math.abs(getOffsetLagNs(blockStartNs)))
+        + (blockStartNs < firstFitEndNs ? settings.getMaxBracketNs() : 0);
   }
 
   /**

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,7 +108,6 @@ class ClockHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-repaired-clock-stays-flagged.md")
   void fastClockOnLongerPathKeepsItsFlag() {
     setPath(30, 30);
     refuteClock(1_000);
@@ -117,6 +115,29 @@ class ClockHistoryTest {
     market.runFor(4);
 
     assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClockOnLongerPathGetsNoLeadAndRecoversAfterRepair(boolean isRepairedBetweenSessions) {
+    setPath(30, 30);
+    refuteClock(1_000);
+    for (int index = 0; index < 2; index++) {
+      setPath(1_500, 1_500);
+      market.runFor(4);
+    }
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+    assertEquals(0, (double) gateway.estimator.getErrorNs(), 10_000);
+
+    gateway.offsetUs = timeS -> 0;
+    if (isRepairedBetweenSessions) {
+      market.logOn(gateway, 0);
+    }
+    market.runFor(6);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, (double) gateway.estimator.getErrorNs(), 30_000);
+    assertEquals(0, gateway.violationCount);
   }
 
   @Test

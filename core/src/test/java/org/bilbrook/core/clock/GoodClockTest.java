@@ -2,6 +2,7 @@ package org.bilbrook.core.clock;
 
 import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
@@ -72,6 +73,40 @@ class GoodClockTest {
 
     assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
     assertEquals(-3_000_000, (double) gateway.estimator.getErrorNs(), 300_000);
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {19, -19})
+  void changeOfMarketOffsetStepsNoCorrection(double driftPpm) {
+    market.gateways.forEach(each -> each.offsetUs = createRamp(0, 20 * driftPpm, 6, 20));
+    runWarmUp();
+
+    for (int block = 0; block < 400; block++) {
+      long previousNs = gateway.estimator.getCorrectionNs();
+      market.runFor(0.05);
+      assertEquals((double) previousNs, (double) gateway.estimator.getCorrectionNs(), 15_000);
+    }
+
+    assertTrue(Math.abs(gateway.estimator.getCorrectionNs()) > 200_000);
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 60", "4, 60", "4, 600", "12, 600"})
+  void skewedJitterWithinReportDoesNotRefuteIt(double exponent, double delayUs) {
+    gateway.frameIntervalUs = 20_000;
+    gateway.reportedBoundUs = timeS -> 419;
+    gateway.jitterUs = timeS -> 400;
+    gateway.jitterShape = random -> 2 * Math.pow(random.nextDouble(), exponent) - 1;
+    gateway.uplinkUs = timeS -> delayUs;
+    gateway.downlinkUs = timeS -> delayUs;
+
+    market.runFor(60);
+
+    assertFalse(gateway.statuses.contains(ClockStatus.BOUND_REFUTED));
+    assertEquals(ClockStatus.HIGH_DEVIATION, gateway.estimator.getStatus());
     assertEquals(0, gateway.violationCount);
   }
 

@@ -12,7 +12,10 @@ import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. Each starts from twelve right clocks that report 45 us, on equal paths. */
+/**
+ * Limits of the estimator. Each case starts from twelve right clocks that report 45 us, on equal
+ * paths.
+ */
 class KnownClockIssuesTest {
   private final SimulatedMarket market = new SimulatedMarket(3, 2);
   private final SimulatedGateway gateway = market.addGateway(0, 0, 45, 245);
@@ -24,12 +27,27 @@ class KnownClockIssuesTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
   void quietDriftStaysWithinDeclaredBounds() {
     runWarmUp();
     gateway.offsetUs = createRamp(0, -500, 8, 8);
     market.gateways.forEach(each -> each.uplinkQueueingUs = timeS -> 1_000);
     market.runFor(12);
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
+  void driftBehindStandingQueuesStaysWithinDeclaredBounds() {
+    runWarmUp();
+
+    gateway.offsetUs = createRamp(0, -200, 6.5, 3);
+    for (SimulatedGateway each : market.gateways) {
+      each.uplinkUs = timeS -> 2_000;
+      each.downlinkUs = timeS -> 2_000;
+      each.downlinkQueueingUs = timeS -> 1_000;
+    }
+    market.runFor(4);
 
     assertEquals(0, gateway.violationCount);
   }

@@ -78,6 +78,15 @@ final class GatewayQueue {
     return firstRun == null;
   }
 
+  boolean hasRefusal() {
+    for (Run run = firstRun; run != null; run = run.next) {
+      if (run.refusalReason != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether refusals are at the head, and so need not wait for any order. */
   boolean hasDueRefusals() {
     return firstRun != null && firstRun.refusalReason != null;

@@ -30,6 +30,10 @@ final class Handovers {
     gatewayIds.set(gatewayId);
   }
 
+  boolean contains(int gatewayId) {
+    return gatewayIds.get(gatewayId);
+  }
+
   void remove(int gatewayId) {
     gatewayIds.clear(gatewayId);
   }

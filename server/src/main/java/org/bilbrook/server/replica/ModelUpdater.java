@@ -111,19 +111,22 @@ final class ModelUpdater {
   }
 
   /**
-   * Takes a summary. A model is built too slowly to follow a backlog, so there a summary that
-   * concerns a flag waits for {@link #applyDueSummaries}.
+   * Takes a summary. A model is built too slowly for a summary that raises a penalty, or that
+   * concerns a flag in a backlog. Such a summary takes effect in {@link #applyDueSummaries}.
    *
    * @param timeNs the market time from which the summary holds
    * @param isBacklogged whether the horizon is far behind market time
    */
   void onSummary(ClockSummary summary, long timeNs, boolean isBacklogged) {
     int gatewayId = summary.gatewayId();
+    ClockSummary previous = latestSummaries[gatewayId];
+    boolean isPenaltyDue =
+        previous == null ? summary.status().isDegraded() : summary.needsLargerPenaltyThan(previous);
     latestSummaries[gatewayId] = summary;
     boolean concernsFlag =
         summary.status().isFlagged()
             || model.prepared().getModel().getEntry(gatewayId).getFlags() != 0;
-    if (schedule.hasSummary(gatewayId) || (isBacklogged && concernsFlag)) {
+    if (schedule.hasSummary(gatewayId) || isPenaltyDue || (isBacklogged && concernsFlag)) {
       schedule.addSummary(summary, timeNs);
     } else {
       storeSummary(summary);

@@ -171,6 +171,10 @@ final class OrderMerger {
     return queues[gatewayId].getUnconfirmedCount();
   }
 
+  boolean hasQueuedRefusal(int gatewayId) {
+    return queues[gatewayId].hasRefusal();
+  }
+
   long getTimelySequenceLimit(int gatewayId) {
     return queues[gatewayId].getTimelySequenceLimit();
   }

@@ -165,6 +165,13 @@ final class SourceManager {
       return;
     }
     boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
+    // An order that the previous source had not received is late if that source closed its slot.
+    long receivedThroughNs =
+        previousSource != null
+                && !handovers.contains(gatewayId)
+                && !merger.hasQueuedRefusal(gatewayId)
+            ? previousSource.getCompleteThroughNs()
+            : 0;
     if (previousSource != null) {
       previousSource.recordDeparture();
     }
@@ -193,7 +200,10 @@ final class SourceManager {
       handovers.add(gatewayId, floorNs);
     }
     long evictionTimeNs = evictionTimesNs.remove(gatewayId);
-    long backlogStartNs = isHandover ? floorNs : isSameInstance ? evictionTimeNs : Long.MAX_VALUE;
+    long backlogStartNs =
+        isHandover
+            ? Math.max(floorNs, receivedThroughNs)
+            : isSameInstance ? evictionTimeNs : Long.MAX_VALUE;
     LongConsumer reply =
         firstResentSequence ->
             link.sendLogonAccepted(

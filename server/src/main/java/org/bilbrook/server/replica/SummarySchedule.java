@@ -9,8 +9,8 @@ import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.Limits;
 
 /**
- * Holds clock summaries from a backlog until the horizon reaches their market time, so that a flag
- * applies to the orders that were stamped under it. See journal/flags-in-backlogs.md.
+ * Holds clock summaries until the horizon reaches their market time, so that a flag applies to the
+ * orders that were stamped under it. See journal/flags-in-backlogs.md.
  */
 final class SummarySchedule {
   /** Market time between two releases. Each can publish a model to every participant. */

@@ -46,6 +46,26 @@ class LateOrderTest {
   }
 
   @Test
+  void refusesOrderThatIsBackdatedInHandoverToSlotThatPreviousIngressClosed() {
+    var market = new OrderEntryFixture(3);
+    HandoverSupport.startTrading(market, 3);
+    SimulatedGateway gateway = market.gateways.getFirst();
+    gateway.setOrderRate(0);
+    // The third ingress holds the horizon, while the first closes further slots.
+    market.workerNetworks[2].setPaused(true);
+    market.runMilliseconds(100);
+
+    market.workerNetworks[0].close();
+    long backdatedOrder = gateway.submitOrder(-80 * MILLISECOND_NS);
+    gateway.submitOrder(0);
+    market.runMilliseconds(20);
+    market.workerNetworks[2].setPaused(false);
+    market.drainAndVerify();
+
+    assertEquals(Map.of(backdatedOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+  }
+
+  @Test
   void raisesStaleStampInFirstFrameOfSession() {
     HandoverSupport.startTrading(fixture, 2);
     SimulatedGateway gateway = fixture.gateways.getFirst();
