@@ -1,20 +1,19 @@
-# A firm gains a burst at each worker
+# A firm gained a burst at each worker
 
-## How it showed
+Found in the project's own runs with [misbehaving firms](misbehaving-firms.md). A gateway that moved between workers
+exceeded its rate limit by one second's orders at each.
 
-Found in the project's own runs with [misbehaving firms](misbehaving-firms.md). A gateway that moves between workers
-exceeds its rate limit by one second's orders at each. Floods of connections and late frames also slow other firms.
+**Cause.** Each worker started a gateway with a full token bucket, and charged the orders that were sent elsewhere only from
+the gateway's second session there.
 
-## Cause
+**Fix.** A worker reports the gateway sequence up to which the bucket admits orders, at the logon and four times a second. The
+leader passes the latest report to the next worker. A sequence number also charges the orders since the report, and
+charges a resent order once. It costs four short messages a second for each gateway that has a limit.
 
-Workers share no state. Each starts a gateway with a full token bucket, and charges the orders that were sent elsewhere
-only from the gateway's second session on.
+**Not built.** An empty bucket at a new worker would refuse an honest gateway's resent orders. A bucket on the leader would count
+a backlog as a burst.
 
-## Fix
+**Limit.** Reports are not logged, so a gateway that has no session under a new leader starts there with a full bucket.
 
-None yet: this bug is open. The bucket's level must follow the gateway through its logon.
-
-## Test
-
-`AdmissionLimitsTest.grantsNoSecondBurstAtAnotherWorker`, an expected failure. The slowing of other firms depends on
-real CPU time, so it has no deterministic test.
+**Tests.** `AdmissionLimitsTest.grantsNoSecondBurstAtAnotherWorker` and `refusesNothingWithinLimitAcrossMove`.
+`limitsGatewayThatAlternatesBetweenWorkers` had expected the second burst.

@@ -23,8 +23,7 @@ published seed decides nothing that is still open.
 
 ## Cost
 
-A backlog of long payloads or of more than 131,072 orders uses the heaps, which allocate as they grow. If the leader
-fails within a split tie, the next leader draws a new seed for the rest.
+A backlog of long payloads or of more than 131,072 orders uses the heaps, which allocate as they grow.
 
 ## Test
 

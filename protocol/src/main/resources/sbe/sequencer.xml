@@ -89,6 +89,12 @@
     </group>
   </sbe:message>
 
+  <sbe:message name="AllowanceReport" id="12" description="For each gateway with a rate limit, at its logon and about four times a second">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="sequenceLimit" id="3" type="int64" description="The rate limit admits the orders below this gateway sequence"/>
+    <field name="timeNs" id="4" type="int64" description="The market time at which that held"/>
+  </sbe:message>
   <sbe:message name="SourceReport" id="8" description="Answers each SourceStatus at once">
     <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>
     <field name="isClockDoubtful" id="2" type="Flag"/>
@@ -126,6 +132,8 @@
     <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, or until that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
     <field name="timelySequenceLimit" id="8" type="int64" description="The leader had accepted the orders below this gateway sequence before the logon discarded them. In a handover, only they may lie below closedThroughNs"/>
     <field name="backlogStartNs" id="9" type="int64" description="If a handover or an eviction has delayed the gateway's orders, the time from which their windows were open; otherwise the largest int64. Such an order that misses its window is refused as OVERLOADED"/>
+    <field name="allowanceSequenceLimit" id="12" type="int64" description="From the gateway's latest AllowanceReport"/>
+    <field name="allowanceTimeNs" id="13" type="int64" description="From the same report; 0 without one"/>
     <data name="summary" id="6" type="bytes" description="The gateway's last clock summary, or empty"/>
   </sbe:message>
   <sbe:message name="SessionClosed" id="23" description="Ends a session or rejects a logon">

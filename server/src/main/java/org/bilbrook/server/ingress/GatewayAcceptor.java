@@ -38,6 +38,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final LoadShedder shedder;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
+  private boolean hasLeader;
   private @Nullable String unavailableReason = "the ingress is starting";
 
   GatewayAcceptor(
@@ -57,6 +58,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.shedder = shedder;
     this.replies = replies;
     this.monitor = monitor;
+  }
+
+  void setHasLeader(boolean value) {
+    hasLeader = value;
   }
 
   /** Sets why logons are sent elsewhere, or null to accept them. */
@@ -164,7 +169,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     if (firm == null) {
       String reason =
           "firm " + identity.firmName() + " is unknown or revoked, or the token is wrong";
-      rejectConnection(connection, DisconnectCode.NOT_AUTHENTICATED, reason);
+      rejectCredentials(connection, DisconnectCode.NOT_AUTHENTICATED, reason);
       return null;
     }
     FirmRole role = identity.isPublisher() ? FirmRole.PUBLISHER : FirmRole.GATEWAY;
@@ -172,7 +177,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       String reason =
           "firm %s has roles %s and gateways %s, but logs on as %s %d"
               .formatted(firm.name(), firm.roles(), firm.gatewayIds(), role, identity.gatewayId());
-      rejectConnection(connection, DisconnectCode.NOT_AUTHORIZED, reason);
+      rejectCredentials(connection, DisconnectCode.NOT_AUTHORIZED, reason);
       return null;
     }
     if (!getLimits(identity, nowNs).logons.tryTakeToken(nowNs)) {
@@ -183,6 +188,18 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
     anonymousSinceNs.remove(connection);
     return firm;
+  }
+
+  /** {@code code} is final, so only an ingress with a current registry may send it. */
+  private void rejectCredentials(Connection connection, DisconnectCode code, String reason) {
+    if (hasLeader && !registry.get().isStale()) {
+      rejectConnection(connection, code, reason);
+    } else {
+      rejectConnection(
+          connection,
+          DisconnectCode.UNAVAILABLE,
+          reason + "; the ingress is cut off, so its list of firms may be out of date");
+    }
   }
 
   private GatewayLimits getLimits(GatewayIdentity identity, long nowNs) {

@@ -15,6 +15,8 @@ final class GatewayLimits {
   /** A gateway may use this many seconds of its order rate at once. */
   private static final double ORDER_BURST_SECONDS = 1;
 
+  private static final long ALLOWANCE_REPORT_INTERVAL_NS = 250_000_000;
+
   private static final double REFUSAL_LOG_LINES_PER_SECOND = 0.1;
 
   /**
@@ -33,6 +35,7 @@ final class GatewayLimits {
   final TokenBucket statusReports;
   private final TokenBucket orders;
   private boolean hasOrderLimit;
+  private long reportDueTimeNs;
 
   /** The gateway's next sequence number at the end of its last session at this worker. */
   private long endSequence = Long.MAX_VALUE;
@@ -66,6 +69,34 @@ final class GatewayLimits {
    */
   void startSession(long nextGatewaySequence, long nowNs) {
     orders.refillTokens(Math.max(0, nextGatewaySequence - endSequence), nowNs);
+    reportDueTimeNs = nowNs;
+  }
+
+  /**
+   * Continues from another worker's report, so that the gateway gets no second burst here.
+   *
+   * @param remainingCount its burst {@code ageNs} ago, less the orders since then
+   */
+  void limitBurst(long remainingCount, long ageNs) {
+    if (hasOrderLimit) {
+      orders.limitTokens(remainingCount, Math.max(0, ageNs));
+    }
+  }
+
+  /**
+   * Returns whether the remaining burst is due to be reported, and then schedules the next report.
+   */
+  boolean tryStartReport(long nowNs) {
+    if (!hasOrderLimit || nowNs - reportDueTimeNs < 0) {
+      return false;
+    }
+    reportDueTimeNs = nowNs + ALLOWANCE_REPORT_INTERVAL_NS;
+    return true;
+  }
+
+  /** Rounds up, so that a move refuses no order within the limit. */
+  long getRemainingBurst(long nowNs) {
+    return (long) Math.ceil(orders.getTokens(nowNs));
   }
 
   void endSession(long nextGatewaySequence) {

@@ -233,6 +233,7 @@ public final class IngressWorker implements Agent {
     if (leader.mustEvacuate()) {
       sessions.requestMoves(nowNs);
     }
+    acceptor.setHasLeader(leader.getConnection() != null);
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);

@@ -15,6 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.sequencer.AllowanceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -229,6 +230,22 @@ final class LeaderLink {
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
       connection.close("the leader does not read logon requests");
+    }
+  }
+
+  /** Reports the gateway sequence up to which the rate limit admits orders at {@code nowNs}. */
+  void sendAllowance(GatewaySession session, long sequenceLimit, long nowNs) {
+    Connection connection = getConnection();
+    if (connection != null) {
+      AllowanceReportEncoder report =
+          new AllowanceReportEncoder()
+              .wrapAndApplyHeader(scratch, 0, headerEncoder)
+              .gatewayId(session.gatewayId)
+              .sessionId(session.sessionId)
+              .sequenceLimit(sequenceLimit)
+              .timeNs(marketClock.toMarketTimeNs(nowNs));
+      // The next report replaces one that does not fit.
+      connection.send(scratch, 0, report.limit());
     }
   }
 

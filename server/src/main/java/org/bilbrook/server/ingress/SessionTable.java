@@ -200,6 +200,12 @@ final class SessionTable {
     session.nextGatewaySequence = message.nextGatewaySequence();
     session.logonGatewaySequence = session.nextGatewaySequence;
     session.limits.startSession(session.nextGatewaySequence, nowNs);
+    if (message.allowanceTimeNs() != 0) {
+      session.limits.limitBurst(
+          message.allowanceSequenceLimit() - session.nextGatewaySequence,
+          config.marketClock().toMarketTimeNs(nowNs) - message.allowanceTimeNs());
+    }
+    reportAllowance(session, nowNs);
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
@@ -304,6 +310,7 @@ final class SessionTable {
         }
         endHandover(session, drainTimeNs);
       }
+      reportAllowance(session, drainTimeNs);
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {
         session.lastFrameTimeNs = drainTimeNs;
@@ -397,6 +404,13 @@ final class SessionTable {
     if (session.handover.isResending()) {
       session.handover.markSettled();
       admission.releaseHorizon(session.gatewayId, session.sessionId, nowNs);
+    }
+  }
+
+  private void reportAllowance(GatewaySession session, long nowNs) {
+    if (session.isEstablished && session.limits.tryStartReport(nowNs)) {
+      long sequenceLimit = session.nextGatewaySequence + session.limits.getRemainingBurst(nowNs);
+      leader.sendAllowance(session, sequenceLimit, nowNs);
     }
   }
 

@@ -37,6 +37,16 @@ final class TokenBucket {
     tokens = Math.clamp(tokens - spentCount, 0, capacity);
   }
 
+  double getTokens(long nowNs) {
+    refillTokens(0, nowNs);
+    return tokens;
+  }
+
+  /** Lowers the level to at most {@code count} plus the tokens earned in {@code elapsedNs}. */
+  void limitTokens(long count, long elapsedNs) {
+    tokens = Math.clamp(count + elapsedNs * tokensPerNs, 0, tokens);
+  }
+
   boolean tryTakeToken(long nowNs) {
     return takeTokens(1, nowNs) == 1;
   }

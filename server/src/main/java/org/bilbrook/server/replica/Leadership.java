@@ -83,7 +83,6 @@ final class Leadership {
     entry = entryBuffer;
     model = models.getModel();
     sessions = new LeaderSessions(state.copySessions());
-    models.setSessionLookup(gatewayId -> sessions.getSourceOf(gatewayId) != null);
     merger =
         new OrderMerger(
             state.getHorizonNs(),
@@ -91,6 +90,7 @@ final class Leadership {
             model,
             services.random(),
             services.orderingExecutor());
+    state.getSplitTieSeed().ifPresent(merger::continueSplitTie);
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
         new SourceManager(
@@ -215,6 +215,7 @@ final class Leadership {
     if (fit != null) {
       sendFit(fit);
     }
+    dispatcher.continueResends();
     dispatcher.dispatchOutcomes(dispatchedBatchNumber);
   }
 

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.core.clock.ClockSummary;
@@ -39,7 +38,7 @@ final class ModelUpdater {
 
   private static final long SESSION_CHECK_INTERVAL_NS = 1_000_000_000;
 
-  /** A gateway that is not degraded leaves the model after this many checks without a session. */
+  /** A gateway that is not degraded leaves the model after this many checks without a summary. */
   private static final int DEPARTURE_CHECK_COUNT = 10;
 
   private final Executor executor;
@@ -56,7 +55,6 @@ final class ModelUpdater {
 
   private final int[] absenceCountsByGateway = new int[Limits.MAX_GATEWAY_COUNT];
   private final Set<Integer> departedIds = new HashSet<>();
-  private IntPredicate hasSession = _ -> true;
   private long lastSessionCheckNs = Long.MIN_VALUE / 2;
   private SummarySchedule schedule = new SummarySchedule();
   private PublishableModel model = new PublishableModel(PreparedModel.createInitial());
@@ -75,11 +73,6 @@ final class ModelUpdater {
   /** Sets the source of the logged histories, by gateway identifier. */
   void setHistoryLookup(IntFunction<ClockHistory> newHistoryLookup) {
     historyLookup = newHistoryLookup;
-  }
-
-  /** Sets the test of whether a gateway identifier has a session. */
-  void setSessionLookup(IntPredicate newHasSession) {
-    hasSession = newHasSession;
   }
 
   void onLeadershipGained() {
@@ -200,9 +193,7 @@ final class ModelUpdater {
   private void findDepartedGateways() {
     Model current = model.prepared().getModel();
     for (int gatewayId : current.getEntries().keySet()) {
-      if (hasSession.test(gatewayId)) {
-        absenceCountsByGateway[gatewayId] = 0;
-      } else if (!ModelBuilder.isDegraded(current, gatewayId)
+      if (!ModelBuilder.isDegraded(current, gatewayId)
           && ++absenceCountsByGateway[gatewayId] >= DEPARTURE_CHECK_COUNT) {
         summaries[gatewayId] = null;
         departedIds.add(gatewayId);

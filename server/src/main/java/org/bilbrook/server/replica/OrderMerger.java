@@ -83,6 +83,11 @@ final class OrderMerger {
     setModel(model);
   }
 
+  /** Orders the rest of the tie at the horizon by the seed that an earlier leader drew for it. */
+  void continueSplitTie(long tieSeed) {
+    times.continueSplitTie(tieSeed);
+  }
+
   /** Orders by {@code newModel} from the next batch on, which publishes it. */
   void setModel(PublishableModel newModel) {
     model = newModel.prepared();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.server.replica.OutcomeQueue.BlockConsumer;
@@ -14,12 +15,15 @@ import org.bilbrook.server.replica.OutcomeQueue.BlockConsumer;
  * released, because an acknowledgement reveals a position.
  */
 final class OutcomeDispatcher {
+  private static final int RESEND_STEP_LENGTH = 32 * 1024;
+
   private final OutcomeStore store;
   private final LeaderSessions sessions;
   private final long inheritedBatchNumber;
   private final OutcomeQueue unsent = new OutcomeQueue();
   private final BitSet rewoundGatewayIds = new BitSet();
   private final Map<Integer, LongConsumer> preambles = new HashMap<>();
+  private final Int2ObjectHashMap<OutcomeResend> resendsByGateway = new Int2ObjectHashMap<>();
   private final BlockConsumer liveSender = this::sendLiveBlock;
 
   OutcomeDispatcher(ReplicatedState state, LeaderSessions sessions) {
@@ -71,7 +75,47 @@ final class OutcomeDispatcher {
     }
   }
 
+  /** Runs {@code action} once no outcome of the gateway waits to be resent. */
+  void runAfterResend(int gatewayId, Runnable action) {
+    OutcomeResend resend = resendsByGateway.get(gatewayId);
+    if (resend == null) {
+      action.run();
+    } else {
+      resend.addEndAction(action);
+    }
+  }
+
+  /** Divides one step equally among the unfinished resends. */
+  void continueResends() {
+    for (OutcomeResend resend : resendsByGateway.values()) {
+      resend.sendQueuedBlocks(RESEND_STEP_LENGTH / resendsByGateway.size());
+    }
+    removeDrainedResends();
+  }
+
+  private void removeDrainedResends() {
+    for (var resends = resendsByGateway.values().iterator(); resends.hasNext(); ) {
+      OutcomeResend resend = resends.next();
+      if (resend.isDrained()) {
+        resends.remove();
+        resend.runEndActions();
+      }
+    }
+  }
+
+  private void restartResend(int gatewayId) {
+    OutcomeResend previous = resendsByGateway.remove(gatewayId);
+    if (previous != null) {
+      previous.runEndActions();
+    }
+    Source source = sessions.getSourceOf(gatewayId);
+    if (source != null && source.link != null) {
+      resendsByGateway.put(gatewayId, new OutcomeResend(source.link));
+    }
+  }
+
   private void resendOutcomes(long releasedBatchNumber) {
+    rewoundGatewayIds.stream().forEach(this::restartResend);
     store.forEachUnconfirmed(
         (block, gateBatchNumber) -> {
           if (rewoundGatewayIds.get(block.getGatewayId())
@@ -80,17 +124,29 @@ final class OutcomeDispatcher {
             if (preamble != null) {
               preamble.accept(block.getFirstGatewaySequence());
             }
-            sendBlock(block);
+            OutcomeResend resend = resendsByGateway.get(block.getGatewayId());
+            if (resend != null) {
+              resend.addBlock(block);
+            }
           }
         });
+    removeDrainedResends();
     preambles.values().forEach(preamble -> preamble.accept(Long.MAX_VALUE));
     preambles.clear();
     rewoundGatewayIds.clear();
   }
 
   private void sendLiveBlock(OutcomeBlock block, long gateBatchNumber) {
-    if (!rewoundGatewayIds.get(block.getGatewayId())) {
+    if (rewoundGatewayIds.get(block.getGatewayId())) {
+      return;
+    }
+    OutcomeResend resend = resendsByGateway.get(block.getGatewayId());
+    if (resend == null) {
       sendBlock(block);
+    } else {
+      // The queue must not grow, or a resend to a fast gateway would never end.
+      resend.addBlock(block);
+      resend.sendQueuedBlocks(block.getLength());
     }
   }
 

@@ -137,6 +137,11 @@ final class PendingTimes {
     }
   }
 
+  void continueSplitTie(long tieSeed) {
+    splitKeyNs = horizonNs;
+    splitTieSeed = tieSeed;
+  }
+
   /** Returns the tie seed for the last selection: a new one, unless it is part of a split tie. */
   long drawTieSeed() {
     return selectedCount > 0 && isTieSplit() ? splitTieSeed : seedSource.nextLong();

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.MutableInteger;
@@ -51,6 +52,8 @@ final class ReplicatedState {
   private long horizonNs;
   private long historyHash;
   private long modelVersion;
+  private long lastBaseTimeNs = Long.MIN_VALUE;
+  private long lastTieSeed;
   private long segmentCount;
   private byte[] encodedModel = new byte[0];
   private @Nullable SegmentContext unloggedContext;
@@ -160,6 +163,10 @@ final class ReplicatedState {
     }
     historyHash = batch.computeHash();
     modelVersion = batch.getModelVersion();
+    if (batch.getOrderCount() > 0) {
+      lastBaseTimeNs = batch.getBaseTimeNs();
+      lastTieSeed = batch.getTieSeed();
+    }
     if (batch.hasModel()) {
       encodedModel = batch.copyModelBytes();
     }
@@ -189,6 +196,11 @@ final class ReplicatedState {
 
   long getHorizonNs() {
     return horizonNs;
+  }
+
+  /** Returns the last batch's tie seed, if the horizon has not passed its orders' common key. */
+  OptionalLong getSplitTieSeed() {
+    return lastBaseTimeNs == horizonNs ? OptionalLong.of(lastTieSeed) : OptionalLong.empty();
   }
 
   /** Returns the model in force; empty before the first. */

@@ -19,6 +19,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.sequencer.AllowanceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -356,6 +357,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         case ConfirmationsDecoder.TEMPLATE_ID ->
             sources.onConfirmations(
                 new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
+        case AllowanceReportDecoder.TEMPLATE_ID ->
+            sources.onAllowanceReport(
+                link, new AllowanceReportDecoder().wrapAndApplyHeader(buffer, offset, header));
         case ClockSummaryReportDecoder.TEMPLATE_ID -> {
           var report = new ClockSummaryReportDecoder().wrapAndApplyHeader(buffer, offset, header);
           var summary = new UnsafeBuffer();

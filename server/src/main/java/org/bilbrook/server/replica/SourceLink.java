@@ -134,6 +134,7 @@ final class SourceLink {
       long timelySequenceLimit,
       long backlogStartNs,
       boolean isHandover,
+      OrderAllowance allowance,
       byte[] summary) {
     flushOutcomes();
     var encoder =
@@ -147,6 +148,8 @@ final class SourceLink {
             .timelySequenceLimit(timelySequenceLimit)
             .backlogStartNs(backlogStartNs)
             .isHandover(isHandover ? Flag.YES : Flag.NO)
+            .allowanceSequenceLimit(allowance.sequenceLimit())
+            .allowanceTimeNs(allowance.timeNs())
             .putSummary(summary, 0, summary.length);
     sendMessage(message, encoder.limit());
   }

@@ -7,10 +7,12 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.sbe.sequencer.AllowanceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
@@ -55,6 +57,7 @@ final class SourceManager {
   /** By evicted gateway, the market time from which its orders were still in their windows. */
   private final Long2LongHashMap evictionTimesNs = new Long2LongHashMap(Long.MAX_VALUE);
 
+  private final Int2ObjectHashMap<OrderAllowance> allowancesByGateway = new Int2ObjectHashMap<>();
   private final IntArrayList displacedGatewayIds = new IntArrayList();
   private final IngressHealth health;
   private final long evictionTimeoutNs;
@@ -215,6 +218,7 @@ final class SourceManager {
                 timelySequenceLimit,
                 backlogStartNs,
                 isHandover,
+                allowancesByGateway.getOrDefault(gatewayId, OrderAllowance.NONE),
                 models.getEncodedSummary(gatewayId));
     releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
   }
@@ -267,6 +271,15 @@ final class SourceManager {
       if (quota.shouldLogConfirmation(gateway.gatewayId(), gateway.confirmedGatewaySequence())) {
         merger.scheduleConfirmationRecord(gateway.gatewayId());
       }
+    }
+  }
+
+  /** Keeps what remains of a gateway's burst, for the worker of its next session. */
+  void onAllowanceReport(SourceLink link, AllowanceReportDecoder report) {
+    Source source = sessions.getSource(link.getSourceId());
+    if (sessions.isCurrent(report.gatewayId(), source, report.sessionId())) {
+      allowancesByGateway.put(
+          report.gatewayId(), new OrderAllowance(report.sequenceLimit(), report.timeNs()));
     }
   }
 
@@ -493,13 +506,18 @@ final class SourceManager {
     Session session = sessions.getSession(gatewayId);
     handovers.remove(gatewayId);
     sessions.setSession(gatewayId, session.toClosed());
-    releaseActions.accept(
+    Runnable notice =
         () -> {
           SourceLink link = source.getOpenLink();
           if (link != null) {
             link.sendSessionClosed(gatewayId, session.sessionId(), reason);
           }
-        });
+        };
+    // A throttled gateway can confirm only the outcomes that it has received.
+    releaseActions.accept(
+        reason == CloseReason.UNCONFIRMED
+            ? () -> dispatcher.runAfterResend(gatewayId, notice)
+            : notice);
   }
 
   /** Returns null for a message that was meant for an earlier leadership of this replica. */

@@ -6,6 +6,7 @@ import static org.bilbrook.server.ingress.OrderEntryFixture.SETTINGS;
 import static org.bilbrook.server.ingress.OrderEntryFixture.TOKEN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
@@ -14,7 +15,6 @@ import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Credentials, rate limits and overload. All durations are virtual. */
@@ -39,6 +39,20 @@ class AdmissionLimitsTest {
     assertRejected(fixture.createSettings("firm0", TOKEN, 0).asPublisher(), "as PUBLISHER 0");
     assertRejected(
         fixture.createSettings("firm" + PUBLISHER_ID, TOKEN, PUBLISHER_ID), "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void retriesCredentialsThatOnlyIngressWithoutLeaderRejects() {
+    fixture.updateFirm(0, Firm.NO_RATE_LIMIT, true);
+    fixture.leader.pause();
+    fixture.runMilliseconds(400);
+    SimulatedGateway gateway = fixture.startGateway(fixture.createSettings("firm0", TOKEN, 0));
+    fixture.runMilliseconds(50);
+    assertNotEquals(GatewayState.REJECTED, gateway.client.getState());
+
+    fixture.updateFirm(0, Firm.NO_RATE_LIMIT, false);
+    fixture.leader.resume();
+    fixture.runUntil(gateway::isLoggedOn);
   }
 
   @Test
@@ -68,12 +82,11 @@ class AdmissionLimitsTest {
     }
     twoWorkers.drainAndVerify();
 
-    // Ten seconds at the limit, and one burst at each worker.
-    assertEquals(12_000, gateway.sequencesByGatewaySequence.size(), 200);
+    // Ten seconds at the limit, and one burst.
+    assertEquals(11_000, gateway.sequencesByGatewaySequence.size(), 200);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-burst-at-each-worker.md")
   void grantsNoSecondBurstAtAnotherWorker() {
     var twoWorkers = new OrderEntryFixture(2);
     twoWorkers.updateFirm(0, 1000, false);
@@ -86,6 +99,20 @@ class AdmissionLimitsTest {
     // Two seconds at the limit, and one burst.
     int acknowledgedCount = twoWorkers.gateways.getFirst().sequencesByGatewaySequence.size();
     assertTrue(acknowledgedCount <= 3020, "acknowledgedCount is " + acknowledgedCount);
+  }
+
+  @Test
+  void refusesNothingWithinLimitAcrossMove() {
+    var twoWorkers = new OrderEntryFixture(2);
+    twoWorkers.updateFirm(0, 1000, false);
+    // This leaves a twentieth of the burst after 1.9 s.
+    twoWorkers.startTrading(1, 1500);
+    twoWorkers.runMilliseconds(1600);
+    twoWorkers.workerNetworks[0].close();
+    twoWorkers.runMilliseconds(250);
+    twoWorkers.drainAndVerify();
+
+    assertEquals(Map.of(), twoWorkers.gateways.getFirst().refusals);
   }
 
   @Test

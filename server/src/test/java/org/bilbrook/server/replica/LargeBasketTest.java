@@ -52,10 +52,18 @@ class LargeBasketTest {
     assertEquals(4, sequenceAllOrders().size());
   }
 
-  @Test
-  void ordersSplitTieByOneHashForEachGateway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersSplitTieByOneHashForEachGateway(boolean hasFailover) {
     for (int index = 0; index < 2 * GATEWAY_COUNT; index++) {
       addBasket(index % GATEWAY_COUNT, 5000, index % 2 == 0 ? 9000 : 1, Long.BYTES);
+    }
+    if (hasFailover) {
+      source.closeThrough(startTimeNs + 10_000);
+      fixture.simulation.runUntil(() -> !fixture.readFeed().isEmpty(), 100_000_000);
+      assertTrue(fixture.readFeed().size() < timesNs.size());
+      fixture.replaceLeader(false);
+      fixture.awaitResumption();
     }
 
     List<BatchView> batches = sequenceAllOrders();

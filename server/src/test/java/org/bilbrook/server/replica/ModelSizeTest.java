@@ -19,11 +19,12 @@ class ModelSizeTest {
       IntStream.rangeClosed(-16, 16).map(index -> 1000 * index).toArray();
 
   @Test
-  void removesGatewayWithoutSessionUnlessItIsDegraded() {
+  void removesGatewayWithoutSummariesUnlessItIsDegraded() {
     var fixture = new SequencerFixture(1, 1);
     ScriptedSource source = fixture.sources.getFirst();
-    fixture.logOn(source, 0);
     for (int gatewayId = 0; gatewayId < 3; gatewayId++) {
+      // The logged session stays open after a logoff.
+      fixture.logOn(source, gatewayId);
       ClockStatus status = gatewayId == 2 ? ClockStatus.BOUND_REFUTED : ClockStatus.HEALTHY;
       source.reportClockSummary(
           new ClockSummary(gatewayId, status, KNOTS_NS, 0, 0, 0, PathEvidence.NONE));
@@ -51,6 +52,11 @@ class ModelSizeTest {
   private static Set<Integer> readListedGatewaysAfter(SequencerFixture fixture, int durationS) {
     long endNs = fixture.getTimeNs() + durationS * 1_000_000_000L;
     while (fixture.getTimeNs() < endNs) {
+      fixture
+          .sources
+          .getFirst()
+          .reportClockSummary(
+              new ClockSummary(0, ClockStatus.HEALTHY, KNOTS_NS, 0, 0, 0, PathEvidence.NONE));
       fixture.closeAllSlots();
     }
     fixture.sources.getFirst().addOrder(0, fixture.getTimeNs());

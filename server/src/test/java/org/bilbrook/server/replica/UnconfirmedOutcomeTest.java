@@ -14,17 +14,7 @@ class UnconfirmedOutcomeTest {
 
   @Test
   void takesNoOrdersBeyondQuotaAndResendsEveryOutcome() {
-    fixture.logOn(source, 0);
-    // Alternating reasons give each order its own block: up to 29 MB.
-    for (int index = 0; index < 400 && source.closeReasonsBySession.isEmpty(); index++) {
-      for (int pairIndex = 0; pairIndex < 1000; pairIndex++) {
-        source.addRefusal(0, RefusalReason.RATE_LIMITED);
-        source.addRefusal(0, RefusalReason.WINDOW_CLOSED);
-      }
-      fixture.closeAllSlots();
-    }
-    int outcomeCount = source.outcomes.size();
-    source.outcomes.clear();
+    int outcomeCount = exhaustQuota();
     fixture.replaceLeader(true);
     fixture.awaitResumption();
     logOnAgain(2);
@@ -43,9 +33,42 @@ class UnconfirmedOutcomeTest {
     assertEquals(1, source.outcomes.get(order).sequence());
   }
 
+  @Test
+  void resendDelaysNoOtherGatewayAndEndsBeforeItsSessionIsThrottled() {
+    int outcomeCount = exhaustQuota();
+    source.requestLogon(1, 9, 1, 1);
+    source.requestLogon(0, 2, 1, 2);
+    fixture.closeAllSlots();
+    source.addOrder(0, fixture.getTimeNs());
+    OrderId otherOrder = source.addOrder(1, fixture.getTimeNs());
+    fixture.closeAllSlots();
+
+    assertEquals(1, source.outcomes.get(otherOrder).sequence());
+    assertTrue(source.outcomes.size() < outcomeCount / 4, "resent " + source.outcomes.size());
+    fixture.simulation.runUntil(
+        () -> source.closeReasonsBySession.containsKey(2L), 1000 * SequencerFixture.MILLISECOND_NS);
+    assertEquals(outcomeCount + 1, source.outcomes.size());
+  }
+
+  /** Returns the number of unconfirmed outcomes of gateway 0. */
+  private int exhaustQuota() {
+    fixture.logOn(source, 0);
+    // Alternating reasons give each order its own block: up to 29 MB.
+    for (int index = 0; index < 400 && source.closeReasonsBySession.isEmpty(); index++) {
+      for (int pairIndex = 0; pairIndex < 1000; pairIndex++) {
+        source.addRefusal(0, RefusalReason.RATE_LIMITED);
+        source.addRefusal(0, RefusalReason.WINDOW_CLOSED);
+      }
+      fixture.closeAllSlots();
+    }
+    int outcomeCount = source.outcomes.size();
+    source.outcomes.clear();
+    return outcomeCount;
+  }
+
   private void logOnAgain(long sessionId) {
     source.requestLogon(0, sessionId, 1, sessionId);
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 50; index++) {
       fixture.closeAllSlots();
     }
   }
