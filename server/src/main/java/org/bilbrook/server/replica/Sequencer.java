@@ -138,6 +138,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       counters.modelCount.incrementAndGet();
     }
     if (leadership != null) {
+      publishCommittedHash();
       leadership.onEntryApplied(index, entry);
     }
   }
@@ -149,6 +150,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     models.adoptLoggedModel(state.getEncodedModel());
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
+    publishCommittedHash();
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained();
     leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
@@ -250,6 +252,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   private long getLeaderTerm() {
     return leadership == null ? 0 : leadership.getTerm();
+  }
+
+  private void publishCommittedHash() {
+    services.distributor().setCommittedHash(state.getNextBatchNumber() - 1, state.getHistoryHash());
   }
 
   private void publishState() {
