@@ -4,6 +4,19 @@
 
 **Symptom.** Published probabilities were off by 0.09 to 0.35.
 
-**Cause.** An uneven path with its peers' round trip is taken for clock error, and the published distribution is too narrow for the wrong correction.
+**Cause.** Probes show only the sum of a clock's error and its path's asymmetry. Adding x to the clock, taking x from the downlink and adding it to the uplink
+changes no probe. The unresolved part is one constant for each gateway, and does not average out over its orders. A probability that is right over all the markets with
+those probes is therefore wrong in each one. [A skew at the usual round trip](bug-hidden-skew.md) is the extreme case. The wide tails add to the error on purpose.
+
+**Failed attempt.** Narrower tails calibrate large markets better, and small ones hardly at all. They make confident race pairs wrong, which misleads more.
+
+| `bilbrook sweep --kinds 9 --seed 3`; tail extensions | Calibration error, 30 or more gateways | 10 or fewer | Kinds with over 15% of the confident race pairs wrong |
+|---|---|---|---|
+| **8, 7, 6 and 5 deviations** | 0.13 to 0.18 | 0.15 to 0.32 | 0 |
+| 4 and 2 | 0.04 to 0.12 | 0.09 to 0.30 | 8 |
+| None | 0.05 to 0.12 | 0.10 to 0.29 | 7 |
+
+Racing orders are close in true time, so the same gap between two published times is weaker evidence for them than for other orders. The service does not know which orders race, and
+publishes one probability for both.
 
 **Test.** `KnownClockIssuesTest.publishedDistributionCoversErrorOnUnevenPath`, an expected failure.
