@@ -9,7 +9,7 @@ If the leader's hold expired first, it also closed the sessions, whose new hands
 can get an ingress [excluded or evicted](bug-punctual-orders-refused-without-fault.md).
 
 **Fix.** The leader ends an expired hold without closing a session. It tells the new worker from which time the gateway's windows were open
-at the handover or eviction. Until the gateway has caught up, such an order that misses its window is refused as `OVERLOADED`. It is still
+at the handover, the eviction, or the stall that made it leave. Until the gateway has caught up, such an order that misses its window is refused as `OVERLOADED`. It is still
 `WINDOW_CLOSED` if it was late before, or if the gateway resent nothing within the handover's timeout.
 
 **What it does not do.** It adds no capacity, so these orders are still refused. A longer hold would let one firm stall the market, and

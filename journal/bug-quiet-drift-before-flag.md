@@ -6,7 +6,7 @@ Found in benchmark runs; see [offset estimation](offset-estimation.md) and [flag
 
 | Cause | Fix | Test |
 |---|---|---|
-| The bound waited for the filter, which needs several times the path's noise | It also covers the [proven shift](bug-good-clocks-leave-reported-bounds.md) that the filter has not followed, from 15 µs on | `KnownClockIssuesTest.quietDriftStaysWithinDeclaredBounds` |
+| The bound waited for the filter, which needs several times the path's noise | It also covers the [proven shift](bug-good-clocks-leave-reported-bounds.md) that the filter has not followed, from 15 µs and half the report on, once the baseline has 4 s of probes | `KnownClockIssuesTest.quietDriftStaysWithinDeclaredBounds` |
 | Outside a backlog, a penalty waited for a full model, which takes up to 1 s. Its growth waited for the model interval | A new flag, or growth by a quarter, revises the penalty at the summary's market time | `PenaltyDelayTest` |
 | The histogram of the jitter's shape forgot over thousands of readings | It restarts when the deviation has grown fourfold | `JitterPenaltyTest` |
 

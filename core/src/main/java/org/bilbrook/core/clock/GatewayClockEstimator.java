@@ -425,7 +425,7 @@ public final class GatewayClockEstimator {
     double radiusNs =
         hasReport
             ? Math.max(
-                reportedNs + Math.abs(errorNs) + estimator.shift.getUnfollowedShiftNs(),
+                reportedNs + Math.abs(errorNs) + estimator.shift.getUnfollowedShiftNs(reportedNs),
                 3 * estimator.jitter.getDeviationNs())
             : 0;
     // One reading does not refute a report, but it may follow a step. The orders before the step

@@ -18,6 +18,7 @@ final class ProvenShift {
   /** The share of a movement that the filter does not confirm and that each block discards. */
   private static final double DECAY_GAIN = 1.0 / 40;
 
+  private final SampleWindow periodDelaysNs = new SampleWindow(PERIOD_BLOCK_COUNT);
   private double pathDelayNs = Double.POSITIVE_INFINITY;
   private double inheritedDelayNs = Double.POSITIVE_INFINITY;
   private double usualDelayNs = Double.POSITIVE_INFINITY;
@@ -30,9 +31,6 @@ final class ProvenShift {
   private double commonTotalNs;
   private double previousUplinkNs = Double.POSITIVE_INFINITY;
   private double previousDownlinkNs = Double.POSITIVE_INFINITY;
-  private int periodBlockCount;
-  private double periodMinDelayNs = Double.POSITIVE_INFINITY;
-  private double periodDelaySumNs;
 
   /** Starts from the previous session's delay, since a session often begins in congestion. */
   void inheritPathDelay(double delayNs) {
@@ -121,21 +119,18 @@ final class ProvenShift {
 
   private void updatePathDelay(double delayNs) {
     setPathDelay(Math.min(pathDelayNs, delayNs));
-    periodMinDelayNs = Math.min(periodMinDelayNs, delayNs);
-    periodDelaySumNs += delayNs;
-    if (++periodBlockCount < PERIOD_BLOCK_COUNT) {
+    periodDelaysNs.addValue(delayNs);
+    if (!periodDelaysNs.isFull()) {
       return;
     }
-    double meanNs = periodDelaySumNs / periodBlockCount;
+    double minNs = periodDelaysNs.getQuantile(0);
+    double medianNs = periodDelaysNs.getMedian();
+    periodDelaysNs.clear();
     double queueNs =
         Math.min(
-            (1 - PATH_GAIN) * (periodMinDelayNs - pathDelayNs),
-            MAX_QUEUE_IN_SCATTERS * (meanNs - periodMinDelayNs));
-    setPathDelay(periodMinDelayNs - queueNs);
-    usualDelayNs = Math.min(meanNs, (1 - PATH_GAIN) * usualDelayNs + PATH_GAIN * meanNs);
-    periodBlockCount = 0;
-    periodMinDelayNs = Double.POSITIVE_INFINITY;
-    periodDelaySumNs = 0;
+            (1 - PATH_GAIN) * (minNs - pathDelayNs), MAX_QUEUE_IN_SCATTERS * (medianNs - minNs));
+    setPathDelay(minNs - queueNs);
+    usualDelayNs = Math.min(medianNs, (1 - PATH_GAIN) * usualDelayNs + PATH_GAIN * medianNs);
   }
 
   /** The path's asymmetry can change by as much as its delay. */

@@ -36,6 +36,7 @@ final class ShiftTracker {
 
   private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
+  private static final int MATURE_BLOCK_COUNT = 5 * SETTLING_BLOCK_COUNT;
 
   /** A clock that never stops slewing still gets a baseline. */
   private static final int MAX_SETTLING_RESTART_COUNT = 4;
@@ -293,9 +294,11 @@ final class ShiftTracker {
   }
 
   /** Returns the magnitude of the proven shift that the filter has not followed, as under noise. */
-  double getUnfollowedShiftNs() {
+  double getUnfollowedShiftNs(double reportedBoundNs) {
     double provenNs = Math.abs(proven.getShiftNs());
-    return provenNs > MIN_SHIFT_NS && isSettled()
+    // A young baseline may never have seen an empty queue.
+    return provenNs > Math.max(MIN_SHIFT_NS, reportedBoundNs / 2)
+            && baseline.getBlockCount() >= MATURE_BLOCK_COUNT
         ? Math.max(0, provenNs - Math.abs(getClockShiftNs()))
         : 0;
   }
@@ -335,7 +338,7 @@ final class ShiftTracker {
 
   /** A new baseline would hide a shift, but one from a young baseline means little. */
   private boolean canRestart() {
-    return !isSignificant || baseline.getBlockCount() < 5 * SETTLING_BLOCK_COUNT;
+    return !isSignificant || baseline.getBlockCount() < MATURE_BLOCK_COUNT;
   }
 
   /** A clock's shift shortens one direction, so the envelope shows at least half of it at once. */

@@ -93,7 +93,8 @@ final class OrderAdmission {
     timelyCount = 0;
     if (session.handover.isResending()) {
       long oldestTimeNs = marketTimeNs - MAX_RESENT_AGE_NS;
-      earliestTimeNs = Math.min(earliestTimeNs, Math.max(session.backlogStartNs, oldestTimeNs));
+      long openTimeNs = Math.max(session.closedThroughNs, session.backlogStartNs);
+      earliestTimeNs = Math.min(earliestTimeNs, Math.max(openTimeNs, oldestTimeNs));
       // An order that was waiting at the leader can be a little below the horizon, and the leader
       // clamps it. Any other order below the horizon is late.
       timelyCount =

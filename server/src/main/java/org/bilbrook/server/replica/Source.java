@@ -50,6 +50,8 @@ final class Source {
   private long disconnectedNs;
 
   private boolean isSuspected;
+  private long recentStallStartNs = Long.MAX_VALUE;
+  private long sinceSuspicionNs;
 
   Source(int sourceId) {
     this.sourceId = sourceId;
@@ -117,6 +119,25 @@ final class Source {
     sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
     disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
     isSuspected = disconnectedNs > 0 || stalledNs > timeoutNs / 2;
+  }
+
+  /** Remembers a suspected stall until {@code timeoutNs} after its end. */
+  void updateRecentStall(long waitedNs, long timeoutNs, long horizonNs) {
+    sinceSuspicionNs = isSuspected ? 0 : sinceSuspicionNs + waitedNs;
+    if (isSuspected) {
+      recentStallStartNs =
+          Math.min(recentStallStartNs, Math.max(horizonNs, getCompleteThroughNs()));
+    } else if (sinceSuspicionNs > timeoutNs) {
+      recentStallStartNs = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Returns the market time at which a recent stall began, or {@link Long#MAX_VALUE}. A source that
+   * recovers closes its slots without the gateways that have left it meanwhile.
+   */
+  long getRecentStallStartNs() {
+    return recentStallStartNs;
   }
 
   /**

@@ -171,6 +171,7 @@ final class SourceManager {
     // An order that the previous source had not received is late if that source closed its slot.
     long receivedThroughNs =
         previousSource != null
+                && previous.sessionId() != sessionId
                 && !handovers.contains(gatewayId)
                 && !merger.hasQueuedRefusal(gatewayId)
             ? previousSource.getCompleteThroughNs()
@@ -203,10 +204,14 @@ final class SourceManager {
       handovers.add(gatewayId, floorNs);
     }
     long evictionTimeNs = evictionTimesNs.remove(gatewayId);
+    long stallStartNs =
+        previousSource == null ? Long.MAX_VALUE : previousSource.getRecentStallStartNs();
     long backlogStartNs =
-        isHandover
-            ? Math.max(floorNs, receivedThroughNs)
-            : isSameInstance ? evictionTimeNs : Long.MAX_VALUE;
+        Math.min(
+            Math.max(stallStartNs, observedHorizonNs),
+            isHandover
+                ? Math.max(floorNs, receivedThroughNs)
+                : isSameInstance ? evictionTimeNs : Long.MAX_VALUE);
     LongConsumer reply =
         firstResentSequence ->
             link.sendLogonAccepted(
@@ -437,6 +442,7 @@ final class SourceManager {
       if (source.isExcluded && source.isLagging && !isLastResort(null)) {
         source.recordAvoidableLag(waitedNs);
       }
+      source.updateRecentStall(waitedNs, evictionTimeoutNs, merger.getHorizonNs());
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {

@@ -63,6 +63,20 @@ class EvictionTest {
     assertEquals(Map.of(lateOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
   }
 
+  @Test
+  void refusesAsOverloadedIfStalledIngressRecoversAfterGatewayLeft() {
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.partitionOneWay("gateway0", "ingress1");
+    fixture.runMilliseconds(180);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(10);
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(100);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+  }
+
   /** The survivor's link carries 6.5 MB/s, so a backlog of 3 MB outlasts the leader's hold. */
   @Test
   void keepsSessionWhoseResentOrdersReachLeaderAfterHandoverTimeout() {
