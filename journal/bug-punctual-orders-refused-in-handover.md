@@ -12,7 +12,7 @@ can get an ingress [excluded or evicted](bug-punctual-orders-refused-without-fau
 at the handover, the eviction, or the stall that made it leave. Until the gateway has caught up, such an order that misses its window is refused as `OVERLOADED`. It is still
 `WINDOW_CLOSED` if it was late before, or if the gateway resent nothing within the handover's timeout.
 
-**What it does not do.** It adds no capacity, so these orders are still refused. A longer hold would let one firm stall the market, and
+**What it does not do.** It adds no capacity, so these orders are still refused, under another reason. So are orders whose hold ends because the worker's link to the leader is reset, although no capacity is lacking there. A longer hold would let one firm stall the market, and
 [backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most. An eviction is not in the next leader's memory,
 so orders that are resent across both are `WINDOW_CLOSED`.
 
