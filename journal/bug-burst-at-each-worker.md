@@ -10,6 +10,9 @@ the gateway's second session there.
 leader passes the latest report to the next worker. A sequence number also charges the orders since the report, and
 charges a resent order once. It costs four short messages a second for each gateway that has a limit.
 
+An independent model tester of this fix found that refused orders were charged too, since they take sequence numbers. A refusal now
+makes a report due within 10 ms, or at the session's end (`refusedOrdersDoNotConsumeBurstOfNextSession`).
+
 **Not built.** An empty bucket at a new worker would refuse an honest gateway's resent orders. A bucket on the leader would count
 a backlog as a burst.
 

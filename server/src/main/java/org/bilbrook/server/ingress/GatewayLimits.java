@@ -105,6 +105,11 @@ final class GatewayLimits {
 
   /** Returns how many of {@code orderCount} orders the rate limit admits. */
   int admitOrders(int orderCount, long nowNs) {
-    return hasOrderLimit ? (int) orders.takeTokens(orderCount, nowNs) : orderCount;
+    int admittedCount = hasOrderLimit ? (int) orders.takeTokens(orderCount, nowNs) : orderCount;
+    if (admittedCount < orderCount) {
+      // Refused orders take sequence numbers, which the last report would charge to the burst.
+      reportDueTimeNs = nowNs;
+    }
+    return admittedCount;
   }
 }

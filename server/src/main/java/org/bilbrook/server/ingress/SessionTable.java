@@ -364,6 +364,7 @@ final class SessionTable {
     endHandover(session, session.lastFrameTimeNs);
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
+      reportAllowance(session, leader.getNowNs());
       session.limits.endSession(session.nextGatewaySequence);
       reportFinalConfirmation(session);
     }

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.protocol.RefusalReason;
@@ -113,6 +114,22 @@ class AdmissionLimitsTest {
     twoWorkers.drainAndVerify();
 
     assertEquals(Map.of(), twoWorkers.gateways.getFirst().refusals);
+  }
+
+  @Test
+  void refusedOrdersDoNotConsumeBurstOfNextSession() {
+    fixture.updateFirm(0, 100, false);
+    SimulatedGateway first = fixture.logOn(0);
+    IntStream.range(0, 1000).forEach(_ -> first.submitOrder(0));
+    fixture.runUntil(first::isDrained);
+    first.client.close();
+    fixture.runMilliseconds(3000);
+    SimulatedGateway second = fixture.logOn(0);
+    IntStream.range(0, 50).forEach(_ -> second.submitOrder(0));
+    fixture.runUntil(second::isDrained);
+
+    assertEquals(900, first.refusals.size());
+    assertEquals(150, fixture.leader.readFeed().size());
   }
 
   @Test
