@@ -28,6 +28,9 @@ final class EdgeMonitor {
 
   private static final long HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** For this long, a relay is not given back a load that has also made its successor lag. */
+  private static final long LOAD_LIMIT_DURATION_NS = TimeUnit.MINUTES.toNanos(1);
+
   /** After this time without a report, a relay is no longer waited for. */
   private static final long REPORT_TIMEOUT_NS = 10 * ChildRelays.HEARTBEAT_INTERVAL_NS;
 
@@ -39,8 +42,12 @@ final class EdgeMonitor {
     boolean isReporting;
     long reportTimeNs;
     long receiveTimeNs;
+    int participantCount;
     long arrivalLagNs;
     long lagNs;
+    int loadLimit = Integer.MAX_VALUE;
+    long loadLimitEndNs;
+    boolean wasExcluded;
 
     Edge(String name, PeerHealth.Node health) {
       this.name = name;
@@ -79,7 +86,9 @@ final class EdgeMonitor {
     edge.arrivalLagNs = report.arrivalLagNs();
     edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
     edge.health.setDelayNs(edge.lagNs);
-    edge.health.setLoad(report.participantCount(), report.participantCapacity());
+    edge.health.setLoad(
+        report.participantCount(), Math.min(edge.loadLimit, report.participantCapacity()));
+    edge.participantCount = report.participantCount();
   }
 
   /** Updates the exclusions. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
@@ -92,6 +101,7 @@ final class EdgeMonitor {
       }
     }
     health.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
+    edgesByName.values().forEach(edge -> updateLoadLimit(edge, nowNs));
   }
 
   int getEdgeCount() {
@@ -152,6 +162,28 @@ final class EdgeMonitor {
         selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
         selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs),
         selectMaxWithoutOutliers(timings, TreeTiming::maxLeadNs));
+  }
+
+  /**
+   * An excluded relay has no participants, and so no send lag. Without a limit it would seem able
+   * to relieve the relay that took them, and the two would be excluded in turn.
+   */
+  private void updateLoadLimit(Edge edge, long nowNs) {
+    boolean isExcluded = edge.health.isExcluded();
+    if (isExcluded) {
+      edge.loadLimitEndNs = nowNs + LOAD_LIMIT_DURATION_NS;
+      if (!edge.wasExcluded && hasSendLag(edge)) {
+        edge.loadLimit = Math.max(0, edge.participantCount - 1);
+      }
+    } else if (nowNs - edge.loadLimitEndNs >= 0
+        || (edge.wasExcluded && streamReportingEdges().noneMatch(this::hasSendLag))) {
+      edge.loadLimit = Integer.MAX_VALUE;
+    }
+    edge.wasExcluded = isExcluded;
+  }
+
+  private boolean hasSendLag(Edge edge) {
+    return edge.lagNs > spreadTargetNs && edge.arrivalLagNs <= edge.lagNs / 2;
   }
 
   private Stream<Edge> streamReportingEdges() {
