@@ -45,12 +45,14 @@ final class ParentLink implements ConnectionHandler {
   private final StripeDecoder stripeDecoder = new StripeDecoder();
   private final List<Connection> stripeConnections = new ArrayList<>();
   private long lastStripeBatchNumber;
+  private long leaderContactTimeNs;
 
   ParentLink(TreeNode node, NodeConfig parent, int stripeMask, Receiver receiver) {
     this.node = node;
     this.stripeMask = stripeMask;
     this.receiver = receiver;
     name = parent.name();
+    leaderContactTimeNs = node.getMonotonicTimeNs() - LeaderTracker.LEADER_TIMEOUT_NS;
     int port =
         parent.role() == NodeRole.REPLICA
             ? parent.ports().getDistributionPort()
@@ -72,6 +74,11 @@ final class ParentLink implements ConnectionHandler {
   /** Returns the batch of the last stripe, or {@link Long#MAX_VALUE} if the link carries none. */
   long getLastStripeBatchNumber() {
     return stripeMask == 0 ? Long.MAX_VALUE : lastStripeBatchNumber;
+  }
+
+  /** Returns whether the parent has recently forwarded a message of a leader. */
+  boolean hasLeader(long nowNs) {
+    return nowNs - leaderContactTimeNs < LeaderTracker.LEADER_TIMEOUT_NS;
   }
 
   /** Reconnects and applies the timeouts. */
@@ -108,6 +115,7 @@ final class ParentLink implements ConnectionHandler {
     if (templateId == StripeTicketDecoder.TEMPLATE_ID) {
       connectStripe(connection, codec.wrapDecoder(new StripeTicketDecoder()));
     } else if (templateId != TreeKeepaliveDecoder.TEMPLATE_ID) {
+      leaderContactTimeNs = receiveTimeNs;
       receiver.onTreeMessage(templateId, codec);
     }
   }

@@ -55,7 +55,10 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** After this long without a ciphertext for keys that are due, their batches are fetched. */
   private static final long STRIPE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(120);
 
-  /** Each report takes this many paths, so that one slow parent does not delay it. */
+  /**
+   * Each report takes this many paths that reach a leader, so that one slow parent does not delay
+   * it.
+   */
   private static final int REPORT_PATH_COUNT = 2;
 
   /** A parent whose stripes trail by this many batches is reported. */
@@ -321,8 +324,10 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** A root relay reports to every replica, so that a new leader already knows the tree. */
   private void sendReport(DirectBuffer report, int length) {
     int pathCount = node.config().parents().isEmpty() ? parents.size() : REPORT_PATH_COUNT;
+    long nowNs = node.getMonotonicTimeNs();
     for (int index = 0; index < parents.size() && pathCount > 0; index++) {
-      pathCount -= parents.get(index).sendMessage(report, length) ? 1 : 0;
+      ParentLink parent = parents.get(index);
+      pathCount -= parent.sendMessage(report, length) && parent.hasLeader(nowNs) ? 1 : 0;
     }
   }
 }
