@@ -67,6 +67,8 @@ class IngressConnector:
         self._callbacks = callbacks
         self._active: IngressLink | None = None
         self._standby: IngressLink | None = None
+        # Tries the preferred worker, and replaces `_standby` only once that has accepted it.
+        self._candidate: IngressLink | None = None
         self._is_move_requested = False
         self.last_failure = "no endpoint has answered"
 
@@ -78,7 +80,8 @@ class IngressConnector:
             await self._fatal_error
         finally:
             self._callbacks.end_session()
-            tasks = [link.task for link in (self._active, self._standby) if link]
+            tasks = [link.task for link in (self._active, self._standby, self._candidate) if link]
+            self._candidate = None
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
@@ -112,6 +115,8 @@ class IngressConnector:
                 self._replace_active(link)
             elif link is self._standby:
                 self._restart_standby(link.endpoint_index + 1)
+            elif link is self._candidate:
+                self._candidate = None
         except Exception as error:
             if not self._fatal_error.done():
                 self._fatal_error.set_exception(error)
@@ -137,7 +142,7 @@ class IngressConnector:
                     echo = messages.encode_standby_echo(market_time_ns, message.receive_time_ns)
                     self._active.connection.send(echo)
                 self._accept_standby(link)
-            case messages.MOVE:
+            case messages.MOVE if link is not self._candidate:
                 self._start_move(link)
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
@@ -167,14 +172,22 @@ class IngressConnector:
         """Handles the first `StandbyAccepted`, and its repetitions."""
         now_s = asyncio.get_running_loop().time()
         link.standby_since_s = link.standby_since_s or now_s
+        if link is self._candidate:
+            if not self._standby or not self._can_replace_standby(self._standby):
+                raise ConnectionError("the gateway has another standby connection")
+            self._standby.task.cancel()
+            self._standby, self._candidate = link, None
         if self._is_move_requested:
             self._send_logon(link)
-        elif (
-            link.endpoint_index != _PREFERRED_INDEX
+        elif not self._candidate and self._can_replace_standby(link):
+            self._candidate = self._start_link(_PREFERRED_INDEX, _PREFERRED_RETRY_INTERVAL_S)
+
+    def _can_replace_standby(self, standby: IngressLink) -> bool:
+        return (
+            standby.endpoint_index != _PREFERRED_INDEX
+            and not standby.is_logon_sent
             and self._is_standby_candidate(_PREFERRED_INDEX)
-            and now_s - link.standby_since_s > _PREFERRED_RETRY_INTERVAL_S
-        ):
-            self._restart_standby(_PREFERRED_INDEX)
+        )
 
     def _start_move(self, link: IngressLink) -> None:
         # A Move message can cross the logon with which its link became active.
@@ -205,8 +218,9 @@ class IngressConnector:
 
     def _restart_standby(self, first_index: int, delay_s: float | None = None) -> None:
         """Replaces the standby link by one to the first candidate from `first_index` on."""
-        if self._standby:
-            self._standby.task.cancel()
+        for link in filter(None, (self._standby, self._candidate)):
+            link.task.cancel()
+        self._candidate = None
         if delay_s is None:
             is_urgent = self._is_move_requested
             delay_s = _RETRY_DELAY_S if is_urgent else random.uniform(*_STANDBY_DELAY_RANGE_S)

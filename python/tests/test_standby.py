@@ -200,6 +200,26 @@ def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyP
     run_script(script)
 
 
+def test_keeps_standby_while_preferred_worker_is_retried(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        second = await cluster.accept_standby("b1")
+        cluster.active.raise_error(EOFError())
+        await second.accept_logon()
+        (await cluster.accept_connection("a1")).raise_error(EOFError())
+        third = await cluster.accept_standby("c1")
+        third.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
+        await cluster.accept_connection("a1")
+        assert not third.is_closed.is_set()
+
+        second.send_reply(messages.MOVE)
+
+        assert await third.accept_logon() == (3, True)
+
+    run_script(script)
+
+
 def test_stays_at_worker_after_eviction() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")

@@ -81,6 +81,12 @@ final class IngressConnector {
 
   private IngressLink active;
   private IngressLink standby;
+
+  /** Tries the preferred worker, and replaces {@link #standby} only once that has accepted it. */
+  private IngressLink candidate;
+
+  private boolean isCandidateStarted;
+  private long candidateEndNs;
   private long logonAttempt;
   private long epoch;
   private boolean hasLoggedOn;
@@ -104,7 +110,9 @@ final class IngressConnector {
     var linkListener = new LinkListener();
     active = new IngressLink(settings, network, linkListener);
     standby = new IngressLink(settings, network, linkListener);
+    candidate = new IngressLink(settings, network, linkListener);
     dueNs = clock.nanoTime();
+    candidateEndNs = dueNs;
   }
 
   /** Returns the active link's connection, or null. */
@@ -144,13 +152,14 @@ final class IngressConnector {
     if (failure != null) {
       replaceActiveIngress(failure);
     }
-    return active.doWork() + (hasLoggedOn ? maintainStandby(nowNs) : 0);
+    return active.doWork() + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
   }
 
   void close() {
     state = State.CLOSED;
     active.close();
     standby.close();
+    candidate.close();
   }
 
   private boolean hasSession() {
@@ -213,7 +222,7 @@ final class IngressConnector {
       }
       isStandbyStarted = true;
       standby.setEndpointIndex(lastStandbyIndex);
-    } else if (standby.isOnStandby() && isStandbyMisplaced(nowNs)) {
+    } else if (standby.isOnStandby() && !isStandbyCandidate(standby.getEndpointIndex())) {
       lastStandbyIndex = NO_INDEX;
       standby.disconnect("the standby connection moves to another ingress");
     }
@@ -227,11 +236,36 @@ final class IngressConnector {
         clock.nanoTime() + (state == State.MOVING ? SILENCE_CHECK_INTERVAL_NS : delayNs);
   }
 
-  private boolean isStandbyMisplaced(long nowNs) {
-    return !isStandbyCandidate(standby.getEndpointIndex())
-        || (active.getEndpointIndex() != PREFERRED_INDEX
-            && standby.getEndpointIndex() != PREFERRED_INDEX
-            && nowNs - standbyStartNs > PREFERRED_RETRY_INTERVAL_NS);
+  private int maintainCandidate(long nowNs) {
+    if (candidate.pollFailure() != null || !canReplaceStandby()) {
+      stopCandidate(nowNs);
+    } else if (!isCandidateStarted && nowNs - candidateEndNs > PREFERRED_RETRY_INTERVAL_NS) {
+      isCandidateStarted = true;
+      candidate.setEndpointIndex(PREFERRED_INDEX);
+    }
+    return isCandidateStarted ? candidate.doWork() : 0;
+  }
+
+  private boolean canReplaceStandby() {
+    return standby.isOnStandby()
+        && active.getEndpointIndex() != PREFERRED_INDEX
+        && standby.getEndpointIndex() != PREFERRED_INDEX;
+  }
+
+  private void stopCandidate(long nowNs) {
+    isCandidateStarted = false;
+    candidateEndNs = nowNs;
+    candidate.disconnect("the gateway has another standby connection");
+  }
+
+  private void adoptCandidate(long nowNs) {
+    if (canReplaceStandby()) {
+      IngressLink previous = standby;
+      standby = candidate;
+      candidate = previous;
+      lastStandbyIndex = PREFERRED_INDEX;
+    }
+    stopCandidate(nowNs);
   }
 
   private int findNextStandbyIndex() {
@@ -287,6 +321,9 @@ final class IngressConnector {
 
     @Override
     public void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs) {
+      if (link.equals(candidate)) {
+        adoptCandidate(receiveTimeNs);
+      }
       if (hasSession() && link.equals(standby)) {
         active.sendStandbyEcho(marketTimeNs, receiveTimeNs);
       }
@@ -304,6 +341,9 @@ final class IngressConnector {
 
     @Override
     public void onMove(IngressLink link) {
+      if (link.equals(candidate)) {
+        return;
+      }
       // A Move message can cross the logon with which this link became active.
       if (link.equals(active) && hasSession()) {
         state = State.MOVING;
@@ -368,6 +408,10 @@ final class IngressConnector {
     @Override
     public void onClosed(IngressLink link, String reason) {
       if (state == State.CLOSED) {
+        return;
+      }
+      if (link.equals(candidate)) {
+        stopCandidate(clock.nanoTime());
         return;
       }
       if (link.equals(standby)) {
