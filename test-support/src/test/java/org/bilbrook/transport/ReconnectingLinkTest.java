@@ -109,6 +109,20 @@ class ReconnectingLinkTest {
     assertEquals(1, server.connections.size());
   }
 
+  @Test
+  void keepsConnectionWhileLongMessageArrives() {
+    simulation.setSocketBufferLength(4096);
+    simulation.setDelay(20 * MS, 0);
+    startServer();
+    simulation.runUntil(() -> link.isConnected() && !server.connections.isEmpty(), 1000 * MS);
+    link.setIdleTimeoutNs(150 * MS);
+
+    server.connections.get(0).send(new UnsafeBuffer(new byte[60_000]), 0, 60_000);
+    simulation.runFor(300 * MS);
+
+    assertEquals(List.of(), client.closeReasons);
+  }
+
   private SimulatedNetwork startServer() {
     SimulatedNetwork network = simulation.createNetwork("server");
     network.listen(ADDRESS, Security.PLAIN, connection -> server);

@@ -59,7 +59,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     timeoutClock = new TimeoutClock(lastEventTimeNs);
   }
 
-  /** Reconnects when no message arrives for {@code idleTimeoutNs}. By default there is no limit. */
+  /** Reconnects when no data arrives for {@code idleTimeoutNs}. By default there is no limit. */
   public void setIdleTimeoutNs(long idleTimeoutNs) {
     this.idleTimeoutNs = idleTimeoutNs;
   }
@@ -202,6 +202,12 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       recordEvent(receiveTimeNs);
       handler.onMessage(source, buffer, offset, length, receiveTimeNs);
+    }
+
+    @Override
+    public void onPartialMessage(Connection source, int receivedLength, long receiveTimeNs) {
+      recordEvent(receiveTimeNs);
+      handler.onPartialMessage(source, receivedLength, receiveTimeNs);
     }
 
     @Override
