@@ -49,6 +49,11 @@ public final class BatchArchive implements AutoCloseable {
     return readBatchFrom(reader.getFirstIndex());
   }
 
+  /** Returns the oldest retained entry, which unlike the other views may lack a batch, or null. */
+  public @Nullable EntryView readFirstEntry() {
+    return readEntry(reader.getFirstIndex()) ? entry : null;
+  }
+
   /** Returns the newest committed batch, or null if none is retained. */
   public @Nullable EntryView readLastBatch() {
     // A search for an unreachable number ends on the last entry, which has the next batch number.

@@ -92,6 +92,9 @@ final class BatchFetcher implements Agent {
     if (fetch.isGap && fetch.spool.getCompleteEntry(fetch.batchNumber) != null) {
       fetch.result = FetchResult.createSuccess(fetch.batchNumber + 1);
     }
+    if (fetch.isCancelled && fetch.result == null && fetch.batchNumber == readAheadBatchNumber) {
+      readAheadBatchNumber = Long.MAX_VALUE;
+    }
     if (fetch.result != null || fetch.isCancelled) {
       return true;
     }
@@ -111,6 +114,9 @@ final class BatchFetcher implements Agent {
       best.startFetch(fetch, nowNs);
     } else if (best == null && !fetch.resultsBySource.containsValue(null)) {
       fetch.result = combineFailures(fetch);
+      if (fetch.batchNumber == readAheadBatchNumber) {
+        readAheadBatchNumber = Long.MAX_VALUE;
+      }
     }
     return fetch.result != null;
   }

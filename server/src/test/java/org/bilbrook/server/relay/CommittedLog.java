@@ -25,6 +25,14 @@ final class CommittedLog {
     entries.add(entry.byteArray());
   }
 
+  /** Ends the log as in a halt. The entry's index is not a batch number, so no batch may follow. */
+  void appendEntryWithoutBatch() {
+    BatchView last = getBatch(entries.size());
+    var entry = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH]);
+    EntryView.writeHeader(entry, last.getBatchNumber() + 1, last.getNextSequence(), 0, 0, 0, 0);
+    entries.add(entry.byteArray());
+  }
+
   void truncateAfter(long batchNumber) {
     entries.subList((int) batchNumber, entries.size()).clear();
   }

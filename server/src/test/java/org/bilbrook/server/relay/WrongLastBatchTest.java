@@ -10,6 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,23 @@ class WrongLastBatchTest {
     assertTrue(
         participant.getLastBatchNumber() < 10 || participant.position.hash() == committedHash,
         "an uncommitted batch 10 was delivered");
+    assertEquals(9, participant.getLastBatchNumber());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-wrong-last-batch.md")
+  void deliversNeitherOfTwoUncommittedBatches() {
+    tree.log.appendBatch(tree.proposeBatch());
+    tree.leader.onLeadershipLost();
+    tree.leader.setCommittedHash(11, committedHash + 1);
+    tree.leader.onLeadershipGained(3, 11);
+    tree.simulation.runFor(SECOND_NS);
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
+
+    tree.simulation.runFor(2 * SECOND_NS);
+
     assertEquals(9, participant.getLastBatchNumber());
   }
 

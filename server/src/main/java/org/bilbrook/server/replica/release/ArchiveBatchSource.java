@@ -150,10 +150,16 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     long endSequence = 1;
     if (lastBatchNumber > 0) {
       EntryView last = archive.readBatch(lastBatchNumber);
-      if (last == null) {
-        return describeMissingSequence(sequence);
+      if (last != null) {
+        endSequence = last.getNextSequence();
+      } else {
+        // After a long halt, even the last batch has expired.
+        EntryView first = archive.readFirstEntry();
+        if (first == null || first.getBatchNumber() != lastBatchNumber + 1) {
+          return describeMissingSequence(sequence);
+        }
+        endSequence = first.getFirstSequence();
       }
-      endSequence = last.getNextSequence();
     }
     if (sequence > endSequence) {
       return FetchResult.createFailure(
@@ -172,7 +178,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
 
   private FetchResult describeMissing(
       String position, long number, ToLongFunction<EntryView> firstNumber) {
-    EntryView first = archive.readFirstBatch();
+    EntryView first = archive.readFirstEntry();
     if (first == null || number >= firstNumber.applyAsLong(first) || archive.isBackfilling()) {
       return FetchResult.createFailure(Status.UNAVAILABLE, "this replica lacks " + position);
     }
