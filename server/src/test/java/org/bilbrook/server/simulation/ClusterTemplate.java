@@ -15,9 +15,6 @@ record ClusterTemplate(
   static ClusterTemplate create(Path directory, LocalTopology topology) throws IOException {
     // The smallest buffers, because each start of a node allocates them.
     topology
-        // An on-time mark must cover five steps of 400 us: the participant's round trip, two
-        // relays' clock bounds and the wait for the sending thread.
-        .withSetting("release.spread_target", "\"2200us\"")
         .withSetting("release.delivery_record_bytes", "0")
         .withSetting("release.spool_bytes", "\"16MiB\"");
     try (var ports = new PortAllocator()) {
