@@ -20,8 +20,7 @@ median of that figure over the firms. The followed shift is limited to it, plus 
 every probe queues, the usual queueing is also allowed, up to the bound of market time. The proof persists, so a later queue clears no flag.
 A baseline's deviation includes its delay beyond the path's, which a session inherits.
 
-**Cost.** A drift that begins during a standing queue in both directions is followed only when the queue ends, or as it comes to count as
-path, by a tenth in every 3.2 s. No bound became wider:
+**Cost.** A drift that begins during a standing queue in both directions is followed only when the queue ends, or [counts as path](bug-drift-after-longer-path.md) after 1.6 s. No bound became wider:
 
 | `bilbrook simulate`; before, after | Gain | Bound ratio, p50 | p99 |
 |---|---|---|---|
@@ -32,8 +31,7 @@ path, by a tenth in every 3.2 s. No bound became wider:
 **Failed attempts.** Comparing a baseline with the session's shortest round trip discarded a good baseline when the route became shorter. Adding a
 worker's queueing to the uncertainty of its centre changed no result.
 
-**What remains.** A correction is an estimate, and only `strict_reported_bounds` keeps every time within its report. One of 100 simulated
-markets still had a residual of 51 µs under a report of 45. If a gateway's last two sessions never saw an empty queue, a queue that moves from
+**What remains.** A correction is an estimate, and only `strict_reported_bounds` keeps every time within its report. Two of 100 simulated markets (`-DgoodClockSeedCount=100`) still had a residual of 49 µs under a report of 45. If a gateway's last two sessions never saw an empty queue, a queue that moves from
 one direction to the other gives the same probes as a shift.
 
 **Tests.** `GoodClockPropertyTest`, `GoodClockTest` and `KnownClockIssuesTest.errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport`.

@@ -7,35 +7,77 @@ package org.bilbrook.core.clock;
  * trips. See journal/bug-good-clocks-leave-reported-bounds.md.
  */
 final class ProvenShift {
-  private static final int PERIOD_BLOCK_COUNT = 64;
+  /** A delay that lasts this many blocks is the path's, as for {@link RouteTracker}. */
+  private static final int WINDOW_BLOCK_COUNT = 32;
 
-  /** The share of a lasting excess delay that each period attributes to the path. */
-  private static final double PATH_GAIN = 0.1;
+  /** A smaller lasting excess delay only hides a shift of that size. */
+  private static final double MIN_PATH_CHANGE_NS = 15_000;
 
-  /** An excess delay beyond this many times its own scatter is a new route, and not a queue. */
-  private static final double MAX_QUEUE_IN_SCATTERS = 30;
+  /** For this many blocks, the path is taken to be the previous session's. */
+  private static final int INHERITANCE_BLOCK_COUNT = 100;
+
+  /** The floor of a path that is longer than an earlier one is uncertain by this many scatters. */
+  private static final double MARGIN_IN_SCATTERS = 4;
+
+  private static final double USUAL_EXCESS_GAIN = 1.0 / 640;
 
   /** The share of a movement that the filter does not confirm and that each block discards. */
   private static final double DECAY_GAIN = 1.0 / 40;
 
-  private final SampleWindow periodDelaysNs = new SampleWindow(PERIOD_BLOCK_COUNT);
-  private double pathDelayNs = Double.POSITIVE_INFINITY;
-  private double inheritedDelayNs = Double.POSITIVE_INFINITY;
-  private double usualDelayNs = Double.POSITIVE_INFINITY;
+  /** A path's delay without queueing, and the range of the clock's present offset on that path. */
+  private static final class Path {
+    double delayNs = Double.POSITIVE_INFINITY;
+    double minOffsetNs = Double.NEGATIVE_INFINITY;
+    double maxOffsetNs = Double.POSITIVE_INFINITY;
 
-  // The range of the offset without queueing and without the movement.
-  private double minOffsetNs = Double.NEGATIVE_INFINITY;
-  private double maxOffsetNs = Double.POSITIVE_INFINITY;
+    /** The part of {@link #delayNs} that may be queueing. */
+    double marginNs;
+
+    /** The asymmetry can change by as much as the delay. */
+    void setDelay(double newDelayNs) {
+      double changeNs = Math.abs(newDelayNs - delayNs);
+      minOffsetNs -= changeNs;
+      maxOffsetNs += changeNs;
+      delayNs = newDelayNs;
+    }
+
+    /** Returns the movement nearest to {@code movementNs} that a block allows. */
+    double clampMovement(double movementNs, double blockOffsetNs, double blockDelayNs) {
+      double excessNs = blockDelayNs - delayNs + marginNs;
+      return Numbers.clamp(
+          movementNs,
+          blockOffsetNs - excessNs - maxOffsetNs,
+          blockOffsetNs + excessNs - minOffsetNs);
+    }
+
+    void moveOffset(double distanceNs) {
+      minOffsetNs += distanceNs;
+      maxOffsetNs += distanceNs;
+    }
+
+    void narrowRange(double blockOffsetNs, double blockDelayNs) {
+      double excessNs = blockDelayNs - delayNs + marginNs;
+      minOffsetNs = blockOffsetNs + Numbers.clampMagnitude(minOffsetNs - blockOffsetNs, excessNs);
+      maxOffsetNs = blockOffsetNs + Numbers.clampMagnitude(maxOffsetNs - blockOffsetNs, excessNs);
+    }
+  }
+
+  // A longer current path can be a standing queue, so the shortest one overrules it.
+  private final Path currentPath = new Path();
+  private final Path shortestPath = new Path();
+  private final SampleWindow recentDelaysNs = new SampleWindow(WINDOW_BLOCK_COUNT);
+  private long blockCount;
+  private double inheritedDelayNs = Double.POSITIVE_INFINITY;
+  private double usualExcessNs = Double.POSITIVE_INFINITY;
   private double shiftNs;
   private double commonShiftNs;
   private double commonTotalNs;
   private double previousUplinkNs = Double.POSITIVE_INFINITY;
   private double previousDownlinkNs = Double.POSITIVE_INFINITY;
 
-  /** Starts from the previous session's delay, since a session often begins in congestion. */
+  /** Records the previous session's delay, since a session often begins in congestion. */
   void inheritPathDelay(double delayNs) {
     inheritedDelayNs = delayNs > 0 ? delayNs : Double.POSITIVE_INFINITY;
-    pathDelayNs = inheritedDelayNs;
   }
 
   /** Adds a block's offset from market time and its delay. */
@@ -51,13 +93,14 @@ final class ProvenShift {
     }
     updatePathDelay(delayNs);
     double offsetNs = (downlinkNs - uplinkNs) / 2;
-    double excessNs = delayNs - pathDelayNs;
-    double lowNs = offsetNs - excessNs;
-    double highNs = offsetNs + excessNs;
-    double movementNs = Numbers.clamp(0, lowNs - maxOffsetNs, highNs - minOffsetNs);
+    double movementNs =
+        shortestPath.clampMovement(
+            currentPath.clampMovement(0, offsetNs, delayNs), offsetNs, delayNs);
     shiftNs += movementNs;
-    minOffsetNs = Math.max(minOffsetNs + movementNs, lowNs);
-    maxOffsetNs = Math.min(maxOffsetNs + movementNs, highNs);
+    currentPath.moveOffset(movementNs);
+    currentPath.narrowRange(offsetNs, delayNs);
+    shortestPath.moveOffset(movementNs);
+    shortestPath.narrowRange(offsetNs, delayNs);
   }
 
   /** Adds a movement that the transits do not show, such as a step of the stamping clock. */
@@ -75,8 +118,8 @@ final class ProvenShift {
 
   /** Adds {@code distanceNs} to the offset of every block so far. */
   void moveOffset(double distanceNs) {
-    minOffsetNs += distanceNs;
-    maxOffsetNs += distanceNs;
+    currentPath.moveOffset(distanceNs);
+    shortestPath.moveOffset(distanceNs);
     previousUplinkNs -= distanceNs;
     previousDownlinkNs += distanceNs;
   }
@@ -107,37 +150,38 @@ final class ProvenShift {
    * previous one.
    */
   double getQueueingNs(double delayNs) {
-    return Math.max(0, delayNs - Math.max(pathDelayNs, inheritedDelayNs));
+    double ownDelayNs = blockCount < INHERITANCE_BLOCK_COUNT ? 0 : shortestPath.delayNs;
+    return Math.max(0, delayNs - Math.max(ownDelayNs, inheritedDelayNs));
   }
 
   /** Returns the movement that the path's usual queueing can hide. */
   double getResolutionNs() {
-    return Double.isInfinite(usualDelayNs)
-        ? usualDelayNs
-        : 2 * Math.max(0, usualDelayNs - pathDelayNs);
+    return 2 * usualExcessNs;
   }
 
   private void updatePathDelay(double delayNs) {
-    setPathDelay(Math.min(pathDelayNs, delayNs));
-    periodDelaysNs.addValue(delayNs);
-    if (!periodDelaysNs.isFull()) {
+    blockCount++;
+    shortestPath.setDelay(Math.min(shortestPath.delayNs, delayNs));
+    currentPath.setDelay(Math.min(currentPath.delayNs, delayNs));
+    recentDelaysNs.addValue(delayNs);
+    if (!recentDelaysNs.isFull()) {
+      setMargins(Double.POSITIVE_INFINITY);
       return;
     }
-    double minNs = periodDelaysNs.getQuantile(0);
-    double medianNs = periodDelaysNs.getMedian();
-    periodDelaysNs.clear();
-    double queueNs =
-        Math.min(
-            (1 - PATH_GAIN) * (minNs - pathDelayNs), MAX_QUEUE_IN_SCATTERS * (medianNs - minNs));
-    setPathDelay(minNs - queueNs);
-    usualDelayNs = Math.min(medianNs, (1 - PATH_GAIN) * usualDelayNs + PATH_GAIN * medianNs);
+    double minNs = recentDelaysNs.getQuantile(0);
+    double medianNs = recentDelaysNs.getMedian();
+    if (minNs - currentPath.delayNs > MIN_PATH_CHANGE_NS + medianNs - minNs) {
+      currentPath.setDelay(minNs);
+    }
+    setMargins(MARGIN_IN_SCATTERS * (medianNs - minNs));
+    double excessNs = medianNs - currentPath.delayNs;
+    usualExcessNs =
+        Math.min(excessNs, (1 - USUAL_EXCESS_GAIN) * usualExcessNs + USUAL_EXCESS_GAIN * excessNs);
   }
 
-  /** The path's asymmetry can change by as much as its delay. */
-  private void setPathDelay(double delayNs) {
-    double changeNs = Math.abs(delayNs - pathDelayNs);
-    minOffsetNs -= changeNs;
-    maxOffsetNs += changeNs;
-    pathDelayNs = delayNs;
+  private void setMargins(double maxMarginNs) {
+    double minDelayNs = Math.min(shortestPath.delayNs, inheritedDelayNs);
+    currentPath.marginNs = Math.min(maxMarginNs, currentPath.delayNs - minDelayNs);
+    shortestPath.marginNs = Math.min(maxMarginNs, shortestPath.delayNs - minDelayNs);
   }
 }

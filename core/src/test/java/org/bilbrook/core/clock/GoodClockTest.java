@@ -110,6 +110,38 @@ class GoodClockTest {
     assertEquals(0, gateway.violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "true, 300", "false, 1000", "false, 300"})
+  void flagsDriftSoonAfterPathBecomesLonger(boolean isNewSession, double extraDelayUs) {
+    gateway.uplinkQueueingUs = timeS -> 150;
+    gateway.downlinkQueueingUs = timeS -> 150;
+    runWarmUp();
+    gateway.uplinkUs = timeS -> 60 + extraDelayUs;
+    gateway.downlinkUs = gateway.uplinkUs;
+    if (isNewSession) {
+      market.logOn(gateway, 0);
+    }
+
+    gateway.offsetUs = createRamp(0, -400, 9, 4);
+    market.runFor(9);
+
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+    assertEquals(-400_000, (double) gateway.estimator.getErrorNs(), 50_000);
+  }
+
+  @Test
+  void followsDriftOnLongerPathOnceFirstPathReturns() {
+    runWarmUp();
+    gateway.uplinkUs = timeS -> timeS < 12 ? 1_000 : 60;
+    gateway.downlinkUs = gateway.uplinkUs;
+
+    gateway.offsetUs = createRamp(0, -140, 6, 1.5);
+    market.runFor(9);
+
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+    assertEquals(-140_000, (double) gateway.estimator.getErrorNs(), 30_000);
+  }
+
   @Test
   void queueDoesNotClearFlagOrCorrection() {
     gateway.offsetUs = createRamp(0, -300, 6, 4);
