@@ -29,4 +29,4 @@ its own last batch.
 
 ## Test
 
-`WrongLastBatchTest`
+`WrongLastBatchTest`, whose `deliversNeitherOfTwoUncommittedBatches` shows the limit and is expected to fail.

@@ -40,6 +40,8 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         self._on_missed = on_missed
         self._has_unread_outcome = False
         self._combining_task: asyncio.Task[object] | None = None
+        self._has_application_callback = False
+        self._has_awaiting_task = False
         self.is_observed = False
 
     def __await__(self) -> Generator[Any, None, Outcome]:
@@ -49,7 +51,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
 
     def set_result(self, outcome: Outcome, /) -> None:
         super().set_result(outcome)
-        self._has_unread_outcome = True
+        self._has_unread_outcome = not self._has_application_callback
 
     def result(self) -> Outcome:
         task, loop = self._combining_task, self.get_loop()
@@ -59,7 +61,7 @@ class OutcomeFuture(asyncio.Future[Outcome]):
             and loop.is_running()
             and not asyncio.current_task(loop)
         ):
-            # `gather` or `shield` reads the outcome, and then schedules the task's wake-up.
+            # `gather` reads the outcome, and then schedules the task's wake-up.
             loop.call_soon(self._report_if_cancelled, task, task.cancelling())
         self._has_unread_outcome = False
         self.is_observed = True
@@ -69,13 +71,20 @@ class OutcomeFuture(asyncio.Future[Outcome]):
         # A task that is cancelled between the resolution and its wake-up never gets the outcome.
         if self._has_unread_outcome:
             self._on_missed(self.result())
+            # Unless a child accepts the cancellation, `gather` would return the outcome as well.
+            return self._combining_task is not None and not self._has_awaiting_task
         return super().cancel(msg)
 
     def add_done_callback(
         self, callback: Callable[[Self], object], /, *, context: contextvars.Context | None = None
     ) -> None:
         self.is_observed = True
-        if inspect.isfunction(callback) and callback.__module__ == asyncio.gather.__module__:
+        if isinstance(getattr(callback, "__self__", None), asyncio.Task):
+            self._has_awaiting_task = True
+        elif not inspect.isfunction(callback) or callback.__module__ != asyncio.gather.__module__:
+            self._has_application_callback = True
+            self._has_unread_outcome = False
+        elif callback.__qualname__.startswith("gather."):
             self._combining_task = asyncio.current_task(self.get_loop())
         super().add_done_callback(
             GuardedCallback(callback, self._on_failure),

@@ -32,6 +32,7 @@ _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
 _RETRYABLE_STATUSES = (1, 5)
 _BEYOND_END, _HISTORY_CHANGED = 7, 8
 _FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED, _FLAG_REPLAYED, _FLAG_MODEL_ONLY = 1, 2, 4, 8, 16
+_KEY_FORMAT = "24xqQqii16s32sBi"
 _SILENCE_TIMEOUT_S = 1.0
 _REPLY_TIMEOUT_S = 5.0
 _PROGRESS_INTERVAL_S = 0.1
@@ -73,7 +74,9 @@ def encode_logon(firm: str, token: str) -> bytes:
 
 
 def decode_key(message: Message) -> Key:
-    return Key(*message.unpack_fields("24xqQqii16s32sBi"))
+    if len(message.block) < struct.calcsize(f"<{_KEY_FORMAT}"):
+        raise ServiceError("the relay's Key lacks maxLeadNs; upgrade the cluster to 0.3.0")
+    return Key(*message.unpack_fields(_KEY_FORMAT))
 
 
 def unseal_message(secret: AESGCM, sealed: Message) -> Message:

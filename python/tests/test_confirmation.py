@@ -1,6 +1,7 @@
 """The gateway confirms only outcomes that the application has, and ends when its scope does."""
 
 import asyncio
+import contextlib
 import struct
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -153,6 +154,62 @@ def test_delivers_basket_once_if_gathering_task_is_cancelled(
     with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
         run_script_in_virtual_time(script)
     assert received == [Acknowledgement(1, 70, 1000), Acknowledgement(2, 71, 1000)]
+
+
+def count_deliveries_under_timeout(pattern: str, iteration_count: int) -> int:
+    """The timeout expires after `iteration_count` iterations, and the outcome arrives after 3."""
+    received = []
+
+    async def receive_outcome(future: asyncio.Future, basket: asyncio.Future | None) -> None:
+        with contextlib.suppress(TimeoutError):
+            if pattern == "wait_for":
+                received.extend(await asyncio.wait_for(asyncio.gather(future), 1))
+                return
+            async with asyncio.timeout(1):
+                if basket:
+                    received.extend(await basket)
+                elif pattern == "shield":
+                    await asyncio.shield(future)
+                else:
+                    future.add_done_callback(
+                        lambda _: future.cancelled() or received.append(future.result())
+                    )
+                    is_gather = pattern == "callback_and_gather"
+                    await (asyncio.gather(future) if is_gather else asyncio.wait([future]))
+        if pattern == "shield":
+            received.append(await future)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        basket = asyncio.gather(future) if pattern == "foreign_gather" else None
+        task = asyncio.create_task(receive_outcome(future, basket))
+        await asyncio.sleep(0.001)
+        for index in range(9):
+            if index == 3:
+                cluster.active.send_acknowledgement(1, 70)
+            if index == iteration_count:
+                asyncio.get_running_loop()._selector.time_s += 1
+            await asyncio.sleep(0)
+        await task
+        await asyncio.sleep(0.001)
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
+        run_script_in_virtual_time(script)
+    return len(received)
+
+
+@pytest.mark.parametrize(
+    "pattern", ["wait_for", "shield", "callback_and_gather", "callback_and_wait"]
+)
+def test_delivers_outcome_once_under_timeout(pattern: str) -> None:
+    assert [count_deliveries_under_timeout(pattern, count) for count in range(9)] == [1] * 9
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-python-cancelled-gather.md"
+)
+def test_delivers_outcome_of_another_tasks_gather_under_timeout() -> None:
+    assert all(count_deliveries_under_timeout("foreign_gather", count) == 1 for count in range(9))
 
 
 def test_logs_on_as_new_client_when_entered_again() -> None:

@@ -6,7 +6,8 @@ from dataclasses import replace
 import pytest
 from test_vectors import read_key_vector
 
-from bilbrook import relay_session
+from bilbrook import ServiceError, relay_session
+from bilbrook.wire import Message
 
 
 @pytest.mark.parametrize(("max_lead_ns", "is_late"), [(0, False), (600, False), (601, True)])
@@ -20,3 +21,8 @@ def test_adds_max_lead_to_lag(
     session._probe_arrivals_ns.append((0, key.release_time_ns + 1400))
 
     assert session.is_late(key) == is_late
+
+
+def test_rejects_key_without_max_lead() -> None:
+    with pytest.raises(ServiceError, match="upgrade the cluster"):
+        relay_session.decode_key(Message(6, bytes(105), b"", 0))
