@@ -13,8 +13,11 @@ at the handover, the eviction, or the stall that made it leave. Until the gatewa
 `WINDOW_CLOSED` if it was late before, or if the gateway resent nothing within the handover's timeout.
 
 **What it does not do.** It adds no capacity, so these orders are still refused, under another reason. So are orders whose hold ends because the worker's link to the leader is reset, although no capacity is lacking there. A longer hold would let one firm stall the market, and
-[backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most. An eviction is not in the next leader's memory,
-so orders that are resent across both are `WINDOW_CLOSED`.
+[backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most.
+
+**Still open.** An eviction is not in the next leader's memory, so orders that are resent across both are `WINDOW_CLOSED`.
+`EvictionTest.refusesNothingAsLateIfLeaderFailsAfterEviction` is expected to fail. After the fix, one run of `faults.toml` at 100,000 orders a second on a
+starved host refused 27 orders as late at the ingress's kill, but 118,475 around the wiped disk and 443,025 at the full restart. Their cause was not traced.
 
 **Cost.** One field in `LogonAccepted`, between nodes.
 

@@ -392,7 +392,10 @@ public final class GatewayClockEstimator {
   private double selectErrorNs() {
     double reportedNs = estimator.getReportedBoundNs();
     double estimateNs = estimator.getErrorNs();
-    if (degradation.isRefuted() || Double.isInfinite(reportedNs)) {
+    if (degradation.isRefuted()) {
+      return estimateNs - estimator.shift.getUnfollowedLeadNs();
+    }
+    if (Double.isInfinite(reportedNs)) {
       return estimateNs;
     }
     if (!settings.strictReportedBounds()) {

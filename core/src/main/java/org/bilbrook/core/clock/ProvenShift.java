@@ -125,8 +125,9 @@ final class ProvenShift {
   }
 
   /** Keeps the shift relative to a baseline that absorbs all but {@code filterShiftNs} of it. */
-  void decayShift(double filterShiftNs) {
-    shiftNs += DECAY_GAIN * (Numbers.clampToward(shiftNs, filterShiftNs, 0) - shiftNs);
+  void decayShift(double filterShiftNs, double filterToleranceNs) {
+    shiftNs +=
+        DECAY_GAIN * (Numbers.clampToward(shiftNs, filterShiftNs, filterToleranceNs) - shiftNs);
     commonShiftNs -= DECAY_GAIN * commonShiftNs;
   }
 

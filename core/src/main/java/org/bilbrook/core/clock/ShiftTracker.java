@@ -160,7 +160,7 @@ final class ShiftTracker {
     if (!isSettled()) {
       proven.clearShift();
     } else if (wasBlockAccepted && !isSignificant) {
-      proven.decayShift(getShiftNs());
+      proven.decayShift(getShiftNs(), 2 * ownNoiseNs);
     }
     block.clear();
   }
@@ -300,6 +300,13 @@ final class ShiftTracker {
     return provenNs > Math.max(MIN_SHIFT_NS, reportedBoundNs / 2)
             && baseline.getBlockCount() >= MATURE_BLOCK_COUNT
         ? Math.max(0, provenNs - Math.abs(getClockShiftNs()))
+        : 0;
+  }
+
+  /** Returns how much further the clock has provably fallen behind than the filter shows. */
+  double getUnfollowedLeadNs() {
+    return proven.getShiftNs() < 0
+        ? Math.max(0, getClockShiftNs() - proven.getShiftNs() - MAX_UNPROVEN_SHIFT_NS)
         : 0;
   }
 

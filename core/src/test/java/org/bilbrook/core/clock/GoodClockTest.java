@@ -143,6 +143,20 @@ class GoodClockTest {
   }
 
   @Test
+  void refutedSlowClockIsCorrectedBehindNoisyUplink() {
+    runWarmUp();
+    gateway.uplinkUs = timeS -> 60 + 20_000 * Math.abs(Math.sin(3 * timeS));
+
+    gateway.offsetUs = createRamp(0, -400, 6, 2);
+    market.runFor(3);
+    gateway.clearStatistics();
+    market.runFor(5);
+
+    assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
+    assertEquals(0, gateway.getCorrectionErrorUs(), 30);
+  }
+
+  @Test
   void queueDoesNotClearFlagOrCorrection() {
     gateway.offsetUs = createRamp(0, -300, 6, 4);
     market.runFor(11);

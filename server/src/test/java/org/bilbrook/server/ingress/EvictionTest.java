@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,20 @@ class EvictionTest {
     fixture.runMilliseconds(10);
     fixture.simulation.healPartitions();
     fixture.runMilliseconds(100);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-punctual-orders-refused-in-handover.md")
+  void refusesNothingAsLateIfLeaderFailsAfterEviction() {
+    fixture.simulation.partitionOneWay("gateway0", "ingress1");
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(100);
+    fixture.leader.crash();
+    fixture.startNextLeader();
+    fixture.simulation.healPartitions();
     fixture.drainAndVerify();
 
     assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
