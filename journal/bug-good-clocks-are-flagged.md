@@ -12,6 +12,7 @@ Found in benchmark runs and in simulation.
 |---|---|
 | A busy host | A shift counts only as far as [queueing cannot explain it](bug-good-clocks-leave-reported-bounds.md) |
 | Peers drift together | A clock that has kept market time is not flagged. It is still corrected to its peers' time, which keeps races fair, and gets the wider bound |
+| One false report in a small market narrows the market offset's uncertainty, as the system simulation showed | While a clock disputes the offset and three or more reporting firms support it, no single firm sets the uncertainty (`GoodClockTest.oneFalseReportDoesNotRefuteRightClockInSmallMarket`) |
 | A worker's only firm | A movement within the bound of market time is not followed. Nor is market time's slew, which the offset to the replica hosts' wall clocks shows |
 
 **What remains.** Peers that drift so slowly that baselines absorb it give the same probes as right peers beside a market time that drifts. The

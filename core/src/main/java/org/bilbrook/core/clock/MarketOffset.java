@@ -25,6 +25,9 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
   /** In the vote, a clock without a report counts as one with this bound. */
   private static final double UNREPORTED_BOUND_NS = 50_000;
 
+  /** The share of the firms whose intervals may be false at either end. */
+  private static final double TAIL_PERCENT = 25;
+
   /**
    * Keeps the offset in force unless another has more votes. A firm votes for each offset under
    * which one of its clocks is right. The service hosts' wall clocks have one vote, and no offset
@@ -155,7 +158,11 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
     List<PathEvidence> reporters =
         agreeingPaths.stream().filter(path -> Double.isFinite(path.reportedBoundNs())).toList();
     if (!reporters.isEmpty()) {
-      long uncertaintyNs = computeUncertaintyNs(reporters, offsetNs);
+      long uncertaintyNs =
+          computeUncertaintyNs(
+              reporters,
+              offsetNs,
+              selectTailPercent(reporters, agreeingPaths.size() < paths.size()));
       long limitNs =
           countVotes(reporters, offsetNs) == 1
               ? MAX_SINGLE_FIRM_UNCERTAINTY_NS
@@ -164,14 +171,27 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
         return new MarketOffset(offsetNs, uncertaintyNs, true);
       }
     }
-    return new MarketOffset(offsetNs, computeUncertaintyNs(agreeingPaths, offsetNs), false);
+    return new MarketOffset(
+        offsetNs, computeUncertaintyNs(agreeingPaths, offsetNs, TAIL_PERCENT), false);
   }
 
-  private static long computeUncertaintyNs(List<PathEvidence> voters, long offsetNs) {
+  /**
+   * Among a few firms the quartile is one firm's value. A single false report must not refute a
+   * clock that disputes the offset, so the second value then counts.
+   */
+  private static double selectTailPercent(List<PathEvidence> reporters, boolean isDisputed) {
+    long firmCount = reporters.stream().mapToInt(PathEvidence::firmId).distinct().count();
+    return isDisputed && firmCount > 2
+        ? Math.max(TAIL_PERCENT, 200.0 / (firmCount + 1))
+        : TAIL_PERCENT;
+  }
+
+  private static long computeUncertaintyNs(
+      List<PathEvidence> voters, long offsetNs, double tailPercent) {
     return Math.round(
         Math.max(
-            offsetNs - computePercentile(voters, MarketOffset::getLowEndNs, 75),
-            computePercentile(voters, MarketOffset::getHighEndNs, 25) - offsetNs));
+            offsetNs - computePercentile(voters, MarketOffset::getLowEndNs, 100 - tailPercent),
+            computePercentile(voters, MarketOffset::getHighEndNs, tailPercent) - offsetNs));
   }
 
   private static double computePercentile(

@@ -157,6 +157,19 @@ class GoodClockTest {
   }
 
   @Test
+  void oneFalseReportDoesNotRefuteRightClockInSmallMarket() {
+    var smallMarket = new SimulatedMarket(6, 1);
+    SimulatedGateway precise = smallMarket.addGateway(0, 400, 30, 60);
+    smallMarket.addGateway(0, 400, 500, 60);
+    smallMarket.addGateway(0, 400, 500, 60);
+    smallMarket.addGateway(0, -500, 500, 60);
+
+    smallMarket.runFor(3);
+
+    assertFalse(precise.statuses.contains(ClockStatus.BOUND_REFUTED));
+  }
+
+  @Test
   void queueDoesNotClearFlagOrCorrection() {
     gateway.offsetUs = createRamp(0, -300, 6, 4);
     market.runFor(11);
