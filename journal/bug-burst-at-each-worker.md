@@ -13,6 +13,9 @@ charges a resent order once. It costs four short messages a second for each gate
 An independent model tester of this fix found that refused orders were charged too, since they take sequence numbers. A refusal now
 makes a report due within 10 ms, or at the session's end (`refusedOrdersDoNotConsumeBurstOfNextSession`).
 
+**Orders without a limit** are not reported. An independent model tester of the fix showed that they emptied the bucket once the limit was restored.
+The charge beyond the reported burst is now at most the rate's share of one report interval (`RestoredRateLimitTest`).
+
 **Not built.** An empty bucket at a new worker would refuse an honest gateway's resent orders. A bucket on the leader would count
 a backlog as a burst.
 

@@ -35,6 +35,7 @@ final class GatewayLimits {
   final TokenBucket statusReports;
   private final TokenBucket orders;
   private boolean hasOrderLimit;
+  private long ordersPerReportInterval;
   private long reportDueTimeNs;
 
   /** The gateway's next sequence number at the end of its last session at this worker. */
@@ -60,6 +61,8 @@ final class GatewayLimits {
     if (hasOrderLimit) {
       double ordersPerSecond =
           (double) firm.limits().maxOrdersPerSecond() / firm.gatewayIds().size();
+      ordersPerReportInterval =
+          (long) Math.ceil(ordersPerSecond * ALLOWANCE_REPORT_INTERVAL_NS / 1e9);
       orders.setRate(ordersPerSecond, Math.max(1, ordersPerSecond * ORDER_BURST_SECONDS));
     }
   }
@@ -79,7 +82,8 @@ final class GatewayLimits {
    */
   void limitBurst(long remainingCount, long ageNs) {
     if (hasOrderLimit) {
-      orders.limitTokens(remainingCount, Math.max(0, ageNs));
+      // Further orders since the report took no token: they were refused, or had no limit.
+      orders.limitTokens(Math.max(remainingCount, -ordersPerReportInterval), Math.max(0, ageNs));
     }
   }
 
