@@ -1,7 +1,7 @@
 # `log declare-lost` failed after replicas were stopped one at a time
 
-Found by an independent model tester of the operator's tools, on real processes. Fixed for a planned stop. It remains, and
-cannot be fixed, if the market traded during the suspension.
+Found by an independent model tester of the operator's tools, on real processes. Fixed for a planned stop of three
+replicas. It is open for five. It also remains, and cannot be fixed, if the market traded during the suspension.
 
 **Symptom.** The market was halted, the replicas were stopped 5 s apart, and the last one's host was lost. The command
 elected no leader.
@@ -48,6 +48,10 @@ If the suspension is not provisional, starting the lost replica on an empty disk
    not a rolled-back one.
 4. The fix above, with an admission's floor at its marker. Spin found that the marker can precede the resumption, so that the
    returned replica opened its gate on a log that still suspended C. The floor is now the leader's commit position.
+5. The fix above with five replicas. An independent model tester of the log lost 292 and 300 orders with two wiped disks. The
+   substituted quorum omitted a voter whose suspension was uncommitted, and that voter later confirmed the older suspension
+   to the returned replica. The fix is now limited to three replicas, where the quorum can omit only the lost one. Omitting
+   only committed suspensions may suffice, but the model has not shown that.
 
 ## Tests
 
@@ -56,4 +60,5 @@ declared replica return undamaged, and catches four planted bugs in these rules.
 entries, Spin found no violation in 11,140,666 states with two restarts. A search with five replicas was stopped unfinished.
 
 `OpenLogBugsTest.replicasThatStoppedOneAtATimeRestartWithoutLostLeader` shows the remaining case, and
-`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` is execution 2.
+`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` is execution 2. Two expected failures in
+`ProvisionalSuspensionTest` show the case of five replicas, and the cost.

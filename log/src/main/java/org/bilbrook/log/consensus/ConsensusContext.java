@@ -51,6 +51,11 @@ record ConsensusContext(
     return lostSet;
   }
 
+  /** With five replicas, a substituted quorum can omit a voter, which loses commits. */
+  boolean supportsSubstitution() {
+    return peers.size() == 2;
+  }
+
   void clearLostSet() {
     peers.forEach(peer -> peer.isDeclaredLost = false);
   }
@@ -62,7 +67,7 @@ record ConsensusContext(
    */
   boolean isSubstitutedQuorum(int peerSet) {
     int lostSet = getLostSet();
-    if (lostSet == 0) {
+    if (lostSet == 0 || !supportsSubstitution()) {
       return false;
     }
     int suspensions = getSuspensions();

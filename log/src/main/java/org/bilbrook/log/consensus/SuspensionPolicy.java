@@ -83,7 +83,9 @@ final class SuspensionPolicy {
   private boolean needsProvisionalChange(int suspensions) {
     return Suspensions.isProvisional(suspensions)
         ? tradingState == TradingState.OPEN
-        : tradingState == TradingState.HALTED && suspensions == Suspensions.NONE;
+        : tradingState == TradingState.HALTED
+            && suspensions == Suspensions.NONE
+            && context.supportsSubstitution();
   }
 
   /**
