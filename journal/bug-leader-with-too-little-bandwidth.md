@@ -9,12 +9,12 @@ Found in the project's own runs on real processes; see [leader health](leader-he
 Replicas are compared by the round trips of small probes, from which queueing is removed so that load alone changes no
 leader. A link that passes probes promptly but cannot carry the load therefore looks like overload.
 
-## Fix
+## Failed attempt
 
-None yet: this bug is open. It needs a measurement of each replica's bandwidth, or one trial transfer under lasting
-overload.
+This bug is open. A leader reported itself slow once its commits had taken 250 ms longer than the measured delays explain,
+for 3 s. That replaced the limited leader. But with every replica equally limited, the leadership moved twice in 16 s despite
+the hold-down. Failovers under overload refuse orders, so the change was not kept.
 
 ## Test
 
-None. The simulated network cannot limit one host's bandwidth while its probes pass. With the leader limited to 50, 150,
-400 and 1,000 kB/s, the simulation replaced it each time.
+`LeaderSelectionTest.replacesLeaderWhoseReplicationLacksBandwidth`, an expected failure, limits only the leader's replication.

@@ -87,6 +87,18 @@ class IncompleteSourceTest {
     runSuccessfully("log", "restore", configOption, "replica-2", backup);
   }
 
+  @Test
+  void restoresOrdersInDoubtFromBackupOfFirstRelease() throws IOException {
+    Files.write(segment, Arrays.copyOf(content, endOffset));
+    // Only its spare segments distinguish a log of that release from a backup.
+    Files.delete(log.resolve(LogFiles.getSegmentName(2)));
+    Files.delete(log.resolve(LogFiles.getSegmentName(3)));
+
+    assertFails(",in_doubt," + lastSequence + ",", "orders", log);
+    String output = runSuccessfully("log", "restore", configOption, "replica-2", log);
+    assertTrue(output.contains(" to " + lastSequence + "."), output);
+  }
+
   private static void assertFails(String expectedText, Object... arguments) {
     CommandResult result = runCommand(arguments);
     assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());

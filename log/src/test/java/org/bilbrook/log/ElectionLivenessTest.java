@@ -2,6 +2,7 @@ package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -124,6 +125,38 @@ class ElectionLivenessTest {
 
     cluster.runForMs(1000);
     assertEquals(expectedTerm, cluster.getStatus(leader).term());
+  }
+
+  @Test
+  void followerReportsPeerThatItCannotReach() {
+    startReplicas(3);
+    String peerName = followers.getLast().getName();
+
+    cluster.simulation.partitionHosts(followers.getFirst().getName(), peerName);
+
+    cluster.runForMs(5000);
+    assertEquals(
+        List.of(peerName),
+        followers.getFirst().getLog().getConsensus().getSummary().unreachableNames());
+    assertEquals(List.of(), leader.getLog().getConsensus().getSummary().unreachableNames());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-old-epoch-leader-is-followed.md")
+  void leaderOfPreviousEpochResignsAsItsPauseEnds() {
+    startReplicas(3);
+    leader.setPaused(true);
+    cluster.wipeDisk(followers.getFirst());
+    followers.forEach(cluster::restartReplica);
+    cluster.runForMs(5000);
+    cluster.history.discardFromIndex(cluster.getStatus(followers.getLast()).lastIndex());
+    followers.forEach(replica -> replica.getLog().getConsensus().forceRecovery(77));
+    cluster.awaitCommits(10);
+
+    leader.setPaused(false);
+
+    cluster.runForMs(2);
+    assertFalse(cluster.getApplication(leader).isLeader());
   }
 
   private void stopLoad() {

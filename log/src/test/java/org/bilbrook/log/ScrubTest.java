@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +44,22 @@ class ScrubTest {
     assertEquals(expected, replica.getDisk().readAll(name)[offset]);
     cluster.setProposalIntervalMs(4);
     cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void scrubReplacesDamagedSnapshots() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(100);
+    SimulatedReplica damaged = cluster.findLeader();
+    damaged.getDisk().flipBit("even.snapshot", 20);
+    damaged.getDisk().flipBit("odd.snapshot", 20);
+
+    damaged.getLog().getHistoryAgent().requestScrub();
+    cluster.runForMs(1000);
+
+    cluster.createBackup(damaged);
+    cluster.restartReplica(damaged);
+    assertTrue(cluster.getStatus(damaged).intact());
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.bilbrook.transport.Simulation;
  * creates a new {@link LogReplica}. It stops by itself when its disk fails or loses power.
  */
 public final class SimulatedReplica {
-  static final int LOG_PORT = 7101;
+  public static final int LOG_PORT = 7101;
   static final int HISTORY_PORT = 7102;
 
   private final Simulation simulation;

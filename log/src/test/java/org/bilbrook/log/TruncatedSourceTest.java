@@ -103,6 +103,16 @@ class TruncatedSourceTest {
     assertRefused(export, "lacks the exported files " + LogFiles.getSegmentName(1));
   }
 
+  @Test
+  void restoresBackupWithExpiredSegmentsBelowGap() {
+    MemoryDisk export = createExport();
+    MemoryDisk backup = cluster.createBackup(cluster.findLeader());
+    backup.replaceFile(LogFiles.getSegmentName(0), export.readAll(LogFiles.getSegmentName(0)));
+    long expectedPosition = StoredRange.load(backup, SEGMENT_LENGTH).getLastPosition();
+
+    assertTrue(cluster.restoreDisk(cluster.findLeader(), backup) > expectedPosition);
+  }
+
   private MemoryDisk createExport() {
     cluster =
         new SimulatedLogCluster(

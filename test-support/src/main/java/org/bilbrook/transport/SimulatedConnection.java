@@ -138,7 +138,9 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     if (length > 0 && target.connectTimeNs >= 0) {
       simulation.getReplyMutator().accept(bytes.byteArray(), target.getRemoteAddress().getPort());
     }
-    long delayNs = simulation.drawDelayNs(network.getHost(), target.network.getHost(), length);
+    long delayNs =
+        simulation.drawDelayNs(
+            network.getHost(), target.network.getHost(), getRemoteAddress().getPort(), length);
     target.segments.add(new Segment(simulation.getTimeNs() + delayNs, bytes));
     target.unreadBytes += length;
   }

@@ -33,6 +33,8 @@ public final class Simulation {
 
   private record Delay(long fixedNs, long jitterNs) {}
 
+  private static final int ANY_PORT = 0;
+
   /** A queue through which one host sends to {@code targetHosts}. */
   private static final class Bottleneck {
     final String sourceHost;
@@ -40,6 +42,7 @@ public final class Simulation {
     final long delayNs;
     final long bytesPerSecond;
     long emptyTimeNs;
+    int targetPort = ANY_PORT;
 
     Bottleneck(String sourceHost, List<String> targetHosts, long delayNs, long bytesPerSecond) {
       this.sourceHost = sourceHost;
@@ -136,6 +139,15 @@ public final class Simulation {
   public void impairLinks(
       String sourceHost, List<String> targetHosts, long delayNs, long bytesPerSecond) {
     bottlenecks.add(new Bottleneck(sourceHost, targetHosts, delayNs, bytesPerSecond));
+  }
+
+  /**
+   * Limits the total rate of the connections from {@code sourceHost} to one port of the targets.
+   */
+  public void limitPortRate(
+      String sourceHost, List<String> targetHosts, int targetPort, long bytesPerSecond) {
+    impairLinks(sourceHost, targetHosts, 0, bytesPerSecond);
+    bottlenecks.getLast().targetPort = targetPort;
   }
 
   /** Lets the threads of {@code host} run for only {@code share} of every 100 ms. */
@@ -264,10 +276,16 @@ public final class Simulation {
 
   /** Returns the time after which {@code length} bytes that are sent now arrive. */
   long drawDelayNs(String sourceHost, String targetHost, int length) {
+    return drawDelayNs(sourceHost, targetHost, ANY_PORT, length);
+  }
+
+  long drawDelayNs(String sourceHost, String targetHost, int targetPort, int length) {
     Delay delay = delayByRoute.getOrDefault(new Route(sourceHost, targetHost), defaultDelay);
     long delayNs = delay.fixedNs + random.nextLong(delay.jitterNs + 1);
     for (Bottleneck queue : bottlenecks) {
-      if (queue.sourceHost.equals(sourceHost) && queue.targetHosts.contains(targetHost)) {
+      if (queue.sourceHost.equals(sourceHost)
+          && queue.targetHosts.contains(targetHost)
+          && (queue.targetPort == ANY_PORT || queue.targetPort == targetPort)) {
         queue.emptyTimeNs =
             Math.max(queue.emptyTimeNs, timeNs) + length * 1_000_000_000L / queue.bytesPerSecond;
         delayNs += queue.emptyTimeNs - timeNs + queue.delayNs;

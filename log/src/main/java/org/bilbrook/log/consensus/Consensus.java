@@ -58,7 +58,8 @@ public final class Consensus implements Agent {
       boolean isSpaceExhausted,
       long electionCount,
       String detail,
-      List<LogStatus.Follower> followers) {}
+      List<LogStatus.Follower> followers,
+      List<String> unreachableNames) {}
 
   private final Storage storage;
   private final LogTail tail;
@@ -380,7 +381,11 @@ public final class Consensus implements Agent {
         lowSpaceCount > 0 && reachable.size() - lowSpaceCount < context.quorumSize(),
         election.getElectionCount(),
         describeProblem(leaderName != null),
-        leader.describeFollowers());
+        leader.describeFollowers(),
+        context.peers().stream()
+            .filter(peer -> peer.report == null)
+            .map(peer -> peer.name)
+            .toList());
   }
 
   private String describeProblem(boolean hasLeader) {

@@ -11,6 +11,7 @@ import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.history.HistoryTask.Progress;
 import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.log.storage.SnapshotWriter;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class HistoryAgent implements Agent {
   private final HistoryContext context;
   private final History history;
   private final Retention retention;
+  private final SnapshotWriter snapshotWriter;
   private final List<HistoryLink> links = new ArrayList<>();
   private final long chunkIntervalNs;
   private final ScrubSchedule scrubSchedule;
@@ -54,7 +56,9 @@ public final class HistoryAgent implements Agent {
       Disk disk,
       int segmentLength,
       History history,
-      Retention retention) {
+      Retention retention,
+      SnapshotWriter snapshotWriter) {
+    this.snapshotWriter = snapshotWriter;
     this.history = history;
     this.retention = retention;
     context = new HistoryContext(disk, history, segmentLength, network.getClock());
@@ -202,6 +206,7 @@ public final class HistoryAgent implements Agent {
       long endNumber = history.getEndNumber();
       scrubNumber = scrubSchedule.startScrub(nowNs, endNumber, isScrubRequested);
       isScrubRequested = false;
+      snapshotWriter.requestScrub();
       return new TailVerifyTask(context, endNumber);
     }
     long number = scrubNumber - 1;

@@ -92,6 +92,10 @@ public final class SegmentExporter implements Agent {
         replicaName + "-" + Integer.toHexString(expected.getAsInt()) + LogFiles.TEMPORARY_SUFFIX;
     target.deleteFile(temporaryName);
     if (!target.hasFile(name)) {
+      OptionalInt linkedChecksum = buffer.readPreviousChecksum(target, number + 1, segmentLength);
+      if (linkedChecksum.isPresent() && !linkedChecksum.equals(expected)) {
+        throw createConflictError(target, number + 1);
+      }
       if (!readLastChecksum(disk, number).equals(expected)) {
         return Result.DAMAGED;
       }
@@ -99,13 +103,18 @@ public final class SegmentExporter implements Agent {
       publishFile(target, temporaryName, name);
     }
     if (!readLastChecksum(target, number).equals(expected)) {
-      String message =
-          "%s in %s is damaged or from another log; move it away, or use a new export_directory"
-              .formatted(name, target);
-      throw new UncheckedIOException(message, new IOException(message));
+      throw createConflictError(target, number);
     }
     ExportManifest.addSegment(target, replicaName, number, expected.getAsInt());
     return Result.EXPORTED;
+  }
+
+  private static UncheckedIOException createConflictError(Disk target, long number) {
+    String message =
+        ("%s in %s is damaged or from another history. Move it away if it is damaged; after a"
+                + " restore or forced recovery, or for another cluster, use a new export_directory")
+            .formatted(LogFiles.getSegmentName(number), target);
+    return new UncheckedIOException(message, new IOException(message));
   }
 
   /** Keeps a file of that name that has appeared during the copy. */

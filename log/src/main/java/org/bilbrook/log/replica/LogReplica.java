@@ -96,7 +96,8 @@ public final class LogReplica implements ReplicatedLog {
             disk,
             segmentLength,
             history,
-            environment.retention());
+            environment.retention(),
+            snapshotWriter);
     var storage =
         new Consensus.Storage(
             tail,

@@ -20,15 +20,18 @@ final class CommitScanner {
    * @param lastEntryPosition of the last entry after the snapshot, committed or not; -1 if none
    * @param hasPartialRecord whether the valid records are followed by one that is damaged, torn or
    *     being written
+   * @param lastRestorable where a copy ends: at {@code lastCommitted}, except that a backup of
+   *     format version 1 stores no end, and its own release restores all of its records
    */
   record Result(
       Metadata metadata,
       Snapshot snapshot,
       LastRecord lastCommitted,
       long lastEntryPosition,
-      boolean hasPartialRecord) {
+      boolean hasPartialRecord,
+      LastRecord lastRestorable) {
     Result withoutUncommittedRecords() {
-      return new Result(metadata, snapshot, lastCommitted, -1, false);
+      return new Result(metadata, snapshot, lastCommitted, -1, false, lastCommitted);
     }
   }
 
@@ -200,14 +203,18 @@ final class CommitScanner {
   }
 
   private Result createResult() {
-    var result =
-        new Result(metadata, snapshot, lastCommittedRecord, lastEntryPosition, hasPartialRecord);
     // A backup of format version 1 also holds what was being replicated while it was taken. Unlike
     // a replica's log, it has no spare segment.
     boolean isFirstFormatBackup =
         metadata.clusterIdentity().isEmpty()
             && !disk.hasFile(LogFiles.getSegmentName(getLastSegmentNumber() + 1));
-    return isFirstFormatBackup && !hasPartialRecord ? result.withoutUncommittedRecords() : result;
+    return new Result(
+        metadata,
+        snapshot,
+        lastCommittedRecord,
+        lastEntryPosition,
+        hasPartialRecord,
+        isFirstFormatBackup ? lastRecord : lastCommittedRecord);
   }
 
   private long getLastSegmentNumber() {

@@ -73,6 +73,13 @@ public final class FileDisk implements Disk {
     return new FileDisk(absolute);
   }
 
+  /** Makes the names in {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
   /** Returns whether the file system is in memory, so that a sync does nothing. */
   public boolean isInMemory() {
     return List.of("tmpfs", "ramfs", "devtmpfs").contains(fileStore.type());
@@ -259,9 +266,7 @@ public final class FileDisk implements Disk {
   private void modify(String verb, String name, PathAction action) {
     try {
       action.run(directory.resolve(name));
-      try (FileChannel channel = FileChannel.open(directory, READ)) {
-        channel.force(true);
-      }
+      syncDirectory(directory);
     } catch (IOException e) {
       throw createFailure(verb, name, e);
     }

@@ -55,7 +55,7 @@ public final class LogCopier {
   public Result copyLog(StoredRange range) {
     range.checkComplete();
     CommitScanner.Result scan = range.getScan();
-    LastRecord last = scan.lastCommitted();
+    LastRecord last = scan.lastRestorable();
     Snapshot copiedSnapshot = Snapshot.INITIAL;
     long firstNumber;
     if (target.hasFile(LogFiles.METADATA_NAME)) {
@@ -71,18 +71,17 @@ public final class LogCopier {
       scan.snapshot().withFirstStaleSegmentNumber(snapshotNumber).storeAsOwn(target);
     }
     LogFiles.storeFirstRetainedNumber(target, firstNumber);
-    storeMetadata(scan);
+    storeMetadata(scan.metadata(), last);
     target.deleteFile(LogFiles.INCOMPLETE_NAME);
     return new Result(
         firstNumber * segmentLength,
         new LogVersion(last.term(), last.endPosition()),
         copiedSegmentCount,
-        range.hasEntriesInDoubt());
+        range.hasEntriesInDoubt() && last.equals(scan.lastCommitted()));
   }
 
-  private void storeMetadata(CommitScanner.Result scan) {
-    LastRecord last = scan.lastCommitted();
-    long term = Math.max(1, Math.max(scan.metadata().term(), last.term()));
+  private void storeMetadata(Metadata sourceMetadata, LastRecord last) {
+    long term = Math.max(1, Math.max(sourceMetadata.term(), last.term()));
     new Metadata(term, true, new Epoch(0, term, false), "", last.endPosition()).store(target);
   }
 
@@ -142,7 +141,7 @@ public final class LogCopier {
     }
     checkSourceContinues(copied);
     if (!earlier.metadata().isBackup()) {
-      storeMetadata(earlier); // Format version 1 has no end position.
+      storeMetadata(earlier.metadata(), copied); // Format version 1 has no end position.
     }
     long endNumber = Math.ceilDiv(last.endPosition(), segmentLength);
     for (long number = copied.position() / segmentLength; number < endNumber; number++) {

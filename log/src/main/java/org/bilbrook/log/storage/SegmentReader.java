@@ -55,6 +55,10 @@ public final class SegmentReader implements LogReader {
   private long entryEndPosition = -1;
   private long entryTerm;
 
+  // The last record that was loaded, which its successor must name.
+  private long recordEndPosition = -1;
+  private int recordChecksum;
+
   public SegmentReader(Disk disk, int segmentLength, Range range) {
     this.disk = disk;
     this.segmentLength = segmentLength;
@@ -132,6 +136,12 @@ public final class SegmentReader implements LogReader {
         if (!view.hasValidPayload()) {
           throw reportDamage(position, "has a damaged entry");
         }
+        if (startPosition == recordEndPosition
+            && !view.isSuccessorOf(recordEndPosition, recordChecksum)) {
+          throw reportDamage(position, "continues another history than the previous record");
+        }
+        recordEndPosition = view.getEndPosition();
+        recordChecksum = view.getChecksum();
         return;
       }
       if (position % segmentLength == 0) {

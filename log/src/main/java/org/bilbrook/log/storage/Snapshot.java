@@ -115,7 +115,21 @@ public final class Snapshot {
   }
 
   void storeAsInstalled(Disk disk) {
-    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
+    synchronized (disk) { // Excludes deleteIfDamaged.
+      disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
+    }
+  }
+
+  static boolean isDamaged(Disk disk, String name) {
+    return disk.hasFile(name) && LogFiles.loadBody(disk, name) == null;
+  }
+
+  static void deleteIfDamaged(Disk disk, String name) {
+    synchronized (disk) {
+      if (isDamaged(disk, name)) {
+        disk.deleteFile(name);
+      }
+    }
   }
 
   /**

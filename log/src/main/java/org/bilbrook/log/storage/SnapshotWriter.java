@@ -1,15 +1,21 @@
 package org.bilbrook.log.storage;
 
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores this replica's own snapshots, off the threads that handle records. */
 public final class SnapshotWriter implements Agent {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
+
   private final Disk disk;
   private final LogTail tail;
   private volatile @Nullable Snapshot pending;
+  private volatile boolean isScrubRequested;
   private final AtomicLong cycleCount = new AtomicLong();
 
   public SnapshotWriter(Disk disk, LogTail tail) {
@@ -22,6 +28,11 @@ public final class SnapshotWriter implements Agent {
     pending = snapshot;
   }
 
+  /** Requests that damaged snapshot files be replaced. Thread-safe. */
+  public void requestScrub() {
+    isScrubRequested = true;
+  }
+
   /** Returns a count that is constant while a write blocks this agent. Thread-safe. */
   public long getCycleCount() {
     return cycleCount.get();
@@ -30,6 +41,11 @@ public final class SnapshotWriter implements Agent {
   @Override
   public int doWork() {
     cycleCount.incrementAndGet();
+    Snapshot latest = tail.getSnapshot();
+    if (isScrubRequested && tail.getDurablePosition() >= latest.getEndPosition()) {
+      isScrubRequested = false;
+      LogFiles.SNAPSHOT_NAMES.forEach(name -> repairFile(name, latest));
+    }
     Snapshot snapshot = pending;
     long baseNumber = tail.getSnapshot().getSegmentNumber();
     // The segments that a snapshot covers must be complete on disk, including their gaps.
@@ -50,5 +66,18 @@ public final class SnapshotWriter implements Agent {
   @Override
   public String roleName() {
     return "snapshot-writer";
+  }
+
+  /** Stores the {@code latest} snapshot again before it deletes a file that may have held it. */
+  private void repairFile(String name, Snapshot latest) {
+    try {
+      if (Snapshot.isDamaged(disk, name)) {
+        LOGGER.error("{} in {} is damaged, and is replaced from memory", name, disk);
+        latest.withFirstStaleSegmentNumber(latest.getSegmentNumber()).storeAsOwn(disk);
+        Snapshot.deleteIfDamaged(disk, name);
+      }
+    } catch (UncheckedIOException e) {
+      LOGGER.error("{} in {} is not scrubbed: {}", name, disk, e.getMessage());
+    }
   }
 }

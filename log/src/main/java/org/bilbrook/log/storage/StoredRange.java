@@ -161,7 +161,8 @@ public final class StoredRange implements SegmentReader.Range {
   private static long findFirstNumber(Disk disk, long endNumber) {
     long firstNumber = LogFiles.findRunStart(disk, endNumber);
     LongSummaryStatistics olderNumbers = LogFiles.summarizeSegmentNumbers(disk, firstNumber - 1);
-    if (olderNumbers.getCount() > 0) {
+    // Version 0.1.0 left the expired segments in a backup that it extended across a gap.
+    if (olderNumbers.getMax() >= LogFiles.loadFirstRetainedNumber(disk)) {
       throw new CorruptLogException(
           ("%s has a gap from %s to %s. A running replica fills it by itself. Otherwise copy those"
                + " files from another replica's log or export, or copy the complete segments on one"

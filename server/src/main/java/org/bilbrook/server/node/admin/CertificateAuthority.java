@@ -1,10 +1,15 @@
 package org.bilbrook.server.node.admin;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -19,7 +24,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.Objects;
 import javax.security.auth.x500.X500Principal;
+import org.bilbrook.log.storage.FileDisk;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -143,7 +150,9 @@ public final class CertificateAuthority {
             .getEncoded();
     SecretFiles.writeSecret(
         store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()));
-    Files.writeString(store.getCertificateFile(name), encodePem("CERTIFICATE", certificate));
+    Path file = store.getCertificateFile(name).toAbsolutePath();
+    Files.writeString(file, encodePem("CERTIFICATE", certificate), CREATE, TRUNCATE_EXISTING, SYNC);
+    FileDisk.syncDirectory(Objects.requireNonNull(file.getParent()));
   }
 
   private static String encodePem(String type, byte[] content) throws IOException {

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
@@ -18,6 +19,7 @@ import org.bilbrook.log.replica.LogService;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -67,6 +69,11 @@ public final class LogNodeService {
     LogReplica log = service.getLog();
     context.drainOnShutdown(service::startTransfer, service::isTransferComplete);
     context.addStatus("log", log::getStatus);
+    context.addStatus(
+        RegistrySubscriber.STATUS_SECTION,
+        () ->
+            log.getConsensus().getSummary().unreachableNames().stream()
+                .collect(Collectors.toMap(name -> name, _ -> "no connection to its log port")));
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     addMetrics(context, log);
     context

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.LogVersion;
@@ -32,6 +33,9 @@ public final class LogOperations {
 
   /** The replica whose log {@link #describeRecovery} has announced, and its status. */
   private Map.@Nullable Entry<String, LogStatus> keptLog;
+
+  /** The replicas that answered {@link #describeRecovery}. */
+  private Set<String> runningNames = Set.of();
 
   public LogOperations(AdminClient client) {
     this.client = client;
@@ -181,6 +185,7 @@ public final class LogOperations {
             .max(Comparator.comparing(entry -> getVersion(entry.getValue())))
             .orElseThrow();
     keptLog = best;
+    runningNames = statusByName.keySet();
     long endPosition = best.getValue().lastIndex();
     long observedPosition =
         statusByName.values().stream().mapToLong(LogStatus::observedIndex).max().orElseThrow();
@@ -211,8 +216,7 @@ public final class LogOperations {
             Long.toString(kept.getValue().lastIndex()));
     NodeConfig holder = client.getCluster().getNode(kept.getKey());
     startRecoveryOnHolder(holder, arguments);
-    List<NodeConfig> others = replicas.stream().filter(node -> !node.equals(holder)).toList();
-    var replies = client.callNodes(others, LogNodeService.RECOVER_COMMAND, arguments, CALL_TIMEOUT);
+    var replies = startRecoveryOnOthers(holder, arguments);
     try {
       return client.findLeader(ELECTION_TIMEOUT).name();
     } catch (IOException e) {
@@ -288,6 +292,27 @@ public final class LogOperations {
         if (System.nanoTime() - deadlineNs >= 0) {
           throw new IOException("the recovery did not start: " + e.getMessage(), e);
         }
+      }
+      AdminClient.awaitRetry();
+    }
+  }
+
+  /** Repeats the command on each running replica that refuses, and returns the last replies. */
+  private Map<NodeConfig, AdminClient.Reply> startRecoveryOnOthers(
+      NodeConfig holder, Map<String, String> arguments) throws IOException {
+    long deadlineNs = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+    List<NodeConfig> pending = replicas.stream().filter(node -> !node.equals(holder)).toList();
+    while (true) {
+      var replies =
+          client.callNodes(pending, LogNodeService.RECOVER_COMMAND, arguments, CALL_TIMEOUT);
+      pending =
+          replies.entrySet().stream()
+              .filter(reply -> reply.getValue().result() == null)
+              .map(Map.Entry::getKey)
+              .filter(node -> runningNames.contains(node.name()))
+              .toList();
+      if (pending.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
+        return replies;
       }
       AdminClient.awaitRetry();
     }

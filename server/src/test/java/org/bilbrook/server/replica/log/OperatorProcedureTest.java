@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.bilbrook.log.LogStatus;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +82,27 @@ class OperatorProcedureTest {
     var error = assertThrows(IOException.class, () -> operations.prepareReplacement("replica-2"));
 
     assertTrue(error.getMessage().startsWith("[replica-3] hear no leader"), error.getMessage());
+  }
+
+  @Test
+  void recoveryRepeatsCommandThatOtherReplicasRefuseOnce() throws IOException {
+    Set<String> askedNames = ConcurrentHashMap.newKeySet();
+    replicas.leaderName = "";
+    replicas.addCommand(LogNodeService.STATUS_COMMAND, (name, _) -> createStatus(name, null));
+    replicas.addCommand(
+        LogNodeService.RECOVER_COMMAND,
+        (name, _) -> {
+          if (!name.equals("replica-1")) {
+            if (askedNames.add(name)) {
+              throw new IllegalArgumentException(name + " is not connected to a majority");
+            }
+            replicas.leaderName = "replica-1";
+          }
+          return true;
+        });
+    operations.describeRecovery();
+
+    assertEquals("replica-1", operations.forceRecovery());
   }
 
   private static LogStatus createStatus(String name, String leaderName) {

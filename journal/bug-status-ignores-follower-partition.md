@@ -1,0 +1,11 @@
+# `status` ignored a partition between followers
+
+Found by an independent model tester of the operator's tools.
+
+**Symptom.** It exited with 0, and the rolling restart then stopped the market.
+
+**Cause.** Only ingresses and relays reported the replicas that they could not reach.
+
+**Fix.** Replicas report them too.
+
+**Test.** `ElectionLivenessTest.followerReportsPeerThatItCannotReach`.
