@@ -78,7 +78,8 @@ class OutcomeFuture(asyncio.Future[Outcome]):
     def add_done_callback(
         self, callback: Callable[[Self], object], /, *, context: contextvars.Context | None = None
     ) -> None:
-        self.is_observed = True
+        # `as_completed` only queues the future, and reads it when the application asks for it.
+        self.is_observed |= not getattr(callback, "__qualname__", "").startswith("as_completed.")
         if isinstance(getattr(callback, "__self__", None), asyncio.Task):
             self._has_awaiting_task = True
         elif not inspect.isfunction(callback) or callback.__module__ != asyncio.gather.__module__:

@@ -277,6 +277,18 @@ def test_confirms_basket_once_it_is_complete(combinator: str) -> None:
     run_script_in_virtual_time(script)
 
 
+def test_confirms_no_outcome_that_as_completed_has_not_returned() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        results = asyncio.as_completed([cluster.gateway.submit(b"order") for _ in range(2)])
+        cluster.active.send_acknowledgement(1, 70)
+        cluster.active.send_acknowledgement(2, 71)
+        await next(results)
+
+        assert await read_confirmation_after_delivery(cluster) <= 1
+
+    run_script_in_virtual_time(script)
+
+
 def test_confirms_while_later_orders_stay_outstanding() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         cluster.gateway.submit(b"order")
