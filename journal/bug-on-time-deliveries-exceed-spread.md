@@ -7,7 +7,7 @@ exceeds its real delay receives the batch before the release time, and two relay
 
 **Fix.** The leader puts the market's largest lead into each key, no relay sends earlier than that, and relays and both clients count
 the lag from that earliest time. A relay also adds its clock bound to each probe's arrival time. The field is appended to `Key`,
-so clients of 0.2.0 keep working, with their weaker mark.
+so clients of 0.2.0 keep working, with their weaker mark. A newer client ends with an error at a relay of 0.2.0.
 
 **Rejected.** Holding an early batch in the client until the release time is provable would undo the compensation, since the client's
 lower bound trails by its path delay. Counting only the compensation above the measured delay assumes a symmetric path, which a firm controls.

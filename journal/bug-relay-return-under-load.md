@@ -14,8 +14,13 @@ first 6 s and the late deliveries may be a lack of CPU for 500 handshakes and fo
 
 ## Fix
 
-Both defects are fixed. The benchmark has not been repeated since, because no host with idle CPUs was available, so this
-stays open.
+Both defects are fixed, as is a third: [overloaded relays were excluded in turn](bug-relays-excluded-in-turn.md). That is not enough.
+In three runs on an idle host with 32 cores, the participants needed 3.4 to 6.4 s to move. About 11 s after the kill, when they
+start to return to their preferred relay, 540 to 730 of them fell behind once more, by up to 4.6 s, and 74 to 79% of the deliveries were
+late. Three runs without the third fix showed the same, with up to 5.8 s.
+
+The remaining cause is not established. Both episodes coincide with 500 logons, but no profile has shown whether the relays or the
+benchmark's participant threads are the limit. With 200 participants and three relays, the move took about 1 s.
 
 ## Cost
 

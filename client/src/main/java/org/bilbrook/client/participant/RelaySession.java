@@ -399,6 +399,12 @@ final class RelaySession implements ConnectionHandler {
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);
       if (codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID) {
+        if (message.capacity() < FeedCodec.HEADER_LENGTH + KeyDecoder.BLOCK_LENGTH) {
+          onReject(
+              Status.UNSUPPORTED_VERSION,
+              "the relay's Key lacks maxLeadNs; upgrade the cluster to 0.3.0");
+          return;
+        }
         onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
       } else {
         onHeartbeat(codec.wrapDecoder(decryptor.heartbeatDecoder), receiveTimeNs);
