@@ -107,11 +107,12 @@ final class FeedStream {
 
   /**
    * Returns whether {@code batchNumber} is sent at its release time. The release position may
-   * advance just before a send window, so a stream that lacks only the last released batch is
-   * included.
+   * advance just before a send window, even by several batches, so a stream that lacks only this
+   * batch or the last released one is included.
    */
   boolean isLiveFor(long batchNumber, long releasedBatchNumber) {
-    return isCaughtUp(releasedBatchNumber - 1) && nextBatchNumber <= batchNumber;
+    return isCaughtUp(Math.min(releasedBatchNumber, batchNumber) - 1)
+        && nextBatchNumber <= batchNumber;
   }
 
   /**
