@@ -11,5 +11,5 @@ it lacked at most one released batch.
 
 **Fix.** A stream is also live for a batch if it has every earlier one.
 
-**Test.** `SystemSimulationTest.keepsPromisesWithDefaultSettings` allows no late delivery before the first fault. At
+**Tests.** `ReleasePositionJumpTest`. `SystemSimulationTest.keepsPromisesWithDefaultSettings` allows no late delivery before the first fault. At
 `e81c9a70`, seed 98 fails without the fix; the 30 seeds that run by default do not.

@@ -86,8 +86,8 @@ class PlantedBugTest {
     var mutator = new ClassMutator(classDirectory);
     // The relay sleeps for 2 ms after each write, and the client omits the late mark.
     mutator.mutateValue(
-        RELAY + "KeyReleaser",
-        "sendKey",
+        RELAY + "SendPlan",
+        "sendNextKey",
         "flush",
         code ->
             code.loadConstant(2_000_000L)
