@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,8 +25,18 @@ class GoodClockPropertyTest {
 
   @Test
   void overloadNeitherFlagsNorMovesGoodClock() {
+    assertNoViolations(LongStream.range(0, SEED_COUNT).toArray());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
+  void logonsDuringLastingOverloadMoveNoGoodClock() {
+    assertNoViolations(67, 99);
+  }
+
+  private static void assertNoViolations(long... seeds) {
     List<String> violations = new ArrayList<>();
-    for (long seed = 0; seed < SEED_COUNT; seed++) {
+    for (long seed : seeds) {
       List<SimulatedGateway> gateways = runMarket(seed).gateways;
       long flagCount = gateways.stream().filter(each -> each.firstFlagTimeS > 0).count();
       double maxResidualUs =
