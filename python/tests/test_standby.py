@@ -284,3 +284,21 @@ def test_flush_sends_without_event_loop() -> None:
             assert send.call_args.args[0].endswith(b"order")
 
     run_script(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-standby-on-same-node.md")
+def test_selects_no_standby_on_node_of_session() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        async def refuse_connections(host: str) -> None:
+            while True:
+                (await cluster.accept_connection(host)).raise_error(EOFError())
+
+        tasks = [asyncio.create_task(refuse_connections(host)) for host in ("a1", "b1", "c1")]
+        cluster.active.raise_error(EOFError())
+        await (await cluster.accept_connection("a2")).accept_logon()
+        for task in tasks:
+            task.cancel()
+
+        assert not cluster.gateway._connector._is_standby_candidate(0)
+
+    run_script(script)
