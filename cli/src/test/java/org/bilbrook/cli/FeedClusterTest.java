@@ -60,7 +60,7 @@ class FeedClusterTest {
                 .withIngresses(1, 1)
                 .withRelays(1, 1)
                 .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"1s\"")
+                .withSetting("ingress.slack", "\"200ms\"")
                 .withSetting("ingress.silence_timeout", "\"10s\"")
                 .withSetting("sequencer.eviction_timeout", "\"10s\""));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);

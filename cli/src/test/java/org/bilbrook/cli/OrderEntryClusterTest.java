@@ -70,7 +70,7 @@ class OrderEntryClusterTest {
             directory.resolve("cluster"),
             LocalTopology.createDefault()
                 .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"1s\"")
+                .withSetting("ingress.slack", "\"200ms\"")
                 .withSetting("ingress.silence_timeout", "\"10s\"")
                 .withSetting("sequencer.eviction_timeout", "\"10s\""));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
