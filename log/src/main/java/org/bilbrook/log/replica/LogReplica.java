@@ -120,6 +120,11 @@ public final class LogReplica implements ReplicatedLog {
     return consensus;
   }
 
+  /** Returns the names of the replicas that this one cannot reach. */
+  public List<String> getUnreachableNames() {
+    return consensus.getSummary().unreachableNames();
+  }
+
   /** Returns the agent that writes records. */
   public LogWriter getWriter() {
     return writer;

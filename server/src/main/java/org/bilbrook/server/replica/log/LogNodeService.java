@@ -72,7 +72,7 @@ public final class LogNodeService {
     context.addStatus(
         RegistrySubscriber.STATUS_SECTION,
         () ->
-            log.getConsensus().getSummary().unreachableNames().stream()
+            log.getUnreachableNames().stream()
                 .collect(Collectors.toMap(name -> name, _ -> "no connection to its log port")));
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     addMetrics(context, log);
