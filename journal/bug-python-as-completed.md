@@ -1,13 +1,11 @@
-# Outcomes in the queue of `as_completed` were confirmed
+# On newer Python, outcomes were confirmed before `as_completed` returned them
 
-Found by an independent model tester of the fixed clients.
+Found by running the client's tests on Python 3.14.
 
-**Symptom.** A loop over `asyncio.as_completed` that awaited something else between outcomes lost 15 of 20 when it was killed.
+**Symptom.** The gateway confirmed an outcome that `as_completed` had only queued, so a kill could lose it.
 
-**Cause.** The callback of `as_completed` counted as [an observation](bug-python-gather.md), but only queues the future.
+**Cause.** The future recognizes the callback of `as_completed` by its name, which changed after Python 3.12.
 
-**Fix.** Such a future counts as unobserved until it is read, for up to 3 s. The callback is recognized by its name in Python 3.11.
+**Fix.** It recognizes both names. There is no cost.
 
-**Cost.** None.
-
-**Test.** `test_confirms_no_outcome_that_as_completed_has_not_returned` in `python/tests/test_confirmation.py`
+**Test.** `test_confirms_no_outcome_that_as_completed_has_not_returned` failed on 3.14, and passes on 3.11, 3.12 and 3.14. CI runs only 3.11.

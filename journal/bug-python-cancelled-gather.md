@@ -8,17 +8,17 @@ A program that awaited 100 futures in turn and then cancelled them got 189 outco
 **Cause.** `gather` reads every result one iteration before its task resumes, and a cancellation in between does not reach the futures.
 Awaiting a future that is already resolved bypasses the overridden `result`, so its outcome counted as unread.
 
-**Fix.** When `gather` reads an outcome, the future checks just before the task's wake-up whether that task has been
-cancelled since, and then reports the outcome as missed. `__await__` calls `result`.
+**First fix.** When `gather` read an outcome, the future checked just before the wake-up whether the task that had called `gather` was
+cancelled since. `__await__` calls `result`. A second tester then got outcomes twice, because the check also covered `shield`, `wait` and
+futures with a callback of the application, and because a `gather` of resolved futures under `wait_for` ignored its cancellation.
+The check also missed a `gather` that another task awaits, and a nested one, whose outcomes were lost for as long as its sibling was incomplete.
 
-A second tester then got outcomes twice. The check had also covered `shield`, `wait` and futures with a callback of the application,
-and now does not. Under `wait_for`, a `gather` of resolved futures ignored its cancellation, so a future that reports its outcome as missed now accepts it.
+**Fix.** The check of the task is removed. When `gather` reads an outcome, its own future takes over the duty to report it, and behaves like
+the outcome's future: if it is cancelled before anything has read it, its outcomes are missed. That holds at any depth.
+`asyncio` has no public way to find a future's reader, so `tracked_future.py` inspects the calling frame and changes the class of
+`gather`'s future. The tests pass on Python 3.11, 3.12 and 3.14. Before the fix, 51 of the 240 cases of the last test below failed.
 
-**Open.** The check watches the task that called `gather`, since `asyncio` has no public way to find the task that awaits it. If another task
-does, or the `gather` is inside another combinator, a cancellation in that iteration leaves the outcome only in its future.
-`test_delivers_outcome_of_another_tasks_gather_under_timeout` is expected to fail.
+**Cost.** One frame inspection for each outcome that is read without an awaiting task, and a dependence on three private names of `asyncio`.
 
-**Cost.** One more callback for each gathered outcome.
-
-**Tests.** `test_delivers_basket_once_if_gathering_task_is_cancelled` and `test_reports_no_missed_outcome_after_await_of_resolved_future`
-in `python/tests/test_confirmation.py`
+**Tests.** `test_delivers_basket_once_if_gathering_task_is_cancelled`, `test_reports_no_missed_outcome_after_await_of_resolved_future` and
+`test_delivers_each_outcome_of_cancelled_gathers_once` in `python/tests/test_confirmation.py`

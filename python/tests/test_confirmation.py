@@ -205,11 +205,70 @@ def test_delivers_outcome_once_under_timeout(pattern: str) -> None:
     assert [count_deliveries_under_timeout(pattern, count) for count in range(9)] == [1] * 9
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-python-cancelled-gather.md"
-)
 def test_delivers_outcome_of_another_tasks_gather_under_timeout() -> None:
     assert all(count_deliveries_under_timeout("foreign_gather", count) == 1 for count in range(9))
+
+
+@pytest.mark.parametrize("iteration_count", range(12))
+@pytest.mark.parametrize("is_first_resolved", [False, True])
+@pytest.mark.parametrize("is_timeout", [False, True])
+@pytest.mark.parametrize("pattern", ["flat", "nested", "wait_for", "callback", "task"])
+def test_delivers_each_outcome_of_cancelled_gathers_once(
+    pattern: str, is_timeout: bool, is_first_resolved: bool, iteration_count: int
+) -> None:
+    """The first outcome arrives before the gathers or after 2 iterations, the second after 5."""
+    received = []
+
+    def receive_inner_result(inner: asyncio.Future) -> None:
+        if not inner.exception():
+            received.extend(inner.result())
+
+    async def receive_outcome(future: asyncio.Future) -> None:
+        received.append(await future)
+
+    async def receive_outcomes(first: asyncio.Future, second: asyncio.Future) -> None:
+        if pattern == "flat":
+            received.extend(await asyncio.gather(first, second))
+            return
+        if pattern == "task":
+            await asyncio.gather(receive_outcome(first), receive_outcome(second))
+            return
+        inner = asyncio.gather(first)
+        outer = asyncio.gather(inner, asyncio.gather(second))
+        if pattern == "callback":
+            inner.add_done_callback(receive_inner_result)
+            received.extend((await outer)[1])
+        else:
+            baskets = await (asyncio.wait_for(outer, 1) if pattern == "wait_for" else outer)
+            received.extend(baskets[0] + baskets[1])
+        outer.cancel()
+        inner.cancel()
+
+    async def script(cluster: ScriptedCluster) -> None:
+        futures = [cluster.gateway.submit(b"order") for _ in range(2)]
+        if is_first_resolved:
+            cluster.active.send_acknowledgement(1, 70)
+            await asyncio.sleep(0.001)
+        task = asyncio.create_task(receive_outcomes(*futures))
+        await asyncio.sleep(0.001)
+        for index in range(12):
+            if index == 2 and not is_first_resolved:
+                cluster.active.send_acknowledgement(1, 70)
+            if index == 5:
+                cluster.active.send_acknowledgement(2, 71)
+            if index == iteration_count and is_timeout and pattern == "wait_for":
+                asyncio.get_running_loop()._selector.time_s += 1
+            elif index == iteration_count and is_timeout:
+                asyncio.get_running_loop().call_later(0, task.cancel)
+            elif index == iteration_count:
+                task.cancel()
+            await asyncio.sleep(0)
+        await asyncio.gather(task, return_exceptions=True)
+        await asyncio.sleep(0.001)
+
+    with mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=received.append)):
+        run_script_in_virtual_time(script)
+    assert sorted(outcome.gateway_sequence for outcome in received) == [1, 2]
 
 
 def test_logs_on_as_new_client_when_entered_again() -> None:
