@@ -1,10 +1,15 @@
-# A gateway's only standby can be on its session's node (open)
+# A gateway's only standby could be on its session's node
 
-Found by an independent model tester of the clients. A pause of that node refused about 200 Python and 100 Java orders.
+Found by an independent model tester of the clients.
 
-**Cause.** After failed connections, a gateway logs on at another worker of its preferred node. Both clients then take the preferred
+**Symptom.** A pause of that node refused about 200 Python and 100 Java orders.
+
+**Cause.** After failed connections, a gateway logs on at another worker of its preferred node. Both clients then took the preferred
 worker as their standby, in order to return to it, without comparing nodes.
 
-**Fix.** None has been tried. The return needs its own connection, beside a standby on another node.
+**Fix.** The standby connection goes to another node whenever the credentials list one. The link that retries the preferred worker
+stays open beside it, and replaces it only when that worker sends `Move`.
 
-**Test.** `test_selects_no_standby_on_node_of_session` in `test_standby.py` is expected to fail.
+**Cost.** A third connection while a gateway is at another worker of its preferred node.
+
+**Tests.** `StandbyNodeTest`, which refused 250 orders before, and `test_selects_no_standby_on_node_of_session` in `test_standby.py`.

@@ -67,7 +67,8 @@ class IngressConnector:
         self._callbacks = callbacks
         self._active: IngressLink | None = None
         self._standby: IngressLink | None = None
-        # Tries the preferred worker, and replaces `_standby` only once that has accepted it.
+        # Tries the preferred worker, and replaces `_standby` only once that has accepted it. On
+        # the session's node it is no use in a failover, so it stays beside `_standby` until a Move.
         self._candidate: IngressLink | None = None
         self._is_move_requested = False
         self.last_failure = "no endpoint has answered"
@@ -138,11 +139,13 @@ class IngressConnector:
                 self._callbacks.process_outcomes(message)
             case messages.STANDBY_ACCEPTED if not link.is_logon_sent:
                 (market_time_ns,) = message.unpack_fields("q")
-                if self._active and self._active.is_logged_on:
+                if self._active and self._active.is_logged_on and link is not self._candidate:
                     echo = messages.encode_standby_echo(market_time_ns, message.receive_time_ns)
                     self._active.connection.send(echo)
                 self._accept_standby(link)
-            case messages.MOVE if link is not self._candidate:
+            case messages.MOVE:
+                if link is self._candidate:
+                    self._adopt_candidate()
                 self._start_move(link)
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
@@ -173,20 +176,26 @@ class IngressConnector:
         now_s = asyncio.get_running_loop().time()
         link.standby_since_s = link.standby_since_s or now_s
         if link is self._candidate:
-            if not self._standby or not self._can_replace_standby(self._standby):
-                raise ConnectionError("the gateway has another standby connection")
-            self._standby.task.cancel()
-            self._standby, self._candidate = link, None
+            if not self._is_standby_candidate(_PREFERRED_INDEX) and self._can_replace_standby():
+                return
+            self._adopt_candidate()
         if self._is_move_requested:
             self._send_logon(link)
-        elif not self._candidate and self._can_replace_standby(link):
+        elif not self._candidate and self._can_replace_standby():
             self._candidate = self._start_link(_PREFERRED_INDEX, _PREFERRED_RETRY_INTERVAL_S)
 
-    def _can_replace_standby(self, standby: IngressLink) -> bool:
+    def _adopt_candidate(self) -> None:
+        if not self._standby or not self._can_replace_standby():
+            raise ConnectionError("the gateway has another standby connection")
+        self._standby.task.cancel()
+        self._standby, self._candidate = self._candidate, None
+
+    def _can_replace_standby(self) -> bool:
         return (
-            standby.endpoint_index != _PREFERRED_INDEX
-            and not standby.is_logon_sent
-            and self._is_standby_candidate(_PREFERRED_INDEX)
+            self._active is not None
+            and self._standby is not None
+            and _PREFERRED_INDEX not in (self._active.endpoint_index, self._standby.endpoint_index)
+            and not self._standby.is_logon_sent
         )
 
     def _start_move(self, link: IngressLink) -> None:
@@ -230,11 +239,10 @@ class IngressConnector:
         self._standby = None if index is None else self._start_link(index, delay_s)
 
     def _is_standby_candidate(self, index: int) -> bool:
-        """The candidates are the preferred worker, and the first worker of each other node."""
+        """The candidates are the first worker of each other node, or else the preferred worker."""
         if not self._active or index == self._active.endpoint_index:
             return False
         nodes = [endpoint.node for endpoint in self._endpoints]
-        return index == _PREFERRED_INDEX or (
-            nodes.index(nodes[index]) == index
-            and nodes[index] != nodes[self._active.endpoint_index]
+        return nodes.index(nodes[index]) == index and (
+            nodes[index] != nodes[self._active.endpoint_index] or len(set(nodes)) == 1
         )

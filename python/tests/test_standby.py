@@ -286,19 +286,45 @@ def test_flush_sends_without_event_loop() -> None:
     run_script(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-standby-on-same-node.md")
-def test_selects_no_standby_on_node_of_session() -> None:
+async def move_to_second_worker(
+    cluster: ScriptedCluster,
+) -> tuple[ScriptedConnection, ScriptedConnection, ScriptedConnection]:
+    """Returns the session's connection at a2, and the standby connections at b1 and a1."""
+    standby = await cluster.accept_standby("b1")
+    cluster.active.raise_error(EOFError())
+    await standby.read_request(messages.LOGON)
+    standby.raise_error(EOFError())
+    for host in ("c1", "a1"):
+        (await cluster.accept_connection(host)).raise_error(EOFError())
+    active = await cluster.accept_connection("a2")
+    await active.accept_logon()
+    assert not cluster.gateway._connector._is_standby_candidate(0)
+    return active, await cluster.accept_standby("b1"), await cluster.accept_standby("a1")
+
+
+def test_selects_no_standby_on_node_of_session(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
+
     async def script(cluster: ScriptedCluster) -> None:
-        async def refuse_connections(host: str) -> None:
-            while True:
-                (await cluster.accept_connection(host)).raise_error(EOFError())
+        active, standby, _ = await move_to_second_worker(cluster)
 
-        tasks = [asyncio.create_task(refuse_connections(host)) for host in ("a1", "b1", "c1")]
-        cluster.active.raise_error(EOFError())
-        await (await cluster.accept_connection("a2")).accept_logon()
-        for task in tasks:
-            task.cancel()
+        active.raise_error(TimeoutError())
 
-        assert not cluster.gateway._connector._is_standby_candidate(0)
+        await standby.read_request(messages.LOGON)
+
+    run_script(script)
+
+
+def test_returns_to_preferred_worker_within_node(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        active, _, preferred = await move_to_second_worker(cluster)
+
+        preferred.send_reply(messages.MOVE)
+
+        await preferred.accept_logon()
+        await active.is_closed.wait()
+        await cluster.accept_standby("b1")
 
     run_script(script)

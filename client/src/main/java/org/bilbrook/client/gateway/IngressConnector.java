@@ -71,6 +71,7 @@ final class IngressConnector {
   }
 
   private final List<Endpoint> endpoints;
+  private final boolean hasOneNode;
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
@@ -82,7 +83,11 @@ final class IngressConnector {
   private IngressLink active;
   private IngressLink standby;
 
-  /** Tries the preferred worker, and replaces {@link #standby} only once that has accepted it. */
+  /**
+   * Tries the preferred worker, and replaces {@link #standby} only once that has accepted it. On
+   * the session's node it is no use in a failover, so it stays beside the standby link until a
+   * Move.
+   */
   private IngressLink candidate;
 
   private boolean isCandidateStarted;
@@ -105,6 +110,7 @@ final class IngressConnector {
     this.random = random;
     this.listener = listener;
     endpoints = settings.ingresses();
+    hasOneNode = endpoints.stream().map(Endpoint::node).distinct().count() == 1;
     clock = network.getClock();
     instanceId = random.nextLong();
     var linkListener = new LinkListener();
@@ -278,18 +284,17 @@ final class IngressConnector {
     return NO_INDEX;
   }
 
-  /** The candidates are the preferred worker, and the first listed worker of each other node. */
+  /**
+   * The candidates are the first listed worker of each other node, or else the preferred worker.
+   */
   private boolean isStandbyCandidate(int index) {
-    if (index == PREFERRED_INDEX) {
-      return active.getEndpointIndex() != PREFERRED_INDEX;
-    }
     String node = endpoints.get(index).node();
     for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
       if (endpoints.get(earlierIndex).node().equals(node)) {
         return false;
       }
     }
-    return !node.equals(getIngressName());
+    return hasOneNode ? index != active.getEndpointIndex() : !node.equals(getIngressName());
   }
 
   private void sendLogon(IngressLink link) {
@@ -321,7 +326,7 @@ final class IngressConnector {
 
     @Override
     public void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs) {
-      if (link.equals(candidate)) {
+      if (link.equals(candidate) && isStandbyCandidate(PREFERRED_INDEX)) {
         adoptCandidate(receiveTimeNs);
       }
       if (hasSession() && link.equals(standby)) {
@@ -342,7 +347,10 @@ final class IngressConnector {
     @Override
     public void onMove(IngressLink link) {
       if (link.equals(candidate)) {
-        return;
+        if (!hasSession() || !canReplaceStandby()) {
+          return;
+        }
+        adoptCandidate(clock.nanoTime());
       }
       // A Move message can cross the logon with which this link became active.
       if (link.equals(active) && hasSession()) {

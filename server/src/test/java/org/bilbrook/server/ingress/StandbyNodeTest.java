@@ -1,0 +1,71 @@
+package org.bilbrook.server.ingress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.transport.Security;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway whose session is at the second worker of its preferred node. */
+class StandbyNodeTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(3);
+
+  /** The longer duration includes the retry of the preferred worker. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 7000})
+  void refusesNothingWhenNodeIsPaused(int durationMs) {
+    logOnAtSecondWorker("a", "a", "b");
+    // Without a leader the preferred worker requests no return.
+    fixture.simulation.partitionOneWay("ingress0", "replica0");
+    fixture.runMilliseconds(durationMs);
+    assertEquals(1, fixture.workers[1].getStatus().gatewayCount());
+
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.workerNetworks[1].setPaused(true);
+    fixture.runMilliseconds(500);
+
+    HandoverSupport.assertNoRefusal(fixture, 300, "b");
+  }
+
+  @Test
+  void returnsToPreferredWorker() {
+    logOnAtSecondWorker("a", "a", "b");
+
+    assertReturnWithoutRefusal();
+  }
+
+  @Test
+  void returnsToPreferredWorkerOfOnlyNode() {
+    logOnAtSecondWorker("a", "a", "a");
+
+    assertReturnWithoutRefusal();
+  }
+
+  private void assertReturnWithoutRefusal() {
+    fixture.runUntil(() -> fixture.workers[0].getStatus().gatewayCount() == 1);
+    HandoverSupport.assertNoRefusal(fixture, 100, "a");
+  }
+
+  private void logOnAtSecondWorker(String... nodeNames) {
+    List<Endpoint> endpoints =
+        IntStream.range(0, nodeNames.length)
+            .mapToObj(
+                i -> new Endpoint(nodeNames[i], "zone", "ingress" + i, OrderEntryFixture.PORT))
+            .toList();
+    fixture.workerNetworks[0].close();
+    fixture.workerNetworks[2].close();
+    SimulatedGateway gateway =
+        fixture.startGateway(
+            GatewaySettings.create(
+                "firm0", OrderEntryFixture.TOKEN, 0, endpoints, _ -> Security.PLAIN));
+    fixture.runUntil(gateway::isLoggedOn);
+    fixture.startWorker(0);
+    fixture.startWorker(2);
+    gateway.setOrderRate(500);
+  }
+}
