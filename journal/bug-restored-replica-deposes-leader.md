@@ -1,10 +1,13 @@
-# A replica that is restored from a backup deposes the leader
+# A replica that was restored from a backup deposed the leader
 
-Open. Found by an independent model tester of the log, by reading, and reproduced in the simulation.
+Found by an independent model tester of the log, by reading, and reproduced in the simulation.
 
-**Symptom.** One replica is restored with `log restore` and joins a running cluster. That causes one election; nothing is
-lost. A replica that starts on an empty directory, as the procedure for a replacement says, causes none.
+**Symptom.** One replica was restored with `log restore` and joined a running cluster. That caused one election; nothing was
+lost.
 
-**Cause.** `LogLoader` raises a restored log's term at its first start, in case it begins a new epoch.
+**Cause.** `LogLoader` raised a restored log's term at its first start, in case it began a new epoch.
 
-**Test.** `OpenLogBugsTest.replicaRestoredFromBackupDeposesNobody`.
+**Fix.** `Recovery` raises the term instead, when the replica recovers without a leader in an epoch that is being restored.
+Only that can begin the epoch: a leader that admits the replica already has its term. The fix has no cost.
+
+**Test.** `ElectionLivenessTest.replicaRestoredFromBackupDeposesNobody`.

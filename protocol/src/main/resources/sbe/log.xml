@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.log" id="4" version="2" byteOrder="littleEndian"
+    package="org.bilbrook.protocol.sbe.log" id="4" version="3" byteOrder="littleEndian"
     description="Between replicas. Each dials every other, with several flows. Requests travel in fragments over all flows, and replies return on the first. Positions are byte offsets in the log.">
   <xi:include href="common-types.xml"/>
   <types>
@@ -95,6 +95,9 @@
     <data name="content" id="2" type="bytes"/>
   </sbe:message>
   <sbe:message name="TimeoutNow" id="10" description="Transfers the leadership">
+    <field name="term" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CancelTransfer" id="14" description="Revokes the last TimeoutNow">
     <field name="term" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Hello" id="11" description="The first message in each direction of a flow">

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.bilbrook.client.Credentials;
@@ -151,9 +150,7 @@ class StoredFormatsTest {
 
   private Metadata recoverLog() {
     return LogLoader.recoverLog(
-            new FileDisk(directory.resolve("log")),
-            new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0),
-            new Random(1))
+            new FileDisk(directory.resolve("log")), new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0))
         .metadata();
   }
 

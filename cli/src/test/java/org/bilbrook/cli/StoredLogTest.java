@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.bilbrook.audit.OrderVerifier;
@@ -172,9 +171,7 @@ class StoredLogTest {
   private static void endSegment(Path logDirectory) {
     var disk = new FileDisk(logDirectory);
     var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0);
-    var writer =
-        new LogWriter(
-            disk, tail, LogLoader.recoverLog(disk, tail, new Random(1)).metadata(), () -> {});
+    var writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail).metadata(), () -> {});
     tail.setWritableTerm(tail.getVersion().lastTerm());
     tail.appendMarker(true);
     while (writer.hasPendingWrites()) {

@@ -206,7 +206,7 @@ class DiskFaultTest {
         new LogWriter(disk, failed, Metadata.CREATED, () -> {})::doWork);
     disk.setSyncFailing(false);
     var restarted = new LogTail(SEGMENT_LENGTH, () -> 1);
-    LogLoader.recoverLog(disk, restarted, cluster.simulation.getRandom());
+    LogLoader.recoverLog(disk, restarted);
     assertEquals(failed.getEndPosition(), restarted.getDurablePosition());
 
     disk.cutPower();

@@ -110,21 +110,65 @@ class ElectionLivenessTest {
     assertEquals(target, cluster.findLeader());
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-expired-transfer.md")
-  void pausedTargetOfExpiredTransferDeposesNobody() {
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1000, 3000})
+  void pausedTargetOfExpiredTransferDeposesNobody(int pauseMs) {
     startReplicas(3);
     stopLoad();
     SimulatedReplica target = followers.getFirst();
     long expectedTerm = cluster.getStatus(leader).term();
     target.setPaused(true);
     leader.getLog().getConsensus().transferLeadership(target.getName());
-    cluster.runForMs(1000);
+    cluster.runForMs(pauseMs);
 
     target.setPaused(false);
 
     cluster.runForMs(1000);
     assertEquals(expectedTerm, cluster.getStatus(leader).term());
+  }
+
+  @Test
+  void partitionedTargetOfExpiredTransferDeposesNobody() {
+    startReplicas(3);
+    stopLoad();
+    SimulatedReplica target = followers.getFirst();
+    long expectedTerm = cluster.getStatus(leader).term();
+    cluster.simulation.partitionHosts(leader.getName(), target.getName());
+    leader.getLog().getConsensus().transferLeadership(target.getName());
+    cluster.runForMs(1000);
+
+    cluster.simulation.healPartitions();
+
+    cluster.runForMs(1000);
+    assertEquals(expectedTerm, cluster.getStatus(leader).term());
+  }
+
+  @Test
+  void transfersToFollowerThatPausesForLessThanElectionTimeout() {
+    startReplicas(3);
+    stopLoad();
+    SimulatedReplica target = followers.getFirst();
+    target.setPaused(true);
+    cluster.runForMs(500);
+    leader.getLog().getConsensus().transferLeadership(target.getName());
+    cluster.runForMs(50);
+
+    target.setPaused(false);
+
+    cluster.runForMs(1000);
+    assertEquals(target, cluster.findLeader());
+  }
+
+  @Test
+  void replicaRestoredFromBackupDeposesNobody() {
+    startReplicas(3);
+    cluster.restoreDisk(followers.getFirst(), cluster.createBackup(leader));
+    cluster.startReplica(followers.getFirst());
+
+    cluster.runForMs(2000);
+
+    assertEquals(1, cluster.history.getLeadershipCount());
+    cluster.verifyCompleteHistory();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -93,16 +92,5 @@ class OpenLogBugsTest {
     cluster.runForMs(5000);
 
     assertNotNull(cluster.findLeader());
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-restored-replica-deposes-leader.md")
-  void replicaRestoredFromBackupDeposesNobody() {
-    cluster.restoreDisk(followers.getFirst(), cluster.createBackup(leader));
-    cluster.startReplica(followers.getFirst());
-
-    cluster.runForMs(2000);
-
-    assertEquals(1, cluster.history.getLeadershipCount());
   }
 }

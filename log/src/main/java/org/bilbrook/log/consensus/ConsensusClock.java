@@ -23,6 +23,7 @@ final class ConsensusClock {
   private long nowNs;
   private long recentGapNs;
   private long lastDecayNs;
+  private long backlogDeadlineNs;
 
   /** A new cluster starts with the longest timeout, because all of its processes are still cold. */
   ConsensusClock(NanoClock clock, long baseTimeoutNs, boolean isNewCluster) {
@@ -61,8 +62,19 @@ final class ConsensusClock {
         TIMEOUT_PER_GAP * recentGapNs, baseTimeoutNs, MAX_TIMEOUT_FACTOR * baseTimeoutNs);
   }
 
+  /**
+   * Returns the time until which arriving messages may be a backlog from a pause or partition. That
+   * is half the base timeout after a gap of at least that length.
+   */
+  long getBacklogDeadlineNs() {
+    return backlogDeadlineNs;
+  }
+
   /** Records the interval between two messages of one leader, or two duty cycles. */
   void recordGap(long gapNs) {
+    if (gapNs >= baseTimeoutNs / 2) {
+      backlogDeadlineNs = nowNs + baseTimeoutNs / 2;
+    }
     // A gap that reached the timeout was a failure, not a slow leader.
     if (gapNs > recentGapNs && gapNs < getElectionTimeoutNs()) {
       recentGapNs = gapNs;

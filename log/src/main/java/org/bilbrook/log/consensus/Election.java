@@ -6,6 +6,7 @@ import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.protocol.sbe.log.VoteKind;
 import org.bilbrook.protocol.sbe.log.VoteReplyDecoder;
 import org.bilbrook.protocol.sbe.log.VoteResult;
+import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class Election {
   private boolean isPreVoting;
   private boolean isCandidate;
   private boolean isEligible;
+  private long transferDeadlineNs;
   private long nextAttemptNs;
   private long nextYieldNs;
   private long priorityDeadlineNs;
@@ -36,6 +38,9 @@ final class Election {
 
   /** Has this replica's vote, which is sent once the term is durable. */
   private @Nullable Peer pendingGrantee;
+
+  /** Delivered a TimeoutNow that is not obeyed yet. Its cancellation is lost if this closes. */
+  private @Nullable Connection transferConnection;
 
   Election(ConsensusContext context, Leader leader, Follower follower) {
     this.context = context;
@@ -62,6 +67,7 @@ final class Election {
   void onTermChanged() {
     isPreVoting = false;
     isCandidate = false;
+    transferConnection = null;
     pendingGrantee = null;
     // The first attempt is postponed by up to one election timeout.
     priorityDeadlineNs = clock.getNowNs() + 2 * clock.getElectionTimeoutNs();
@@ -75,6 +81,16 @@ final class Election {
       sendReply(pendingGrantee, VoteKind.VOTE, state.getTerm(), true);
       pendingGrantee = null;
       postponeAttempt(clock.getElectionTimeoutNs() / 2);
+    }
+    // A backlog can hold the cancellation of a transfer that has timed out.
+    if (transferConnection != null
+        && clock.getNowNs() >= Math.min(clock.getBacklogDeadlineNs(), transferDeadlineNs)) {
+      boolean isConnected = !transferConnection.isClosed();
+      transferConnection = null;
+      if (isEligible && isConnected && !context.isLocalReplicaSuspended()) {
+        startElection();
+        return 1;
+      }
     }
     if (hasLiveLeader() || !context.gate().isOpen()) {
       priorityDeadlineNs = clock.getNowNs() + clock.getElectionTimeoutNs();
@@ -108,9 +124,16 @@ final class Election {
     return 0;
   }
 
-  void onTimeoutNow(long term) {
-    if (term == state.getTerm() && isEligible && !context.isLocalReplicaSuspended()) {
-      startElection();
+  void onTimeoutNow(Connection connection, long term) {
+    if (term == state.getTerm()) {
+      transferConnection = connection;
+      transferDeadlineNs = clock.getNowNs() + clock.getBaseTimeoutNs();
+    }
+  }
+
+  void onCancelTransfer(long term) {
+    if (term == state.getTerm()) {
+      transferConnection = null;
     }
   }
 

@@ -285,6 +285,7 @@ final class Leader {
       LOGGER.warn("The leadership transfer to {} timed out", target.getPeer().name);
       transferTarget = null;
       tail.setAppendBlocked(false);
+      context.messages().sendCancelTransfer(target.getPeer().outbound, context.state().getTerm());
       if (isTransferUrgent && canLead(target)) {
         resignLeadership("an urgent transfer timed out");
       }

@@ -9,6 +9,7 @@ import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.protocol.sbe.log.AppendEncoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyEncoder;
+import org.bilbrook.protocol.sbe.log.CancelTransferEncoder;
 import org.bilbrook.protocol.sbe.log.EpochStateEncoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderEncoder;
@@ -42,6 +43,7 @@ final class MessageWriter {
   private final AppendReplyEncoder appendReply = new AppendReplyEncoder();
   private final InstallSnapshotEncoder installSnapshot = new InstallSnapshotEncoder();
   private final TimeoutNowEncoder timeoutNow = new TimeoutNowEncoder();
+  private final CancelTransferEncoder cancelTransfer = new CancelTransferEncoder();
 
   void sendStatusRequest(@Nullable StripedSender stream, long round) {
     sendRequest(stream, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
@@ -161,6 +163,10 @@ final class MessageWriter {
 
   void sendTimeoutNow(@Nullable StripedSender stream, long term) {
     sendRequest(stream, timeoutNow.wrapAndApplyHeader(buffer, 0, header).term(term));
+  }
+
+  void sendCancelTransfer(@Nullable StripedSender stream, long term) {
+    sendRequest(stream, cancelTransfer.wrapAndApplyHeader(buffer, 0, header).term(term));
   }
 
   private void sendRequest(@Nullable StripedSender stream, MessageEncoderFlyweight message) {

@@ -10,6 +10,7 @@ import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.log.AppendDecoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
+import org.bilbrook.protocol.sbe.log.CancelTransferDecoder;
 import org.bilbrook.protocol.sbe.log.EpochStateDecoder;
 import org.bilbrook.protocol.sbe.log.FlowReportDecoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotDecoder;
@@ -59,6 +60,7 @@ final class PeerNetwork {
   private final AppendReplyDecoder appendReply = new AppendReplyDecoder();
   private final InstallSnapshotDecoder installSnapshot = new InstallSnapshotDecoder();
   private final TimeoutNowDecoder timeoutNow = new TimeoutNowDecoder();
+  private final CancelTransferDecoder cancelTransfer = new CancelTransferDecoder();
   private final FlowReportDecoder flowReport = new FlowReportDecoder();
 
   PeerNetwork(Network network, ConsensusContext context, Receiver receiver) {
@@ -125,7 +127,12 @@ final class PeerNetwork {
       case TimeoutNowDecoder.TEMPLATE_ID ->
           receiver
               .getElection()
-              .onTimeoutNow(timeoutNow.wrapAndApplyHeader(buffer, offset, header).term());
+              .onTimeoutNow(
+                  connection, timeoutNow.wrapAndApplyHeader(buffer, offset, header).term());
+      case CancelTransferDecoder.TEMPLATE_ID ->
+          receiver
+              .getElection()
+              .onCancelTransfer(cancelTransfer.wrapAndApplyHeader(buffer, offset, header).term());
       default -> throw new FormatException("template " + header.templateId() + " is no request");
     }
   }

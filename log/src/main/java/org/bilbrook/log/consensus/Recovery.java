@@ -143,7 +143,12 @@ final class Recovery {
 
   private void applyDecision(Decision decision) {
     LOGGER.info("No leader; the most complete log ends at {}", decision.floor());
-    context.state().setEpoch(decision.epoch());
+    Epoch epoch = decision.epoch();
+    context.state().setEpoch(epoch);
+    // Not done at the start, since the higher term would depose a leader that admits this replica.
+    if (epoch.isRestoring() && context.state().getTerm() <= epoch.inheritedTerm()) {
+      context.state().observeTerm(epoch.selectInitialTerm(context.random().nextLong()));
+    }
     context.state().observeTerm(decision.term());
     context.state().spendVote();
     gate.restrictVotes(decision.floor());

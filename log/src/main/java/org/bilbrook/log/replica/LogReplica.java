@@ -82,7 +82,7 @@ public final class LogReplica implements ReplicatedLog {
     Network network = environment.consensusNetwork();
     tail = new LogTail(segmentLength, () -> environment.random().nextLong(1, Long.MAX_VALUE));
     checkClusterIdentity(disk, membership);
-    LogLoader.Result loaded = LogLoader.recoverLog(disk, tail, environment.random());
+    LogLoader.Result loaded = LogLoader.recoverLog(disk, tail);
     writer = new LogWriter(disk, tail, loaded.metadata(), network::wakeup);
     snapshotWriter = new SnapshotWriter(disk, tail);
     allocator = new SegmentAllocator(disk, tail, network.getClock());

@@ -3,7 +3,6 @@ package org.bilbrook.log.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
@@ -51,7 +50,7 @@ public final class LogLoader {
   }
 
   /** Loads a replica's directory for writing. */
-  public static Result recoverLog(Disk disk, LogTail tail, RandomGenerator random) {
+  public static Result recoverLog(Disk disk, LogTail tail) {
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});
@@ -61,7 +60,7 @@ public final class LogLoader {
     } else {
       LOGGER.warn("{} is damaged; the usable log ends at {}", disk, tail.getVersion());
     }
-    Metadata metadata = loader.deriveMetadata(random);
+    Metadata metadata = loader.deriveMetadata();
     // Stored even if unchanged, since the last process may have failed to sync it.
     if (!metadata.equals(Metadata.WIPED)) {
       metadata.store(disk);
@@ -86,17 +85,13 @@ public final class LogLoader {
     return !hasLostRecords;
   }
 
-  private Metadata deriveMetadata(RandomGenerator random) {
+  private Metadata deriveMetadata() {
     Epoch epoch = stored.epoch();
     if (epoch.equals(Epoch.NONE) && stored.isIntact() && tail.getCommitPosition() > 0) {
       epoch = Epoch.deriveFromLogId(tail.getLogId());
     }
-    long term = Math.max(stored.term(), tail.getVersion().lastTerm());
-    if (epoch.isRestoring() && term == epoch.inheritedTerm()) {
-      term = epoch.selectInitialTerm(random.nextLong());
-    }
     return new Metadata(
-        term,
+        Math.max(stored.term(), tail.getVersion().lastTerm()),
         stored.isIntact() && !hasLostRecords,
         epoch,
         stored.clusterIdentity(),

@@ -34,9 +34,7 @@ class SegmentFilesTest {
   void createLog() {
     LogDirectory.createLog(directory);
     disk = new FileDisk(directory);
-    writer =
-        new LogWriter(
-            disk, tail, LogLoader.recoverLog(disk, tail, new Random(1)).metadata(), () -> {});
+    writer = new LogWriter(disk, tail, LogLoader.recoverLog(disk, tail).metadata(), () -> {});
     tail.setWritableTerm(1);
     tail.appendMarker(false);
   }
