@@ -22,7 +22,6 @@ final class DeliveryAudit {
     final long[] deliveryTimesNs = new long[participants.length];
     final boolean[] isLate = new boolean[participants.length];
     final boolean[] isComparable = new boolean[participants.length];
-    final long[] maxLeadsNs = new long[participants.length];
     int healthyDeliveryCount;
   }
 
@@ -100,7 +99,6 @@ final class DeliveryAudit {
       if (batch.deliveryTimesNs[slot] == RunDescription.NEVER) {
         batch.deliveryTimesNs[slot] = nowNs;
         batch.isLate[slot] = event.isLate;
-        batch.maxLeadsNs[slot] = releaseTimes.computeMaxLeadNs(event);
         batch.isComparable[slot] =
             !event.isLate && event.pathCompensationNs < run.settings().spreadTargetNs() / 2;
         batch.healthyDeliveryCount += participant.isHealthy() ? 1 : 0;
@@ -172,7 +170,7 @@ final class DeliveryAudit {
     if (firstDeliveries != null) {
       firstDeliveries.addBatch(batch.deliveryTimesNs, batch.isComparable);
     }
-    spreads.checkBatch(batchNumber, batch.deliveryTimesNs, batch.isLate, batch.maxLeadsNs);
+    spreads.checkBatch(batchNumber, batch.deliveryTimesNs, batch.isLate);
     return statistics.recordBatch(batch.deliveryTimesNs);
   }
 

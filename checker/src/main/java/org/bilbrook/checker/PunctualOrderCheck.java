@@ -62,13 +62,20 @@ final class PunctualOrderCheck {
 
   /** {@code reason} is null for an acknowledgement. */
   void checkOutcome(int gatewayId, long trueTimeNs, long outcomeTimeNs, @Nullable String reason) {
-    if (outcomeTimeNs - trueTimeNs >= MIN_BACKLOG_AGE_NS
-        && !isDelayedByOwnFault(gatewayId, trueTimeNs)) {
+    boolean isDelayed = outcomeTimeNs - trueTimeNs >= MIN_BACKLOG_AGE_NS;
+    // A delayed refusal is no evidence of a backlog, or it would excuse itself.
+    if (reason == null && isDelayed && !isDelayedByOwnFault(gatewayId, trueTimeNs)) {
       // Shedding follows the demand of the last second.
       backlogSecondIndexes.set(seconds.getIndex(trueTimeNs), seconds.getIndex(outcomeTimeNs) + 2);
     }
     boolean isOverloaded = RefusalReason.OVERLOADED.name().equals(reason);
-    overloadRefusals.addEvent(trueTimeNs, isOverloaded);
+    if (isOverloaded
+        && isDelayed
+        && periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs)) {
+      overloadRefusals.addExemptMiss(trueTimeNs);
+    } else {
+      overloadRefusals.addEvent(trueTimeNs, isOverloaded);
+    }
     MissCounts refusals = refusalsByGateway[gatewayId];
     if (refusals == null) {
       refusals = new MissCounts(seconds);

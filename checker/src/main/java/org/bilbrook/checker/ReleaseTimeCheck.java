@@ -37,7 +37,7 @@ final class ReleaseTimeCheck {
    * Returns how long before its release time a delivery is allowed. The service states both
    * allowances itself, so each counts only up to a limit.
    */
-  long computeMaxLeadNs(DeliveryEvent event) {
+  private long computeMaxLeadNs(DeliveryEvent event) {
     return Math.min(event.pathCompensationNs, spreadTargetNs / 2) + limitClockBoundNs(event);
   }
 

@@ -20,7 +20,6 @@ final class SpreadCheck {
   private final MissCounts lateMarks;
   private final Int2ObjectHashMap<MissCounts> lateMarksByReturnedParticipant =
       new Int2ObjectHashMap<>();
-  private long toleratedOnTimeCount;
   private long maxOnTimeSpreadNs = -1;
 
   SpreadCheck(RunDescription run, int[] participantBySlot, ViolationLog violations) {
@@ -40,10 +39,9 @@ final class SpreadCheck {
    * Takes a non-empty batch's deliveries by slot.
    *
    * @param timesNs NEVER for a missing delivery
-   * @param maxLeadsNs how long before the release time each delivery was allowed
    */
-  void checkBatch(long batchNumber, long[] timesNs, boolean[] isLate, long[] maxLeadsNs) {
-    checkOnTimeDeliveries(batchNumber, timesNs, isLate, maxLeadsNs);
+  void checkBatch(long batchNumber, long[] timesNs, boolean[] isLate) {
+    checkOnTimeDeliveries(batchNumber, timesNs, isLate);
     long firstNs = NEVER;
     long lastNs = Long.MIN_VALUE;
     boolean hasLateMark = false;
@@ -112,13 +110,6 @@ final class SpreadCheck {
           "the injected round trip of %d participants exceeds spread_target",
           distantCount);
     }
-    if (toleratedOnTimeCount > 0) {
-      violations.addUnjudged(
-          Violation.ON_TIME_SPREAD,
-          "the on-time deliveries of %d batches exceeded spread_target by less than the first one's"
-              + " path compensation and clock bound",
-          toleratedOnTimeCount);
-    }
   }
 
   /** Returns the longest time between two on-time deliveries of a batch, or -1 without any. */
@@ -142,8 +133,7 @@ final class SpreadCheck {
   }
 
   /** A stall or a fault must cause a late mark, so neither is an exemption here. */
-  private void checkOnTimeDeliveries(
-      long batchNumber, long[] timesNs, boolean[] isLate, long[] maxLeadsNs) {
+  private void checkOnTimeDeliveries(long batchNumber, long[] timesNs, boolean[] isLate) {
     int firstSlot = -1;
     long lastNs = Long.MIN_VALUE;
     for (int slot = 0; slot < timesNs.length; slot++) {
@@ -157,15 +147,13 @@ final class SpreadCheck {
     }
     long spreadNs = lastNs - timesNs[firstSlot];
     maxOnTimeSpreadNs = Math.max(maxOnTimeSpreadNs, spreadNs);
-    if (spreadNs > maxSpreadNs + maxLeadsNs[firstSlot]) {
+    if (spreadNs > maxSpreadNs) {
       violations.addViolation(
           Violation.ON_TIME_SPREAD,
           "at %.3f s, two deliveries of batch %d without the late mark were %d ns apart",
           periods.toSeconds(lastNs),
           batchNumber,
           spreadNs);
-    } else if (spreadNs > maxSpreadNs) {
-      toleratedOnTimeCount++;
     }
   }
 }

@@ -98,7 +98,7 @@ class CapacityDependentPromiseTest {
   void reportsOnTimeDeliveriesBeyondTargetEvenOnStalledHost() {
     stallHost(0, 10, 1);
     Batch batch = history.batches.get(500);
-    batch.deliveries[0].clockBoundNs = 0;
+    batch.deliveries[0].clockBoundNs = 50_000;
     batch.deliveries[2].timeNs = batch.deliveries[0].timeNs + 2 * MS;
     assertVerdict(Set.of(), Set.of());
     assertEquals(2000, history.checkHistory().maxOnTimeSpreadUs());
@@ -124,6 +124,11 @@ class CapacityDependentPromiseTest {
   @Test
   void reportsOverloadedOnlyWithoutBacklog() {
     refuseOrders("OVERLOADED", order -> order.gatewaySequence % 10 == 0);
+    assertBroken("punctual_refusal");
+
+    history.orders.stream()
+        .filter(order -> order.outcome == History.Outcome.REFUSED)
+        .forEach(order -> order.outcomeTimeNs += 30 * MS);
     assertBroken("punctual_refusal");
 
     history.orders.forEach(order -> order.outcomeTimeNs += 30 * MS);
