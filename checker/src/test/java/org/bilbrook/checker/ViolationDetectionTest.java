@@ -219,7 +219,7 @@ class ViolationDetectionTest {
     batch.deliveries[0].pathCompensationNs = 1_000_000_000;
     batch.deliveries[0].timeNs = batch.releaseTimeNs - 2 * MS - 51 * US;
 
-    assertViolation("early_release", 1);
+    assertEquals(Map.of("early_release", 1L, "on_time_spread", 1L), history.findViolations());
   }
 
   @Test
