@@ -24,6 +24,8 @@ Several exemptions covered the whole run, and now cover only their cause.
 | A recovered clock's penalty | A quarter of its peak, checked once | 8 µs, checked to the end |
 | A client with a fault | Never judged | Judged again after its recovery |
 | A typical declared bound | Twice the reported one plus 5 ms; no limit without a report | Plus 1 ms; 5 ms without a report |
+| Spread of on-time deliveries | Plus the first one's compensation and clock bound | None |
+| `OVERLOADED` | Any slow outcome, including that refusal | A slow acknowledgement, or a fault that delayed the refusal |
 | Uncertainty of true time | Unlimited | Beyond a limit, the check is not judged |
 
 The demo once exited with 1 and `declared_bound` at a load average of 100. Queues widen causal bounds by design, so that

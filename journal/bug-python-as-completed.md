@@ -1,6 +1,6 @@
 # On newer Python, outcomes were confirmed before `as_completed` returned them
 
-Found by running the client's tests on Python 3.14.
+Found by running the client's tests on Python 3.14, and by an independent model tester of the clients, who lost 15 of 20 outcomes on 3.13.
 
 **Symptom.** The gateway confirmed an outcome that `as_completed` had only queued, so a kill could lose it.
 

@@ -103,7 +103,8 @@ class Gateway:
         # Each entry is a new client, which receives the unconfirmed outcomes of the previous one.
         self._instance_id = secrets.randbits(63)
         self._next_sequence = self._epoch = 0
-        self._has_logged_on.clear()
+        # An event belongs to the first event loop that waits for it.
+        self._has_logged_on, self._has_unsent_orders = asyncio.Event(), asyncio.Event()
         self._task = asyncio.create_task(self._run_connector())
         try:
             with contextlib.suppress(TimeoutError):

@@ -82,7 +82,8 @@ class IngressConnector:
         finally:
             self._callbacks.end_session()
             tasks = [link.task for link in (self._active, self._standby, self._candidate) if link]
-            self._candidate = None
+            self._standby = self._candidate = None
+            self._is_move_requested = False
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)

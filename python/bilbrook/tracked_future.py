@@ -12,7 +12,7 @@ from types import FrameType
 from typing import Any, Self, TypeVar, cast
 
 _Result = TypeVar("_Result")
-# The names of `as_completed`'s callbacks, in Python 3.12 and 3.14.
+# The names of `as_completed`'s callbacks, before and since Python 3.13.
 _QUEUING_PREFIXES = ("as_completed.", "_AsCompletedIterator.")
 
 

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from unittest import mock
 
 import pytest
+from test_timeouts import VirtualTimeSelector
 
 from bilbrook import Acknowledgement, Gateway, ServiceError, ingress_connector
 from bilbrook import gateway_messages as messages
@@ -147,6 +148,32 @@ def test_resends_on_standby_connection_after_failure(error: Exception) -> None:
         assert await outcome == Acknowledgement(1, 70, 1000)
 
     run_script(script)
+
+
+def test_has_new_standby_when_entered_again_on_another_event_loop() -> None:
+    endpoints = [Endpoint(node=host[0], host=host, port=1) for host in ["a1", "b1"]]
+    gateway = Gateway(mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints))
+
+    async def enter_and_fail_over(is_active_failed: bool) -> None:
+        cluster = ScriptedCluster()
+        with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+            logon = asyncio.create_task(gateway.__aenter__())
+            active = await cluster.accept_connection("a1")
+            await active.accept_logon()
+            await logon
+            standby = await cluster.accept_standby("b1")
+            if is_active_failed:
+                active.raise_error(EOFError())
+                await standby.accept_logon()
+                outcome = gateway.submit(b"order")
+                await standby.read_order()
+                standby.send_acknowledgement(1, 70)
+                assert await outcome == Acknowledgement(1, 70, 1000)
+            await gateway.__aexit__()
+
+    for is_active_failed in (False, True):
+        script = enter_and_fail_over(is_active_failed)
+        VirtualTimeSelector().run_coroutine(asyncio.wait_for(script, TEST_TIMEOUT_S))
 
 
 def test_trades_on_old_connection_until_move_is_accepted() -> None:
