@@ -17,7 +17,7 @@ public final class GatewayClockEstimator {
   /** Bounds saturate here, far above the largest bound with which an order is accepted. */
   private static final long MAX_BOUND_NS = 2_000_000_000;
 
-  /** Until the market offset is known, clocks within this of market time can trade. */
+  /** Until the market offset is known, a clock that agrees with UTC can be corrected by this. */
   private static final long MAX_UNFITTED_OFFSET_NS = 1_000_000_000;
 
   private static final int WARM_PROBE_COUNT = 16;
@@ -364,14 +364,22 @@ public final class GatewayClockEstimator {
     double readingNs = (double) (probe.getReadingNs() - nowNs) - marketOffsetNs;
     double heldNs = Math.max(0, probe.getHeldNs()) * (1 - CausalBracket.MAX_RATE_ERROR);
     double roundTripNs = Math.max(0, (double) (nowNs - probe.getEchoNs()) - heldNs);
-    long limitNs = worker.getFit().isFitted() ? settings.maxWindowNs() : MAX_UNFITTED_OFFSET_NS;
-    double maxErrorNs = (double) limitNs;
-    if (Math.max(readingNs - marketBoundNs, estimator.getMinErrorNs()) > maxErrorNs
-        || Math.min(readingNs + roundTripNs + marketBoundNs, estimator.getMaxErrorNs())
-            < -maxErrorNs) {
-      return ClockStatus.OFFSET_BEYOND_WINDOW;
-    }
-    return classifyDegradation();
+    double minErrorNs = Math.max(readingNs - marketBoundNs, estimator.getMinErrorNs());
+    double maxErrorNs =
+        Math.min(readingNs + roundTripNs + marketBoundNs, estimator.getMaxErrorNs());
+    // The first fit can elect an offset around market time or around UTC, and no other.
+    double utcErrorNs = (double) worker.getUtcOffsetNs() - marketOffsetNs;
+    boolean isUtcCandidate =
+        !worker.getFit().isFitted() && Math.abs(utcErrorNs) <= MAX_UNFITTED_OFFSET_NS;
+    return overlapsWindow(minErrorNs, maxErrorNs)
+            || (isUtcCandidate && overlapsWindow(minErrorNs - utcErrorNs, maxErrorNs - utcErrorNs))
+        ? classifyDegradation()
+        : ClockStatus.OFFSET_BEYOND_WINDOW;
+  }
+
+  private boolean overlapsWindow(double minErrorNs, double maxErrorNs) {
+    return minErrorNs <= (double) settings.maxWindowNs()
+        && maxErrorNs >= (double) -settings.maxWindowNs();
   }
 
   private ClockStatus classifyDegradation() {

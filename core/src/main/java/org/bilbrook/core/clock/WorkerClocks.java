@@ -43,6 +43,7 @@ public final class WorkerClocks {
   private final FirmVotes provenShiftVotes = new FirmVotes();
   private MarketFit fit = MarketFit.NONE;
   private long fitTimeNs;
+  private long utcOffsetNs;
 
   /** The sum of the proven shifts that the firms have shared. */
   private double commonProvenShiftNs;
@@ -103,8 +104,12 @@ public final class WorkerClocks {
   /**
    * Discards a fit since which market time has moved against the service hosts' wall clocks. The
    * leader sends no fit while no gateway is logged on. Call it before each probe.
+   *
+   * @param newUtcOffsetNs the median of those wall clocks minus market time. Without a fit, clocks
+   *     are also compared with it
    */
-  public void discardStaleFit(long marketTimeNs, long marketBoundNs, long utcOffsetNs) {
+  public void discardStaleFit(long marketTimeNs, long marketBoundNs, long newUtcOffsetNs) {
+    utcOffsetNs = newUtcOffsetNs;
     long ageNs = marketTimeNs - fitTimeNs;
     long changeNs = utcOffsetNs - fit.getUtcOffsetNs();
     if (fit.isFitted()
@@ -131,6 +136,10 @@ public final class WorkerClocks {
 
   MarketFit getFit() {
     return fit;
+  }
+
+  long getUtcOffsetNs() {
+    return utcOffsetNs;
   }
 
   /**

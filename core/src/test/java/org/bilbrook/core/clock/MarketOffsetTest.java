@@ -110,6 +110,8 @@ class MarketOffsetTest {
         injectFault();
       }
       distributeFit();
+      long timeNs = SimulatedGateway.toNs(timeS);
+      ingresses.forEach(each -> each.worker.discardStaleFit(timeNs, 0, utcOffsetNs));
       ingresses.forEach(each -> each.worker.startBlock(SimulatedGateway.toNs(timeS), 0));
       timeS += STEP_S;
       long maxStartNs = Long.MIN_VALUE / 2;

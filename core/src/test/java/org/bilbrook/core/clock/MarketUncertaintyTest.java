@@ -44,6 +44,27 @@ class MarketUncertaintyTest {
     assertTrue(gateway.getMeanBoundUs() < 1_000, "bound " + gateway.getMeanBoundUs());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 6e3", "0, -6e3", "0, 900e3", "50e3, 25e3", "50e3, 56e3", "-50e3, 50e3"})
+  void clockBeyondWindowIsRefusedBeforeFirstFit(double utcOffsetUs, double offsetUs) {
+    market.utcOffsetNs = Math.round(utcOffsetUs * 1e3);
+    SimulatedGateway gateway = market.addGateway(0, offsetUs, -1, 60);
+    market.runFor(2);
+
+    assertEquals(Set.of(ClockStatus.OFFSET_BEYOND_WINDOW), gateway.statuses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4e3", "0, -4e3", "50e3, 54e3", "-900e3, -900e3", "37e6, 0"})
+  void clockNearMarketTimeOrUtcTradesBeforeFirstFit(double utcOffsetUs, double offsetUs) {
+    market.utcOffsetNs = Math.round(utcOffsetUs * 1e3);
+    SimulatedGateway gateway = market.addGateway(0, offsetUs, -1, 60);
+    market.runFor(0.5);
+
+    assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+  }
+
   /** Market time approaches UTC at 20 ppm while no gateway is logged on. */
   @ParameterizedTest
   @ValueSource(ints = {20, 400})
