@@ -37,7 +37,8 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Explanation explanation = OrderExplainer.explainPair(source, sequenceA, sequenceB);
+    Explanation explanation =
+        RetainedHistory.readHistory(() -> OrderExplainer.explainPair(source, sequenceA, sequenceB));
     System.out.printf(ROW_FORMAT, "", "first", "second");
     printRow(explanation, "sequence number", SequencedRecord::sequence);
     printRow(explanation, "batch", SequencedRecord::batchNumber);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.audit.LoggedOutcome;
+import org.bilbrook.log.ExpiredSegmentException;
 import org.bilbrook.server.node.admin.Firm;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Parameters;
     description = "Find orders and refusals by time and firm, and print them as CSV.")
 final class OrdersCommand implements Callable<Integer> {
   private static final int FLUSH_LENGTH = 64 * 1024;
+  private static final String HEADER =
+      "utc_time,firm,gateway_id,gateway_sequence,outcome,sequence,batch,stamp,declared_bound_ns,payload,reason,explanation\n";
 
   @Parameters(
       paramLabel = "SOURCE",
@@ -39,17 +42,23 @@ final class OrdersCommand implements Callable<Integer> {
   @Option(names = "--refused", description = "Only refusals.")
   private boolean isRefusedOnly;
 
-  private final StringBuilder output =
-      new StringBuilder(
-          "utc_time,firm,gateway_id,gateway_sequence,outcome,sequence,batch,stamp,declared_bound_ns,payload,reason,explanation\n");
+  private final StringBuilder output = new StringBuilder();
   private final TimeFormatter times = new TimeFormatter();
   private final Map<String, String> quotedNames = new HashMap<>();
   private long rowCount;
   private long inDoubtRowCount;
+  private boolean hasPrinted;
 
   @Override
   public Integer call() throws IOException {
     timeRange.checkRange();
+    return RetainedHistory.readHistory(this::printOutcomes);
+  }
+
+  private int printOutcomes() throws IOException {
+    output.replace(0, output.length(), HEADER);
+    rowCount = 0;
+    inDoubtRowCount = 0;
     try (var search = new HistorySearch(source)) {
       search.findOutcomes(
           new HistorySearch.Query(
@@ -71,6 +80,12 @@ final class OrdersCommand implements Callable<Integer> {
             "Nothing matches. %s holds %s to %s.%n",
             source, formatTime(search.getFirstUtcNs()), formatTime(search.getLastUtcNs()));
       }
+    } catch (ExpiredSegmentException e) {
+      if (hasPrinted) {
+        throw new IOException(
+            e.getMessage() + ", so the CSV is incomplete. Read a backup, or use a later --from", e);
+      }
+      throw e;
     }
     return 0;
   }
@@ -143,6 +158,7 @@ final class OrdersCommand implements Callable<Integer> {
   private void flushOutput() {
     System.out.writeBytes(output.toString().getBytes(StandardCharsets.UTF_8));
     output.setLength(0);
+    hasPrinted = true;
     if (System.out.checkError()) {
       String message = "cannot write to standard output, so the CSV is incomplete";
       throw new UncheckedIOException(message, new IOException(message));

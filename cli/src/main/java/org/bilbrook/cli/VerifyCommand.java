@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.HistorySource;
 import org.bilbrook.audit.OrderVerifier;
+import org.bilbrook.audit.SequenceRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,13 +37,18 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    return RetainedHistory.readHistory(this::verifySource);
+  }
+
+  private int verifySource() throws IOException {
     var history = new HistorySource(source);
-    System.out.println(source + " holds " + history.readCommittedRange() + ".");
+    SequenceRange range = history.readCommittedRange();
+    Optional<String> entriesInDoubt = history.describeEntriesInDoubt();
+    OrderVerifier.Result result = OrderVerifier.verifyHistory(history, threadCount);
+    System.out.println(source + " holds " + range + ".");
     if (history.lacksManifest()) {
       System.out.println("It has no manifest, so missing first or last segments are not detected.");
     }
-    Optional<String> entriesInDoubt = history.describeEntriesInDoubt();
-    OrderVerifier.Result result = OrderVerifier.verifyHistory(history, threadCount);
     System.out.printf(
         "Verified %,d orders in %,d batches, which carry %,d models.%n",
         result.orderCount(), result.batchCount(), result.modelCount());

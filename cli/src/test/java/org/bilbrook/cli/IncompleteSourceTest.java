@@ -3,15 +3,22 @@ package org.bilbrook.cli;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.bilbrook.audit.HistorySource;
+import org.bilbrook.audit.SequenceRange;
+import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.server.setup.SettingsTables;
@@ -97,6 +104,34 @@ class IncompleteSourceTest {
     assertFails(",in_doubt," + lastSequence + ",", "orders", log);
     String output = runSuccessfully("log", "restore", configOption, "replica-2", log);
     assertTrue(output.contains(" to " + lastSequence + "."), output);
+  }
+
+  @Test
+  void readsRetainedHistoryIfRetentionDeletesOldestSegmentMeanwhile() throws IOException {
+    List<SequenceRange> ranges = new ArrayList<>();
+
+    SequenceRange range =
+        RetainedHistory.readHistory(
+            () -> {
+              var source = new HistorySource(log);
+              ranges.add(source.readCommittedRange());
+              LogFiles.storeFirstRetainedNumber(new FileDisk(log), 1);
+              Files.deleteIfExists(log.resolve(LogFiles.getSegmentName(0)));
+              return source.readCommittedRange();
+            });
+
+    assertEquals(2, ranges.size());
+    assertEquals(ranges.getLast(), range);
+    assertTrue(range.first() > ranges.getFirst().first(), ranges.toString());
+    assertEquals(lastSequence + 1, range.next());
+  }
+
+  @Test
+  void reportsRetainedSegmentThatDisappearsMeanwhileAsDamage() throws IOException {
+    var source = new HistorySource(log);
+    Files.delete(log.resolve(LogFiles.getSegmentName(0)));
+
+    assertThrows(CorruptLogException.class, source::readCommittedRange);
   }
 
   private static void assertFails(String expectedText, Object... arguments) {

@@ -3,6 +3,7 @@ package org.bilbrook.log.storage;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.ExpiredSegmentException;
 import org.bilbrook.log.storage.Snapshot.LastRecord;
 import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +156,15 @@ public final class StoredRange implements SegmentReader.Range {
 
   @Override
   public void reportDamage(long segmentNumber) {
-    // Without a running replica there is no repair; the reader's exception is the report.
+    // There is no repair here, so for real damage the reader's exception is the report. Retention
+    // stores its first segment before it deletes or recycles an older one.
+    if (scan != null
+        && !scan.metadata().isBackup()
+        && segmentNumber < LogFiles.loadFirstRetainedNumber(disk)) {
+      throw new ExpiredSegmentException(
+          "retention deleted %s from %s while it was being read"
+              .formatted(LogFiles.getSegmentName(segmentNumber), disk));
+    }
   }
 
   private static long findFirstNumber(Disk disk, long endNumber) {
