@@ -15,6 +15,9 @@ public final class BoundLimits {
   /** An order with a larger bound before the leader's additions is refused. */
   public static final int MAX_INGRESS_BOUND_NS = 1_000_000_000;
 
+  /** An older order is refused in a handover, because its age is part of its bound. */
+  public static final int MAX_RESENT_AGE_NS = 800_000_000;
+
   /** The leader refuses a run with a time that is further below its horizon. */
   public static final int MAX_LATENESS_NS = 840_000_000;
 

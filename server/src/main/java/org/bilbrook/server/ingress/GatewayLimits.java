@@ -107,13 +107,19 @@ final class GatewayLimits {
     endSequence = nextGatewaySequence;
   }
 
-  /** Returns how many of {@code orderCount} orders the rate limit admits. */
-  int admitOrders(int orderCount, long nowNs) {
-    int admittedCount = hasOrderLimit ? (int) orders.takeTokens(orderCount, nowNs) : orderCount;
+  /**
+   * Returns how many of {@code orderCount} orders the rate limit admits. The first {@code
+   * expiredCount} take no token, because they are refused anyway.
+   */
+  int admitOrders(int orderCount, int expiredCount, long nowNs) {
+    int admittedCount =
+        hasOrderLimit
+            ? (int) orders.takeTokens(orderCount - expiredCount, nowNs)
+            : orderCount - expiredCount;
     if (admittedCount < orderCount) {
       // Refused orders take sequence numbers, which the last report would charge to the burst.
       reportDueTimeNs = nowNs;
     }
-    return admittedCount;
+    return expiredCount + admittedCount;
   }
 }

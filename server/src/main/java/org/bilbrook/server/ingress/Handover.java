@@ -6,7 +6,7 @@ package org.bilbrook.server.ingress;
  * <pre>
  * UNREQUESTED, RETURNING, EVACUATING --the leader holds its horizon--> RESENDING
  * UNREQUESTED, RETURNING, EVACUATING --it does not-------------------> SETTLED
- * RESENDING --watermark, timeout or new leader----------------------> SETTLED
+ * RESENDING --watermark or timeout----------------------------------> SETTLED
  * SETTLED --this worker is stopping or excluded--------------------> LEAVING
  * </pre>
  */

@@ -17,12 +17,6 @@ final class OrderAdmission {
   /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
   private static final int MAX_RUNS_PER_FRAME = 32;
 
-  /**
-   * Older resent orders are refused. The age is part of the bound, which {@link BoundLimits}
-   * limits.
-   */
-  private static final long MAX_RESENT_AGE_NS = 800_000_000;
-
   private final UnsafeBuffer flooredRecords =
       new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);
   private final FragmentQueue fragments;
@@ -92,7 +86,7 @@ final class OrderAdmission {
     frameFloorNs = 0;
     timelyCount = 0;
     if (session.handover.isResending()) {
-      long oldestTimeNs = marketTimeNs - MAX_RESENT_AGE_NS;
+      long oldestTimeNs = marketTimeNs - BoundLimits.MAX_RESENT_AGE_NS;
       long openTimeNs = Math.max(session.closedThroughNs, session.backlogStartNs);
       earliestTimeNs = Math.min(earliestTimeNs, Math.max(openTimeNs, oldestTimeNs));
       // An order that was waiting at the leader can be a little below the horizon, and the leader
@@ -115,7 +109,8 @@ final class OrderAdmission {
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
     backlogStartNs = session.backlogStartNs;
-    int permittedCount = session.limits.admitOrders(frame.orderCount, nowNs);
+    int permittedCount =
+        session.limits.admitOrders(frame.orderCount, countExpiredOrders(frame), nowNs);
     if (permittedCount == frame.orderCount
         && findRefusalReason(frame.orderCount - 1, frame.minTimeOffsetNs) == null
         && findRefusalReason(frame.orderCount - 1, frame.maxTimeOffsetNs) == null) {
@@ -170,11 +165,27 @@ final class OrderAdmission {
 
   private @Nullable RefusalReason findRefusalReason(int orderIndex, int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
-    if (timeNs < earliestTimeNs && (orderIndex >= timelyCount || timeNs < earliestTimelyTimeNs)) {
+    if (isExpired(orderIndex, timeNs)) {
       boolean wasPunctual = orderIndex < timelyCount || timeNs >= backlogStartNs;
       return wasPunctual ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
     }
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
+  }
+
+  /** Returns the number of leading orders that are too old, as at the start of a backlog. */
+  private int countExpiredOrders(Frame frame) {
+    int count = 0;
+    int position = frame.recordsOffset;
+    while (count < frame.orderCount
+        && isExpired(count, baseTimeNs + OrderRecord.getTimeOffsetNs(frame.buffer, position))) {
+      position += OrderRecord.getRecordLength(frame.buffer, position);
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isExpired(int orderIndex, long timeNs) {
+    return timeNs < earliestTimeNs && (orderIndex >= timelyCount || timeNs < earliestTimelyTimeNs);
   }
 
   /** Decides the first {@code orderCount} orders one by one, and groups equal decisions. */

@@ -254,7 +254,6 @@ final class SessionTable {
       } else if (!loggedGatewayIdsBySession.containsKey(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
       } else {
-        session.handover.markSettled();
         session.reportedConfirmationSequence = 0;
       }
     }

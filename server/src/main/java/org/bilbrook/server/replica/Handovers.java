@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 
 /**
  * The gateways that have moved to another source and are resending their orders. The horizon waits
@@ -14,6 +15,9 @@ final class Handovers {
 
   /** Counts from the first of overlapping handovers, so that a series cannot extend the wait. */
   private long waitedNs;
+
+  /** The market time at which {@link #waitedNs} reached the timeout. */
+  private long expiryTimeNs;
 
   boolean isEmpty() {
     return gatewayIds.isEmpty();
@@ -39,10 +43,20 @@ final class Handovers {
   }
 
   /**
-   * Adds {@code elapsedNs} to the wait, and returns all gateways if it exceeds {@code timeoutNs}.
+   * Adds {@code elapsedNs} to the wait, and returns the gateways that had not resent their orders
+   * when it exceeded {@code timeoutNs}.
+   *
+   * @param receivedThroughNs by gateway, the market time through which its source has been read.
+   *     Orders that are on their way from that source were resent in time
    */
-  int[] findExpired(long elapsedNs, long timeoutNs) {
+  int[] findExpired(
+      long elapsedNs, long timeoutNs, long marketTimeNs, IntToLongFunction receivedThroughNs) {
+    expiryTimeNs = waitedNs <= timeoutNs ? marketTimeNs : expiryTimeNs;
     waitedNs += elapsedNs;
-    return isEmpty() || waitedNs <= timeoutNs ? NO_GATEWAY_IDS : gatewayIds.stream().toArray();
+    return isEmpty() || waitedNs <= timeoutNs
+        ? NO_GATEWAY_IDS
+        : gatewayIds.stream()
+            .filter(id -> receivedThroughNs.applyAsLong(id) >= expiryTimeNs)
+            .toArray();
   }
 }

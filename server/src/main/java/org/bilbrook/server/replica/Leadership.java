@@ -100,6 +100,8 @@ final class Leadership {
             models,
             proposals::addReleaseAction,
             counters,
+            services.marketClock(),
+            state::getSessionHorizonNs,
             services.settings().evictionTimeoutNs());
     writer = new EntryWriter(entryBuffer, state, log.getEpoch(), merger, sessions);
     timeoutClock = new TimeoutClock(nowNs);
@@ -132,6 +134,7 @@ final class Leadership {
     // A source resends summaries with its fragments, also after the gateway has left it.
     if (sessionSource == null || sessionSource.equals(source)) {
       long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
+      sources.recordGatewayActivity(summary.gatewayId());
       fits.addSummary(summary);
       histories.updateHistory(summary.gatewayId(), summary.history());
       models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);

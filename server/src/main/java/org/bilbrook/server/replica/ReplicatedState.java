@@ -44,6 +44,10 @@ final class ReplicatedState {
   private static final int SNAPSHOT_HEADER_LENGTH = 24;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
+
+  /** By gateway, the horizon at its last session record. A snapshot does not store it. */
+  private final long[] sessionHorizonsNs = new long[Limits.MAX_GATEWAY_COUNT];
+
   private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -234,6 +238,11 @@ final class ReplicatedState {
     return sessions.clone();
   }
 
+  /** Returns the horizon before the gateway's last session record, or 0 if that is unknown. */
+  long getSessionHorizonNs(int gatewayId) {
+    return sessionHorizonsNs[gatewayId];
+  }
+
   ClockHistory[] copyClockHistories() {
     return clockHistories.clone();
   }
@@ -245,9 +254,9 @@ final class ReplicatedState {
   private void applySections(EntryView entry) {
     nextBatchNumber = entry.getNextBatchNumber();
     nextSequence = entry.getNextSequence();
-    horizonNs = entry.getHorizonNs();
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
+    horizonNs = entry.getHorizonNs();
     DirectBuffer buffer = entry.getBuffer();
     outcomes.addOutcomes(
         nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
@@ -259,6 +268,7 @@ final class ReplicatedState {
       case SessionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new SessionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         sessions[decoder.gatewayId()] = Session.decode(decoder);
+        sessionHorizonsNs[decoder.gatewayId()] = horizonNs;
       }
       case ClockHistoryRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ClockHistoryRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

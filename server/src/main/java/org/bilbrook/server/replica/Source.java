@@ -10,6 +10,9 @@ final class Source {
   /** A replica that has just started needs longer to complete its TLS handshakes. */
   private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
 
+  /** After a long outage, a source gets this long to reconnect before its gateways must move. */
+  private static final long RECONNECT_GRACE_NS = 1_000_000_000;
+
   final int sourceId;
 
   /** The connection on which the source resumed in this leadership; it may have closed since. */
@@ -50,6 +53,10 @@ final class Source {
   private long disconnectedNs;
 
   private boolean isSuspected;
+
+  /** The first part of the current stall, in which the gateways stay; 0 for an ordinary stall. */
+  private long graceNs;
+
   private long recentStallStartNs = Long.MAX_VALUE;
   private long sinceSuspicionNs;
 
@@ -81,6 +88,11 @@ final class Source {
     return isSuspected || isLinkClosed() || mustEvacuate();
   }
 
+  /** Returns whether the other sources must request this source's gateways to move. */
+  boolean isDisplacingGateways() {
+    return mustEvacuate() || (isSuspected && stalledNs > graceNs);
+  }
+
   boolean mustEvacuate() {
     return isExcluded || isDraining();
   }
@@ -109,8 +121,11 @@ final class Source {
    *
    * @param isAnyProgressing false if no source has recent progress. The leader may then be the one
    *     that is cut off, and an eviction would only refuse orders
+   * @param isBacklogExpired whether the pending orders are too old for a handover, so that only
+   *     this source's retained fragments can still have them accepted
    */
-  void recordWait(long waitedNs, long timeoutNs, boolean isAnyProgressing) {
+  void recordWait(
+      long waitedNs, long timeoutNs, boolean isAnyProgressing, boolean isBacklogExpired) {
     sinceProgressNs += waitedNs;
 
     excludedNs = isExcluded && sessionCount > 0 ? excludedNs : 0;
@@ -118,18 +133,28 @@ final class Source {
     stalledNs = isAnyProgressing ? stalledNs : Math.min(stalledNs, timeoutNs / 2 + 1);
     sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
     disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
+    if (!isSuspected) {
+      graceNs = isBacklogExpired ? RECONNECT_GRACE_NS : 0;
+    }
     isSuspected = disconnectedNs > 0 || stalledNs > timeoutNs / 2;
   }
 
-  /** Remembers a suspected stall until {@code timeoutNs} after its end. */
-  void updateRecentStall(long waitedNs, long timeoutNs, long horizonNs) {
+  /**
+   * Remembers a suspected stall until {@code timeoutNs} after its end.
+   *
+   * @return the start of the stall that this call forgets, or {@link Long#MAX_VALUE}
+   */
+  long updateRecentStall(long waitedNs, long timeoutNs, long horizonNs) {
     sinceSuspicionNs = isSuspected ? 0 : sinceSuspicionNs + waitedNs;
     if (isSuspected) {
       recentStallStartNs =
           Math.min(recentStallStartNs, Math.max(horizonNs, getCompleteThroughNs()));
     } else if (sinceSuspicionNs > timeoutNs) {
+      long startNs = recentStallStartNs;
       recentStallStartNs = Long.MAX_VALUE;
+      return startNs;
     }
+    return Long.MAX_VALUE;
   }
 
   /**
@@ -150,9 +175,10 @@ final class Source {
     long shortTimeoutNs = timeoutNs / SHORT_TIMEOUT_DIVISOR;
     long stallTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
     long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
-    return stalledNs > stallTimeoutNs + extensionNs
+    boolean isOverdue = stalledNs > stallTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
+    return (isOverdue && stalledNs > graceNs + shortTimeoutNs)
         || excludedNs > 2 * timeoutNs
-        || disconnectedNs > (isDraining() ? 0 : shortTimeoutNs);
+        || (disconnectedNs > 0 && isDraining());
   }
 
   void setPaused(boolean shouldPause) {

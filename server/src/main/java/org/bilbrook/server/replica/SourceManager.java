@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.AllowanceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
@@ -21,6 +24,7 @@ import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
+import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,12 +54,16 @@ final class SourceManager {
   private final ModelUpdater models;
   private final Consumer<Runnable> releaseActions;
   private final SequencerCounters counters;
+  private final MarketClock marketClock;
   private final RunHeaderDecoder run = new RunHeaderDecoder();
   private final Handovers handovers = new Handovers();
   private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
 
   /** By evicted gateway, the market time from which its orders were still in their windows. */
   private final Long2LongHashMap evictionTimesNs = new Long2LongHashMap(Long.MAX_VALUE);
+
+  /** By gateway that has been silent since a stall of its source, the start of that stall. */
+  private final Long2LongHashMap stallStartTimesNs = new Long2LongHashMap(Long.MAX_VALUE);
 
   private final Int2ObjectHashMap<OrderAllowance> allowancesByGateway = new Int2ObjectHashMap<>();
   private final IntArrayList displacedGatewayIds = new IntArrayList();
@@ -73,6 +81,7 @@ final class SourceManager {
    * Creates a manager.
    *
    * @param releaseActions runs an action once the next log entry is committed and released
+   * @param sessionHorizonsNs by gateway, the horizon at which an earlier leader closed its session
    */
   SourceManager(
       LeaderSessions sessions,
@@ -81,7 +90,10 @@ final class SourceManager {
       ModelUpdater models,
       Consumer<Runnable> releaseActions,
       SequencerCounters counters,
+      MarketClock marketClock,
+      IntToLongFunction sessionHorizonsNs,
       long evictionTimeoutNs) {
+    this.marketClock = marketClock;
     this.evictionTimeoutNs = evictionTimeoutNs;
     health = new IngressHealth(evictionTimeoutNs);
     this.sessions = sessions;
@@ -90,6 +102,12 @@ final class SourceManager {
     this.models = models;
     this.releaseActions = releaseActions;
     this.counters = counters;
+    for (int gatewayId = 0; gatewayId < Limits.MAX_GATEWAY_COUNT; gatewayId++) {
+      Session session = sessions.getSession(gatewayId);
+      if (!session.isOpen() && !session.equals(Session.NONE)) {
+        evictionTimesNs.put(gatewayId, sessionHorizonsNs.applyAsLong(gatewayId));
+      }
+    }
   }
 
   void onResume(SourceLink link, SourceResumeDecoder resume) {
@@ -111,11 +129,12 @@ final class SourceManager {
     health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
     source.recordProgress();
     for (int gatewayId : sessions.findGatewayIds(source)) {
-      handovers.remove(gatewayId);
       Session session = sessions.getSession(gatewayId);
       if (session.incarnation() == incarnation) {
         dispatcher.rewindGateway(gatewayId);
       } else {
+        handovers.remove(gatewayId);
+        evictionTimesNs.put(gatewayId, merger.getHorizonNs());
         sessions.setSession(gatewayId, session.toClosed());
       }
     }
@@ -167,7 +186,7 @@ final class SourceManager {
       rejectLogon(request, CloseReason.EXCLUDED);
       return;
     }
-    boolean isHandover = previousSource != null && isHandoverDue(request, previousSource);
+    boolean isHandover = previousSource != null && isHandoverDue(request, previous, previousSource);
     // An order that the previous source had not received is late if that source closed its slot.
     long receivedThroughNs =
         previousSource != null
@@ -205,7 +224,9 @@ final class SourceManager {
     }
     long evictionTimeNs = evictionTimesNs.remove(gatewayId);
     long stallStartNs =
-        previousSource == null ? Long.MAX_VALUE : previousSource.getRecentStallStartNs();
+        Math.min(
+            stallStartTimesNs.remove(gatewayId),
+            previousSource == null ? Long.MAX_VALUE : previousSource.getRecentStallStartNs());
     long backlogStartNs =
         Math.min(
             Math.max(stallStartNs, observedHorizonNs),
@@ -286,6 +307,13 @@ final class SourceManager {
       allowancesByGateway.put(
           report.gatewayId(), new OrderAllowance(report.sequenceLimit(), report.timeNs()));
     }
+  }
+
+  /**
+   * Notes that a gateway still sends frames, so that an earlier stall delays none of its orders.
+   */
+  void recordGatewayActivity(int gatewayId) {
+    stallStartTimesNs.remove(gatewayId);
   }
 
   /** Queues the runs of a fragment, which end at {@code limit}. */
@@ -375,7 +403,7 @@ final class SourceManager {
     int frameIntervalNs = 0;
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
-      if (source.sessionCount > 0 && source.isLeaving()) {
+      if (source.sessionCount > 0 && source.isDisplacingGateways()) {
         displacedGatewayIds.addAll(sessions.findGatewayIds(source));
       } else if (source.sessionCount > 0 && source.link != null) {
         frameIntervalNs = Math.max(frameIntervalNs, source.link.getRequiredFrameIntervalNs());
@@ -427,7 +455,10 @@ final class SourceManager {
   void evictStalledSources(long waitedNs, long usualCommitNs, IntPredicate hasConnected) {
     health.updateSources(waitedNs, usualCommitNs, wasIdle);
     wasIdle = false;
-    for (int gatewayId : handovers.findExpired(waitedNs, evictionTimeoutNs)) {
+    long marketTimeNs = marketClock.getTimeNs();
+    for (int gatewayId :
+        handovers.findExpired(
+            waitedNs, evictionTimeoutNs, marketTimeNs, this::getReceivedThroughNs)) {
       LOG.warn("Releasing the horizon: the handover of gateway {} timed out", gatewayId);
       handovers.remove(gatewayId);
     }
@@ -437,12 +468,21 @@ final class SourceManager {
     }
     sessions.getEnds().recordWait(waitedNs);
     isAnySourceSuspected = false;
+    boolean isBacklogExpired =
+        marketTimeNs - Math.max(merger.getHorizonNs(), observedHorizonNs)
+            > BoundLimits.MAX_RESENT_AGE_NS;
     for (Source source : sessions.getSources()) {
-      source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing);
+      source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing, isBacklogExpired);
       if (source.isExcluded && source.isLagging && !isLastResort(null)) {
         source.recordAvoidableLag(waitedNs);
       }
-      source.updateRecentStall(waitedNs, evictionTimeoutNs, merger.getHorizonNs());
+      long stallStartNs =
+          source.updateRecentStall(waitedNs, evictionTimeoutNs, merger.getHorizonNs());
+      if (stallStartNs != Long.MAX_VALUE) {
+        sessions
+            .findGatewayIds(source)
+            .forEach(id -> stallStartTimesNs.merge(id, stallStartNs, Math::min));
+      }
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
@@ -469,12 +509,22 @@ final class SourceManager {
     }
   }
 
+  /** Returns {@link Long#MAX_VALUE} if nothing more can be read until the horizon advances. */
+  private long getReceivedThroughNs(int gatewayId) {
+    Source source = sessions.getSourceOf(gatewayId);
+    return source == null || merger.isFull() ? Long.MAX_VALUE : source.closedThroughNs;
+  }
+
   /**
-   * A handover stalls the market, so only the service can be its cause, never the gateway alone.
+   * A handover stalls the market, so only the service can be its cause, never the gateway alone. A
+   * source repeats a logon if the acceptance was lost with its link or with the leader.
    */
-  private static boolean isHandoverDue(LogonRequest request, Source previousSource) {
+  private static boolean isHandoverDue(
+      LogonRequest request, Session previous, Source previousSource) {
+    boolean isRepeated = request.isReconnect() && request.sessionId() == previous.sessionId();
     return request.handoverCause() == HandoverCause.MOVE_REQUEST
-        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE && previousSource.isLeaving());
+        || (request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+            && (isRepeated || previousSource.isLeaving()));
   }
 
   /**

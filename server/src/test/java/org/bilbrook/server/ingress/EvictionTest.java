@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,7 +78,6 @@ class EvictionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-punctual-orders-refused-in-handover.md")
   void refusesNothingAsLateIfLeaderFailsAfterEviction() {
     fixture.simulation.partitionOneWay("gateway0", "ingress1");
     fixture.workerNetworks[0].close();
@@ -92,7 +90,19 @@ class EvictionTest {
     assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
   }
 
-  /** The survivor's link carries 6.5 MB/s, so a backlog of 3 MB outlasts the leader's hold. */
+  @Test
+  void refusesNothingAsLateIfIngressRestartsBeforeEviction() {
+    fixture.simulation.partitionOneWay("gateway0", "ingress1");
+    fixture.workerNetworks[0].close();
+    fixture.startWorker(0);
+    fixture.runMilliseconds(100);
+    fixture.simulation.healPartitions();
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+  }
+
+  /** The survivor's link carries 6.5 MB/s, so a backlog of 3 MB outlasts eviction_timeout. */
   @Test
   void keepsSessionWhoseResentOrdersReachLeaderAfterHandoverTimeout() {
     gateway.payloadLength = 1000;
@@ -105,7 +115,7 @@ class EvictionTest {
     fixture.drainAndVerify();
 
     assertEquals(stateChangeCount, gateway.stateChanges.size(), gateway.stateChanges.toString());
-    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+    assertEquals(Set.of(), gateway.getRefusalReasons());
     assertEquals(Map.of(), fixture.gateways.get(1).refusals);
   }
 

@@ -1,16 +1,16 @@
 package org.bilbrook.server.ingress;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs: refusals of punctual orders after an outage of seconds. Durations are virtual. */
+/** Punctual orders after an outage of seconds. Durations are virtual. */
 class LongOutageTest {
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
   void refusesNothingWhenOneIngressReconnectsLater() {
     var fixture = new OrderEntryFixture(2);
     HandoverSupport.startTrading(fixture, 2);
@@ -26,7 +26,6 @@ class LongOutageTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
   void refusesNothingAsLateAfterPauseOfOnlyIngress() {
     var fixture = new OrderEntryFixture(1);
     HandoverSupport.startTrading(fixture, 1);
@@ -44,7 +43,6 @@ class LongOutageTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
   void expiredBacklogTakesNoTokens() {
     var fixture = new OrderEntryFixture(2);
     fixture.updateFirm(0, 4000, false);
@@ -56,6 +54,67 @@ class LongOutageTest {
     fixture.startNextLeader();
 
     assertRefusalReasons(Set.of(RefusalReason.OVERLOADED), fixture);
+  }
+
+  @Test
+  void refusesNothingWhenOneIngressReachesNextLeaderLater() {
+    var fixture = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(fixture, 2);
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(2000);
+    fixture.simulation.partitionHosts("ingress0", "replica1");
+    fixture.startNextLeader();
+    fixture.runMilliseconds(300);
+    fixture.simulation.healPartitions();
+
+    assertRefusalReasons(Set.of(), fixture);
+  }
+
+  @Test
+  void resumesTradingWhenOneIngressNeverReconnects() {
+    var fixture = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(fixture, 2);
+
+    fixture.leader.pause();
+    fixture.runMilliseconds(2000);
+    fixture.simulation.partitionHosts("ingress0", "replica0");
+    fixture.leader.resume();
+    fixture.runMilliseconds(1500);
+
+    assertTrue(fixture.gateways.get(1).client.getOutstandingCount() < 100);
+    assertEquals("ingress1", fixture.gateways.getFirst().client.getIngressName());
+    assertRefusalReasons(Set.of(RefusalReason.OVERLOADED), fixture);
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+  }
+
+  @Test
+  void refusesAsLateAfterOwnOutageOfGatewayThatStayedThroughStall() {
+    var fixture = new OrderEntryFixture(1);
+    HandoverSupport.startTrading(fixture, 1);
+    fixture.simulation.partitionOneWay("ingress0", "replica0");
+    fixture.runMilliseconds(200);
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(1000);
+
+    fixture.simulation.partitionHosts("gateway0", "ingress0");
+    fixture.runMilliseconds(500);
+    fixture.simulation.healPartitions();
+
+    assertRefusalReasons(Set.of(RefusalReason.WINDOW_CLOSED), fixture);
+  }
+
+  @Test
+  void lateBacklogTakesNoTokens() {
+    var fixture = new OrderEntryFixture(1);
+    fixture.updateFirm(0, 4000, false);
+    HandoverSupport.startTrading(fixture, 1);
+
+    fixture.simulation.partitionHosts("gateway0", "ingress0");
+    fixture.runMilliseconds(3000);
+    fixture.simulation.healPartitions();
+
+    assertRefusalReasons(Set.of(RefusalReason.WINDOW_CLOSED), fixture);
   }
 
   private static void assertRefusalReasons(Set<RefusalReason> expected, OrderEntryFixture fixture) {

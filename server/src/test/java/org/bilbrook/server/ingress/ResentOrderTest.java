@@ -7,12 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that are resent in a handover keep their time order, or are refused. */
 class ResentOrderTest {
@@ -111,7 +112,7 @@ class ResentOrderTest {
   }
 
   @Test
-  void refusesOrdersThatAreResentAfterLeaderConnectionIsReset() {
+  void keepsTimeOrderWhenOrdersAreResentAfterLeaderConnectionIsReset() {
     startTrading(fixture, 2);
     fixture.workerNetworks[0].setPaused(true);
     fixture.simulation.setDelay("ingress1", "gateway0", 20 * MILLISECOND_NS, 0);
@@ -123,9 +124,26 @@ class ResentOrderTest {
     fixture.simulation.healPartitions();
     fixture.runMilliseconds(300);
 
-    fixture.drainAndVerify();
-    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
-    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTimeOrderWhenAcceptanceOfLogonIsLost(boolean isLeaderReplaced) {
+    startTrading(fixture, 2);
+    fixture.simulation.partitionOneWay("replica0", "ingress1");
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(20);
+    if (isLeaderReplaced) {
+      fixture.leader.crash();
+      fixture.startNextLeader();
+    }
+    fixture.simulation.resetConnections("ingress1", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
     assertNoClampedOrder(0);
   }
 

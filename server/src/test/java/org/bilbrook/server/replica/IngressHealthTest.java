@@ -64,7 +64,7 @@ class IngressHealthTest {
       source.link.onReport(
           new SourceReportDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()),
           (SLOW_SOURCE_IDS.contains(source.sourceId) ? 400 : 3) * MILLISECOND_NS);
-      source.recordWait(2 * MILLISECOND_NS, 250 * MILLISECOND_NS, true);
+      source.recordWait(2 * MILLISECOND_NS, 250 * MILLISECOND_NS, true, false);
     }
     health.updateSources(2 * MILLISECOND_NS, 5 * MILLISECOND_NS, true);
   }
