@@ -8,17 +8,27 @@ Found in the project's own fault runs at 2 million orders a second.
 If the leader's hold expired first, it also closed the sessions, whose new handshakes added to the load. A failover leads there too: the catch-up
 can get an ingress [excluded or evicted](bug-punctual-orders-refused-without-fault.md).
 
-**Fix.** The leader ends an expired hold without closing a session. It tells the new worker from which time the gateway's windows were open
+**First fix, for the reason only.** The leader ends an expired hold without closing a session. It tells the new worker from which time the gateway's windows were open
 at the handover, the eviction, or the stall that made it leave. Until the gateway has caught up, such an order that misses its window is refused as `OVERLOADED`. It is still
 `WINDOW_CLOSED` if it was late before, or if the gateway resent nothing within the handover's timeout.
 
-**What it does not do.** It adds no capacity, so these orders are still refused, under another reason. So are orders whose hold ends because the worker's link to the leader is reset, although no capacity is lacking there. A longer hold would let one firm stall the market, and
+**Second fix.** The hold also ended in four cases in which the gateway had resent its orders in time. None of them refuses an order now.
+
+| The hold ended because | Change |
+|---|---|
+| The resent orders were still queued between the new worker and the leader at `eviction_timeout` | The leader first reads that worker's fragments up to the time of the expiry, unless its merge buffer is full |
+| The worker's link to the leader was reset | The hold and the worker's handover both continue |
+| The leader changed while the gateway was resending | The worker repeats the logon, which starts a hold at the new leader |
+| `LogonAccepted` was lost with the link or the leader | A repeated logon of a reconnecting gateway is a handover |
+
+A new leader now takes the time of an earlier eviction from the entry that closed the session, and a worker's restart counts as an eviction.
+Both had given `WINDOW_CLOSED`. Those orders arrive after the market has passed them, so they stay refused.
+
+**Still open.** A gateway that needs longer than the worker's timeout to resend its backlog has the rest refused as `OVERLOADED`. A worker
+cannot tell a lack of capacity from a firm that resends slowly on purpose, which could then stall the market and
 [backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most.
+`SlowHandoverTest.refusesNoPunctualOrderWhenResendingIsSlow` is expected to fail.
 
-**Still open.** An eviction is not in the next leader's memory, so orders that are resent across both are `WINDOW_CLOSED`.
-`EvictionTest.refusesNothingAsLateIfLeaderFailsAfterEviction` is expected to fail. After the fix, one run of `faults.toml` at 100,000 orders a second on a
-starved host refused 27 orders as late at the ingress's kill, but 118,475 around the wiped disk and 443,025 at the full restart. Their cause was not traced.
+**Cost.** One field in `LogonAccepted`, between nodes. The market waits for a handover's orders as long as their worker lags.
 
-**Cost.** One field in `LogonAccepted`, between nodes.
-
-**Tests.** `SlowHandoverTest` and `EvictionTest`. Two cases of `ResentOrderTest` had required `WINDOW_CLOSED` for punctual orders, and now require `OVERLOADED`.
+**Tests.** `SlowHandoverTest`, `EvictionTest` and `ResentOrderTest`.

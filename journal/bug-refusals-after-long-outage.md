@@ -1,11 +1,13 @@
-# Punctual orders are refused after an outage of seconds
+# Punctual orders were refused after an outage of seconds
 
-**Open.** Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md). The causes come from reading the code and logs. No fix has been tried.
+Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md).
 
-| Symptom | Cause |
-|---|---|
-| After 2 s without a majority of the replicas, a healthy ingress's retained orders are refused as `OVERLOADED` | The ingresses reconnect at different times, and the later one counts as failed. Its gateways move, and only the last 800 ms of their orders are accepted |
-| After a pause of 3 s of the only ingress, the backlog is refused as `WINDOW_CLOSED` | The leader forgets a stall one `eviction_timeout` after its end, and the client logs on later |
-| After an outage of 3 s, a firm at half its rate limit gets `RATE_LIMITED` | The expired part of its backlog takes the tokens first |
+| Symptom | Cause | Fix |
+|---|---|---|
+| After 2 s without a majority of the replicas, a healthy ingress's retained orders were refused as `OVERLOADED` | The ingresses reconnect at different times, and the later one counted as failed. Its gateways were told to move, and a handover accepts only the last 800 ms | If the horizon is more than 800 ms old when a worker's stall begins, the worker gets 1 s before its gateways are told to move or evicted. Gateways that have lost it are handed over at once, as before |
+| After a pause of 3 s of the only ingress, the backlog was refused as `WINDOW_CLOSED` | The leader forgot a stall one `eviction_timeout` after its end, and the client logged on later | It remembers the stall for each gateway, until that one logs on or sends frames again. This corrects only the reason, since the market has passed those orders |
+| After an outage of 3 s, a firm at half its rate limit got `RATE_LIMITED` | The expired part of its backlog took the tokens first | The expired orders at the start of a frame take no token |
 
-**Tests.** The three cases of `LongOutageTest` are expected failures.
+**Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
+
+**Test.** `LongOutageTest`.

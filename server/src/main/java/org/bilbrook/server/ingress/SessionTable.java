@@ -255,6 +255,10 @@ final class SessionTable {
         closeSession(session, CloseReason.EVICTED, nowNs);
       } else {
         session.reportedConfirmationSequence = 0;
+        if (session.handover.isResending()) {
+          // A new leader learns from the repeated logon that it must hold its horizon.
+          requestLogon(session, nowNs);
+        }
       }
     }
   }

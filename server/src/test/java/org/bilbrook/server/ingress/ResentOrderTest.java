@@ -128,6 +128,23 @@ class ResentOrderTest {
     assertNoClampedOrder(0);
   }
 
+  @Test
+  void keepsTimeOrderWhenOrdersAreResentAfterLeaderIsReplaced() {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.simulation.setDelay("ingress1", "gateway0", 60 * MILLISECOND_NS, 0);
+    fixture.runUntil(() -> fixture.gateways.getFirst().client.getIngressName().equals("ingress1"));
+    fixture.runMilliseconds(10);
+    fixture.simulation.setDelay("ingress1", "gateway0", MILLISECOND_NS / 10, 0);
+    // The other replica's link is in its retry delay, so the next leader uses the same address.
+    fixture.leader.crash();
+    fixture.leader.start(OrderEntryFixture.createAddress("replica0"));
+    fixture.runMilliseconds(300);
+
+    assertNoRefusal(fixture, 500, "ingress1", "ingress1");
+    assertNoClampedOrder(0);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsTimeOrderWhenAcceptanceOfLogonIsLost(boolean isLeaderReplaced) {
