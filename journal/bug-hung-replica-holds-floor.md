@@ -13,9 +13,22 @@ A leader still reports its memory: it can count a confirmation from a disk that 
 
 **Test.** `ElectionLivenessTest.restartedReplicasElectBesideHungDiskWithUnwrittenRecords`.
 
-## Still open
+## Durable records on the hung replica
 
-The others still wait if the replica whose disk or sequencer hangs has *durable* records that they lack. They cannot ignore
-those, because one of them may have confirmed the records and then been rolled back. A fix needs a way to copy records from
-a replica that does not lead. Restarting or repairing the hung replica ends the wait.
-`OpenLogBugsTest.restartedReplicasElectBesideHungReplicaWithLongestDurableLog` shows it.
+The others still waited if the replica whose disk or sequencer hung had *durable* records that they lacked. They cannot ignore
+those, because one of them may have confirmed the records and then been rolled back.
+
+**Fix.** A replica that has had no leader for three election timeouts asks each replica that reports a better log for it
+(`Forwarder`). The source answers from memory, with records or its snapshot, and only if it has no leader either. It offers
+what it reports, so a suspended replica offers only commits. The receiver drops what conflicts, and confirms the copy to nobody.
+
+**Why it is safe.** The better log is a prefix of the log of the leader of its last term. That leader held every commit in
+which the receiver can have counted, since the receiver has no record of a later term. Spin found no violation in any
+configuration of `model/check` with `FORWARDING=1`; the largest had five replicas and 13,365,210 states. It catches the copy of
+a log that is not better (`FORWARD_OLDER_LOG`). `LogSimulationTest` passed 2,500 seeds each for three and five replicas with the
+wait set to zero, and 2,500 others with the wait as it is.
+
+**Cost.** Three new log messages. The election takes three election timeouts longer than usual, plus one round trip for each
+256 KiB. A follower whose sequencer hangs confirms only until its 128 MiB of memory are full, as before.
+
+**Test.** `ForwardingTest`.

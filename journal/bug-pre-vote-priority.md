@@ -13,9 +13,11 @@ even after it had become unable to stand.
 
 **Test.** `ElectionLivenessTest.electsOnlyReplicaThatReachesMajorityDespiteItsName`.
 
-## Still open
+## A shorter log
 
-If the only replica that reaches a majority has a shorter log than one of its voters, nobody is elected until the link is
-repaired. A fix needs a way to copy records from a replica that does not lead. One of two runs on real processes after the
-fix had no leader; its commit positions suggest this case, but the ends of its logs were not recorded.
-`OpenLogBugsTest.onlyReplicaThatReachesMajorityLeadsDespiteShorterLog` shows it.
+If the only replica that reached a majority had a shorter log than one of its voters, nobody was elected until the link was
+repaired. One of two runs on real processes after the first fix had no leader; its commit positions suggest this case, but the
+ends of its logs were not recorded.
+
+That replica now [copies the better log](bug-hung-replica-holds-floor.md#durable-records-on-the-hung-replica) and stands.
+`ForwardingTest.onlyReplicaThatReachesMajorityLeadsDespiteShorterLog` shows it.

@@ -23,7 +23,7 @@
  * CHANGES (suspensions and resumptions that begin), WRITE_DELAY (1 makes the leader's write a
  * separate step), PROVISIONAL (1 if suspensions are provisional at the start), TOGGLES (changes of
  * that flag that begin), DECLARE_LOST (1 allows declarations of loss) and FORWARDING (1 lets replicas
- * extend their logs without a leader). FIRST_ENTRIES lowers ENTRIES for the first campaign. A BUG_
+ * copy better logs without a leader). FIRST_ENTRIES lowers ENTRIES for the first campaign. A BUG_
  * macro plants a bug.
  *
  * A replica that is declared lost may return on its disk at any time. It counts as damaged only
@@ -341,11 +341,27 @@ inline handleAppend() {
   R.counted[c] = (C.isActive -> k : 0)
 }
 
-/* Any leader's entries can arrive through other replicas. Nobody counts them as confirmed. */
+#ifdef BUG_FORWARD_OLDER_LOG
+#define IS_SOURCE_BETTER 1
+#else
+#define IS_SOURCE_BETTER (VERSION(prefixLog) > VERSION(R.log))
+#endif
+
+/*
+ * A source holds knownLength entries of any leader's log, also of a deposed one. The replica drops
+ * what conflicts with them, and stores k of them. Nobody counts those as confirmed.
+ */
 inline storeForwardedEntries() {
-  prefixLog = PREFIX(C.log, k);
+  prefixLog = PREFIX(C.log, knownLength);
   if
-  :: IS_PREFIX(R.log, prefixLog) -> endCampaign(); R.log = prefixLog; observeTerm((R.log & 3))
+  :: IS_SOURCE_BETTER ->
+    endCampaign();
+    observeTerm((prefixLog & 3));
+    do
+    :: !IS_PREFIX(R.log, prefixLog) -> R.log = R.log >> 2
+    :: else -> break
+    od;
+    R.log = (k > LENGTH(R.log) -> PREFIX(prefixLog, k) : R.log)
   :: else
   fi
 }
@@ -678,7 +694,11 @@ init {
                   handleAppend())
           :: STEP(IS_OWNER && k > LENGTH(R.log), writeOwnEntries())
 #if FORWARDING
-          :: STEP(R.gate != CLOSED && k > LENGTH(R.log), storeForwardedEntries())
+          :: R.gate != CLOSED -> selectCount(knownLength, LENGTH(C.log));
+            if
+            :: STEP(k <= knownLength, storeForwardedEntries())
+            :: else -> i = 0; c = 0; k = 0; knownLength = 0
+            fi
 #endif
           :: STEP(IS_OWNER && k > C.commitLength, commitEntries())
           :: STEP(restartCount < RESTARTS && C.term <= R.term, restartOnOldDisk())

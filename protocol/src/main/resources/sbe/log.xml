@@ -17,6 +17,13 @@
       <type name="inheritedTerm" primitiveType="int64"/>
       <type name="isCommitted" primitiveType="uint8"/>
     </composite>
+    <composite name="OfferedLog" description="The source's log up to the end of its offer, and the only log to which the message applies">
+      <type name="epochId" primitiveType="int64"/>
+      <type name="sourceLastTerm" primitiveType="int64"/>
+      <type name="sourceEndPosition" primitiveType="int64"/>
+      <type name="targetLastTerm" primitiveType="int64"/>
+      <type name="targetEndPosition" primitiveType="int64"/>
+    </composite>
     <enum name="VoteKind" encodingType="uint8">
       <validValue name="PRE_VOTE">0</validValue>
       <validValue name="VOTE">1</validValue>
@@ -99,6 +106,23 @@
   </sbe:message>
   <sbe:message name="CancelTransfer" id="14" description="Revokes the last TimeoutNow">
     <field name="term" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ForwardRequest" id="15" description="Asks a replica without a leader for the next part of its better log">
+    <field name="epochId" id="1" type="int64"/>
+    <field name="limitPosition" id="2" type="int64" description="The sender has memory for records up to here"/>
+    <group name="termEnds" id="3" dimensionType="groupSizeEncoding">
+      <field name="term" id="4" type="int64"/>
+      <field name="endPosition" id="5" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="ForwardedRecords" id="16" description="Travels as a request. Records in their stored format follow, to the end of the message">
+    <field name="offer" id="1" type="OfferedLog"/>
+    <field name="boundary" id="2" type="int64" description="The end of the common prefix, which the records continue"/>
+    <field name="commitPosition" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ForwardedSnapshot" id="17" description="Travels as a request">
+    <field name="offer" id="1" type="OfferedLog"/>
+    <data name="content" id="2" type="bytes"/>
   </sbe:message>
   <sbe:message name="Hello" id="11" description="The first message in each direction of a flow">
     <field name="streamId" id="1" type="int64" description="The same for all flows of one stream"/>

@@ -68,6 +68,7 @@ public final class Consensus implements Agent {
   private final Leader leader;
   private final Follower follower;
   private final Election election;
+  private final Forwarder forwarder;
   private final Recovery recovery;
   private final PeerNetwork peerNetwork;
   private final StallMonitor stalls;
@@ -120,6 +121,9 @@ public final class Consensus implements Agent {
     leader = new Leader(context);
     follower = new Follower(context, storage.delivery());
     election = new Election(context, leader, follower);
+    forwarder =
+        new Forwarder(
+            context, leader, follower, election, storage.delivery(), this::getReportedBoundary);
     recovery = new Recovery(context, follower, this::createReport);
     peerNetwork = new PeerNetwork(network, context, new Receiver());
     observedEpochId = context.state().getEpoch().id();
@@ -222,7 +226,7 @@ public final class Consensus implements Agent {
     long nowNs = clock.getNowNs();
     int workCount = peerNetwork.doWork();
     tail.releaseSegments();
-    workCount += leader.doWork() + follower.doWork();
+    workCount += leader.doWork() + follower.doWork() + forwarder.doWork();
     updateEpoch();
     signalDelivery();
     stalls.updateProgress(nowNs);
@@ -448,6 +452,11 @@ public final class Consensus implements Agent {
     @Override
     public Follower getFollower() {
       return follower;
+    }
+
+    @Override
+    public Forwarder getForwarder() {
+      return forwarder;
     }
 
     @Override

@@ -63,10 +63,15 @@ final class Election {
     suspectedTerm = term;
   }
 
-  /** Abandons the votes of the previous term, and leaves time for the new term's leader. */
-  void onTermChanged() {
+  /** Abandons the votes that were granted for the local log as it was. */
+  void abandonCandidacy() {
     isPreVoting = false;
     isCandidate = false;
+  }
+
+  /** Abandons the votes of the previous term, and leaves time for the new term's leader. */
+  void onTermChanged() {
+    abandonCandidacy();
     transferConnection = null;
     pendingGrantee = null;
     // The first attempt is postponed by up to one election timeout.

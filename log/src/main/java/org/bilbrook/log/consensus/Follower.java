@@ -137,13 +137,9 @@ final class Follower {
     sendProbeReply(source, term, isMatched ? ProbeResult.MATCHED : ProbeResult.NEEDS_SNAPSHOT);
   }
 
-  void onInstallSnapshot(Connection source, long term, byte[] content) {
+  void onInstallSnapshot(Connection source, long term, Snapshot snapshot) {
     if (!acceptMessage(source, term) || leader == null) {
       return;
-    }
-    Snapshot snapshot = Snapshot.decode(content);
-    if (snapshot == null) {
-      throw new FormatException("the leader's snapshot fails its checksum");
     }
     if (snapshot.getEndPosition() <= tail.getCommitPosition()) {
       throw createDivergenceError(leader);
@@ -161,7 +157,12 @@ final class Follower {
     if (!isMatched) {
       throw new FormatException("an append arrived before the snapshot");
     }
-    for (int offset = append.limit(); offset < endOffset; ) {
+    appendRecords(buffer, append.limit(), endOffset, append.commitPosition());
+  }
+
+  /** Appends records of a log that the local one is a prefix of, and adopts its commit position. */
+  void appendRecords(DirectBuffer buffer, int startOffset, int endOffset, long commitPosition) {
+    for (int offset = startOffset; offset < endOffset; ) {
       int remaining = endOffset - offset;
       if (remaining < RecordView.HEADER_LENGTH
           || RecordView.peekLength(buffer, offset) > remaining) {
@@ -170,10 +171,10 @@ final class Follower {
       tail.appendReplicated(buffer, offset);
       offset += RecordView.peekLength(buffer, offset);
     }
-    if (append.limit() < endOffset) {
+    if (startOffset < endOffset) {
       context.writerWakeup().run();
     }
-    tail.advanceCommit(Math.min(append.commitPosition(), tail.getEndPosition()));
+    tail.advanceCommit(Math.min(commitPosition, tail.getEndPosition()));
   }
 
   private boolean acceptMessage(Connection source, long term) {

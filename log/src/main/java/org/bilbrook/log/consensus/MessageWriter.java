@@ -1,7 +1,6 @@
 package org.bilbrook.log.consensus;
 
 import java.util.List;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.log.storage.Epoch;
@@ -11,8 +10,12 @@ import org.bilbrook.protocol.sbe.log.AppendEncoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyEncoder;
 import org.bilbrook.protocol.sbe.log.CancelTransferEncoder;
 import org.bilbrook.protocol.sbe.log.EpochStateEncoder;
+import org.bilbrook.protocol.sbe.log.ForwardRequestEncoder;
+import org.bilbrook.protocol.sbe.log.ForwardedRecordsEncoder;
+import org.bilbrook.protocol.sbe.log.ForwardedSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.log.OfferedLogEncoder;
 import org.bilbrook.protocol.sbe.log.ProbeEncoder;
 import org.bilbrook.protocol.sbe.log.ProbeReplyEncoder;
 import org.bilbrook.protocol.sbe.log.ProbeResult;
@@ -44,6 +47,9 @@ final class MessageWriter {
   private final InstallSnapshotEncoder installSnapshot = new InstallSnapshotEncoder();
   private final TimeoutNowEncoder timeoutNow = new TimeoutNowEncoder();
   private final CancelTransferEncoder cancelTransfer = new CancelTransferEncoder();
+  private final ForwardRequestEncoder forwardRequest = new ForwardRequestEncoder();
+  private final ForwardedRecordsEncoder forwardedRecords = new ForwardedRecordsEncoder();
+  private final ForwardedSnapshotEncoder forwardedSnapshot = new ForwardedSnapshotEncoder();
 
   void sendStatusRequest(@Nullable StripedSender stream, long round) {
     sendRequest(stream, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
@@ -136,15 +142,9 @@ final class MessageWriter {
     sendReply(connection, probeReply);
   }
 
-  void sendAppend(
-      StripedSender stream,
-      long term,
-      long commitPosition,
-      DirectBuffer records,
-      int offset,
-      int length) {
+  void sendAppend(StripedSender stream, long term, long commitPosition, RecordRange records) {
     append.wrapAndApplyHeader(buffer, 0, header).term(term).commitPosition(commitPosition);
-    stream.sendMessage(buffer, append.limit(), records, offset, length);
+    sendRecords(stream, append, records);
   }
 
   void sendAppendReply(Connection connection, long term, long durablePosition, long limit) {
@@ -169,6 +169,45 @@ final class MessageWriter {
     sendRequest(stream, cancelTransfer.wrapAndApplyHeader(buffer, 0, header).term(term));
   }
 
+  void sendForwardRequest(@Nullable StripedSender stream, long epochId, LogTail tail) {
+    List<LogVersion> termEnds = tail.listTermEnds();
+    ForwardRequestEncoder.TermEndsEncoder group =
+        forwardRequest
+            .wrapAndApplyHeader(buffer, 0, header)
+            .epochId(epochId)
+            .limitPosition(tail.getLimit())
+            .termEndsCount(termEnds.size());
+    for (LogVersion termEnd : termEnds) {
+      group.next().term(termEnd.lastTerm()).endPosition(termEnd.endPosition());
+    }
+    sendRequest(stream, forwardRequest);
+  }
+
+  void sendForwardedRecords(
+      StripedSender stream,
+      ForwardOffer offer,
+      long boundary,
+      long commitPosition,
+      RecordRange records) {
+    forwardedRecords
+        .wrapAndApplyHeader(buffer, 0, header)
+        .boundary(boundary)
+        .commitPosition(commitPosition);
+    encodeOffer(forwardedRecords.offer(), offer);
+    sendRecords(stream, forwardedRecords, records);
+  }
+
+  void sendForwardedSnapshot(StripedSender stream, ForwardOffer offer, byte[] content) {
+    encodeOffer(forwardedSnapshot.wrapAndApplyHeader(buffer, 0, header).offer(), offer);
+    sendRequest(stream, forwardedSnapshot.putContent(content, 0, content.length));
+  }
+
+  private void sendRecords(
+      StripedSender stream, MessageEncoderFlyweight message, RecordRange records) {
+    stream.sendMessage(
+        buffer, message.limit(), records.getBuffer(), records.getOffset(), records.getLength());
+  }
+
   private void sendRequest(@Nullable StripedSender stream, MessageEncoderFlyweight message) {
     if (stream != null) {
       stream.sendMessage(buffer, 0, buffer, 0, message.limit());
@@ -184,6 +223,15 @@ final class MessageWriter {
     } else {
       connection.close("the send queue is full");
     }
+  }
+
+  private static void encodeOffer(OfferedLogEncoder encoder, ForwardOffer offer) {
+    encoder
+        .epochId(offer.epochId())
+        .sourceLastTerm(offer.sourceVersion().lastTerm())
+        .sourceEndPosition(offer.sourceVersion().endPosition())
+        .targetLastTerm(offer.targetVersion().lastTerm())
+        .targetEndPosition(offer.targetVersion().endPosition());
   }
 
   private static void encodeEpoch(EpochStateEncoder encoder, Epoch epoch) {

@@ -7,14 +7,19 @@ import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogMessages;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.log.AppendDecoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
 import org.bilbrook.protocol.sbe.log.CancelTransferDecoder;
 import org.bilbrook.protocol.sbe.log.EpochStateDecoder;
 import org.bilbrook.protocol.sbe.log.FlowReportDecoder;
+import org.bilbrook.protocol.sbe.log.ForwardRequestDecoder;
+import org.bilbrook.protocol.sbe.log.ForwardedRecordsDecoder;
+import org.bilbrook.protocol.sbe.log.ForwardedSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.log.OfferedLogDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ReplicaFlagsDecoder;
@@ -41,6 +46,8 @@ final class PeerNetwork {
 
     Follower getFollower();
 
+    Forwarder getForwarder();
+
     void onStatusRequest(Peer peer, Connection connection, long round);
 
     void onStatusReport(Peer peer, long round, ReplicaReport report);
@@ -61,6 +68,9 @@ final class PeerNetwork {
   private final InstallSnapshotDecoder installSnapshot = new InstallSnapshotDecoder();
   private final TimeoutNowDecoder timeoutNow = new TimeoutNowDecoder();
   private final CancelTransferDecoder cancelTransfer = new CancelTransferDecoder();
+  private final ForwardRequestDecoder forwardRequest = new ForwardRequestDecoder();
+  private final ForwardedRecordsDecoder forwardedRecords = new ForwardedRecordsDecoder();
+  private final ForwardedSnapshotDecoder forwardedSnapshot = new ForwardedSnapshotDecoder();
   private final FlowReportDecoder flowReport = new FlowReportDecoder();
 
   PeerNetwork(Network network, ConsensusContext context, Receiver receiver) {
@@ -122,7 +132,9 @@ final class PeerNetwork {
         installSnapshot.wrapAndApplyHeader(buffer, offset, header);
         byte[] content = new byte[Math.min(installSnapshot.contentLength(), length)];
         installSnapshot.getContent(content, 0, content.length);
-        receiver.getFollower().onInstallSnapshot(connection, installSnapshot.term(), content);
+        receiver
+            .getFollower()
+            .onInstallSnapshot(connection, installSnapshot.term(), decodeSnapshot(content));
       }
       case TimeoutNowDecoder.TEMPLATE_ID ->
           receiver
@@ -133,6 +145,28 @@ final class PeerNetwork {
           receiver
               .getElection()
               .onCancelTransfer(cancelTransfer.wrapAndApplyHeader(buffer, offset, header).term());
+      case ForwardRequestDecoder.TEMPLATE_ID -> {
+        forwardRequest.wrapAndApplyHeader(buffer, offset, header);
+        var termEnds = new ArrayList<LogVersion>();
+        for (ForwardRequestDecoder.TermEndsDecoder termEnd : forwardRequest.termEnds()) {
+          termEnds.add(new LogVersion(termEnd.term(), termEnd.endPosition()));
+        }
+        receiver
+            .getForwarder()
+            .onRequest(peer, forwardRequest.epochId(), forwardRequest.limitPosition(), termEnds);
+      }
+      case ForwardedRecordsDecoder.TEMPLATE_ID -> {
+        ForwardOffer offer =
+            decodeOffer(forwardedRecords.wrapAndApplyHeader(buffer, offset, header).offer());
+        receiver.getForwarder().onRecords(peer, offer, forwardedRecords, buffer, offset + length);
+      }
+      case ForwardedSnapshotDecoder.TEMPLATE_ID -> {
+        ForwardOffer offer =
+            decodeOffer(forwardedSnapshot.wrapAndApplyHeader(buffer, offset, header).offer());
+        byte[] content = new byte[Math.min(forwardedSnapshot.contentLength(), length)];
+        forwardedSnapshot.getContent(content, 0, content.length);
+        receiver.getForwarder().onSnapshot(peer, offer, decodeSnapshot(content));
+      }
       default -> throw new FormatException("template " + header.templateId() + " is no request");
     }
   }
@@ -182,6 +216,21 @@ final class PeerNetwork {
             flags.spaceLow(),
             statusReport.damagedSegment(),
             statusReport.firstUnexpiredSegment()));
+  }
+
+  private static Snapshot decodeSnapshot(byte[] content) {
+    Snapshot snapshot = Snapshot.decode(content);
+    if (snapshot == null) {
+      throw new FormatException("a received snapshot fails its checksum");
+    }
+    return snapshot;
+  }
+
+  private static ForwardOffer decodeOffer(OfferedLogDecoder offer) {
+    return new ForwardOffer(
+        offer.epochId(),
+        new LogVersion(offer.sourceLastTerm(), offer.sourceEndPosition()),
+        new LogVersion(offer.targetLastTerm(), offer.targetEndPosition()));
   }
 
   private static Epoch decodeEpoch(EpochStateDecoder epoch) {

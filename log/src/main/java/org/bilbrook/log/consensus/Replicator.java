@@ -1,16 +1,12 @@
 package org.bilbrook.log.consensus;
 
 import org.bilbrook.log.storage.LogTail;
-import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeResult;
 
 /** The leader's stream of records to one follower, for one term and connection. */
 final class Replicator {
-  /** Bounds how long a follower that catches up delays the others in one duty cycle. */
-  private static final int MAX_APPEND_LENGTH = 256 << 10;
-
   private enum Phase {
     IDLE,
     PROBING,
@@ -24,7 +20,7 @@ final class Replicator {
   private final ConsensusContext context;
   private final LogTail tail;
   private final Peer peer;
-  private final RecordView view;
+  private final RecordRange range;
 
   private Phase phase = Phase.IDLE;
   private long incarnation;
@@ -40,7 +36,7 @@ final class Replicator {
     this.context = context;
     this.peer = peer;
     tail = context.tail();
-    view = tail.createView();
+    range = new RecordRange(tail);
   }
 
   Peer getPeer() {
@@ -90,7 +86,7 @@ final class Replicator {
       case PROBING -> 0;
       case GATED -> appendAdmissionMarker();
       case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendAdmission(stream) : 0;
-      case STREAMING -> stream.hasCapacity(MAX_APPEND_LENGTH) ? sendNext(stream) : 0;
+      case STREAMING -> stream.hasCapacity(RecordRange.MAX_LENGTH) ? sendNext(stream) : 0;
     };
   }
 
@@ -157,27 +153,12 @@ final class Replicator {
       lastSendNs = nowNs;
       return 1;
     }
-    int offset = 0;
-    int length = 0;
-    long endPosition = tail.getEndPosition();
-    while (sentPosition < endPosition) {
-      tail.moveToRecordAfter(sentPosition, view);
-      if (length == 0) {
-        offset = view.getOffset();
-      }
-      if (view.getEndPosition() > limit
-          || view.getOffset() != offset + length
-          || (length > 0 && length + view.getLength() > MAX_APPEND_LENGTH)) {
-        break;
-      }
-      length += view.getLength();
-      sentPosition = view.getEndPosition();
-    }
-    if (length == 0 && nowNs - lastSendNs < context.clock().getHeartbeatIntervalNs()) {
+    sentPosition = range.selectRecords(sentPosition, tail.getEndPosition(), limit);
+    if (range.getLength() == 0 && nowNs - lastSendNs < context.clock().getHeartbeatIntervalNs()) {
       return 0;
     }
     long commitPosition = tail.getCommitPosition();
-    context.messages().sendAppend(stream, term, commitPosition, view.getBuffer(), offset, length);
+    context.messages().sendAppend(stream, term, commitPosition, range);
     lastSendNs = nowNs;
     return 1;
   }
