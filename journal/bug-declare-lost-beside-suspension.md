@@ -1,7 +1,7 @@
 # `log declare-lost` failed after replicas were stopped one at a time
 
-Found by an independent model tester of the operator's tools, on real processes. Fixed for a planned stop of three
-replicas. It is open for five. It also remains, and cannot be fixed, if the market traded during the suspension.
+Found by an independent model tester of the operator's tools, on real processes. Fixed for the loss of one host after a
+planned stop, of three or five replicas. It remains, and cannot be fixed, if the market traded during the suspension.
 
 **Symptom.** The market was halted, the replicas were stopped 5 s apart, and the last one's host was lost. The command
 elected no leader.
@@ -21,6 +21,19 @@ A and B have the same disks and messages in both executions, so they trade in th
 only one disk is damaged. No fence helps: A's disk cannot be written, B's forgets, and C's is not read. So each suspension
 can permit only one of the two restarts.
 
+The same holds for five replicas with C and D suspended. A, B and E must restart without them. But B, C, D and E could have
+committed after A was declared lost, and the disks of B and E could have been put back, which five replicas must tolerate.
+
+So the two open cases exclude each other, and no rule fixes both:
+
+| C was suspended | A and B restart without an operator | B and C restart once A is declared lost |
+|---|---|---|
+| While the market traded | Yes | No: start A on an empty disk |
+| During a halt | No: declare C lost | Yes |
+
+Nor can the replicas decide later which restart to permit. A, the replica that is lost, would have to store the decision before
+it fails, and the stops that lead to the two restarts are the same.
+
 ## Fix
 
 A suspension during a halt now permits the second; see [suspension](../docs/concepts/replication.md#suspension). A flag in the
@@ -38,6 +51,15 @@ record header, which changes in two records, makes it *provisional*.
 after `log declare-lost`. Each halt and its end append two markers.
 
 If the suspension is not provisional, starting the lost replica on an empty disk elects a leader without a loss.
+
+## Fix for five replicas
+
+During a halt, the leader suspends at most one replica. After the loss of any host, at least three of the other four count.
+This needs no substitution and changes no safety rule, since a leader may always refrain from a suspension.
+
+**Cost.** If two of five replicas are down during a halt, and a third restarts before trading resumes, it waits until the one
+that is not suspended is declared lost. If two hosts are lost after a planned stop, and neither is the suspended one, one of
+them must be started on an empty disk.
 
 ## Failed attempts
 
@@ -60,5 +82,6 @@ declared replica return undamaged, and catches four planted bugs in these rules.
 entries, Spin found no violation in 11,140,666 states with two restarts. A search with five replicas was stopped unfinished.
 
 `OpenLogBugsTest.replicasThatStoppedOneAtATimeRestartWithoutLostLeader` shows the remaining case, and
-`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` is execution 2. Two expected failures in
-`ProvisionalSuspensionTest` show the case of five replicas, and the cost.
+`SuspensionSafetyTest.keepsCommitsWhenLostReplicaReturns` is execution 2. In `ProvisionalSuspensionTest`,
+`fiveReplicasRestartWithoutAnyOneAfterPlannedStop` shows the fix for five replicas, and the expected failure
+`majorityRestartsWithoutOperatorDuringHalt` the cost for three.

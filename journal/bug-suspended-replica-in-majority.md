@@ -9,6 +9,9 @@ from before that commit, and A returns. Only one disk is damaged, so the order m
 they would hold had C never returned, and in that case they must restart without C. They cannot tell the two apart, so they
 would lose the order.
 
+[Copying records without a leader](bug-hung-replica-holds-floor.md#durable-records-on-the-hung-replica) does not help: the
+record that resumes C must reach the disk of A, or A would still restart without C.
+
 Without suspension B and C could trade, but no replica could restart while another is down. That is the commoner case.
 
 **Remedy.** Bring A back, on an empty disk if need be. `log declare-lost` helps only if the suspension is

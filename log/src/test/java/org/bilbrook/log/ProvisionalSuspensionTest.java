@@ -2,6 +2,7 @@ package org.bilbrook.log;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ class ProvisionalSuspensionTest {
     suspended.setPaused(true);
     cluster.runForMs(3000);
     voter.setPaused(true);
+    cluster.setHalted(false); // No second suspension begins during a halt.
     lost.setWriteLatencyNs(SimulatedLogCluster.toNanos(40));
     cluster.runUntil(() -> Suspensions.isChanging(SuspensionSafetyTest.readSuspensions(leader)));
     lost.crash();
@@ -53,12 +55,38 @@ class ProvisionalSuspensionTest {
     cluster.verifyCompleteHistory();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void fiveReplicasRestartWithoutAnyOneAfterPlannedStop(int lostIndex) {
+    stopOneAtATime(5);
+    List<SimulatedReplica> remaining = new ArrayList<>(cluster.replicas);
+    SimulatedReplica lost = remaining.remove(lostIndex);
+
+    remaining.forEach(cluster::startReplica);
+    remaining.forEach(replica -> replica.getLog().getConsensus().declareLost(lost.getName()));
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+    cluster.startReplica(lost);
+    cluster.verifyCompleteHistory();
+  }
+
   @Test
-  @ExpectedFailure("journal/bug-declare-lost-beside-suspension.md")
-  void fiveReplicasRestartWithoutReplicaThatStoppedLast() {
+  void threeOfFiveRestartDuringHaltOnceOthersAreDeclaredLost() {
     stopOneAtATime(5);
 
-    restartWithoutOthers(followers);
+    restartWithoutOthers(List.of(leader, followers.get(2), followers.get(3)));
+  }
+
+  @Test
+  void secondOfFiveIsSuspendedOnceTradingResumes() {
+    startHaltedReplicas(5);
+    followers.subList(0, 2).forEach(this::stopForThreeSeconds);
+    cluster.setHalted(false);
+    cluster.runForMs(200);
+
+    List.of(leader, followers.get(2), followers.get(3)).forEach(cluster::restartReplica);
+
+    assertTrue(cluster.awaitCommits(30) < 1000);
   }
 
   @Test
@@ -90,7 +118,7 @@ class ProvisionalSuspensionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, EMPTY", "3, OLD"})
+  @CsvSource({"3, EMPTY", "3, OLD", "5, EMPTY", "5, OLD"})
   void lostReplicaReturnsBesideDamagedDisks(int replicaCount, DiskState diskState) {
     stopOneAtATime(replicaCount);
     Map<SimulatedReplica, MemoryDisk> oldDisks =

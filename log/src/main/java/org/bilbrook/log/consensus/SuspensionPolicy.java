@@ -72,11 +72,20 @@ final class SuspensionPolicy {
       appendChange(Suspensions.startChange(suspensions, Suspensions.PROVISIONAL_BIT));
     } else if (isCommitted
         && silent != null
-        && Integer.bitCount(quorum.getExcludedSet()) + 1 < context.quorumSize()) {
+        && Integer.bitCount(quorum.getExcludedSet()) < getMaxSuspendedCount()) {
       suspendReplica(silent);
     } else {
       markerPosition = 0;
     }
+  }
+
+  /**
+   * A halt usually precedes a planned stop. If that suspends only one of five replicas, a majority
+   * of the others remains after the loss of a host.
+   */
+  private int getMaxSuspendedCount() {
+    int minoritySize = context.quorumSize() - 1;
+    return tradingState == TradingState.OPEN ? minoritySize : Math.min(1, minoritySize);
   }
 
   /** Suspensions that begin during a halt are provisional until it ends. */
