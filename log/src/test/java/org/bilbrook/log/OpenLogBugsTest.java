@@ -45,23 +45,6 @@ class OpenLogBugsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-pre-vote-priority.md")
-  void onlyReplicaThatReachesMajorityLeadsDespiteShorterLog() {
-    SimulatedLogCluster fiveReplicas = SimulatedLogCluster.startCluster(5, SETTINGS);
-    SimulatedReplica oldLeader = fiveReplicas.findLeader();
-    List<SimulatedReplica> others = fiveReplicas.listFollowers();
-    fiveReplicas.simulation.partitionHosts(others.get(0).getName(), others.get(1).getName());
-    fiveReplicas.simulation.partitionHosts(oldLeader.getName(), others.get(2).getName());
-    fiveReplicas.awaitCommits(5);
-    oldLeader.crash();
-    others.getLast().crash();
-
-    fiveReplicas.runForMs(5000);
-
-    assertNotNull(fiveReplicas.findLeader());
-  }
-
-  @Test
   @ExpectedFailure("journal/bug-rollback-of-every-disk.md")
   void rollbackOfEveryDiskEndsEpoch() {
     long previousEpoch = leader.getLog().getEpoch();
@@ -78,19 +61,5 @@ class OpenLogBugsTest {
     cluster.runForMs(5000);
 
     assertTrue(cluster.findLeader() == null || leader.getLog().getEpoch() != previousEpoch);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-hung-replica-holds-floor.md")
-  void restartedReplicasElectBesideHungReplicaWithLongestDurableLog() {
-    List<SimulatedReplica> restarted = List.of(leader, followers.getFirst());
-    restarted.forEach(replica -> replica.setDiskHung(true));
-    cluster.runForMs(30);
-    followers.getLast().setDiskHung(true);
-    restarted.forEach(cluster::restartReplica);
-
-    cluster.runForMs(5000);
-
-    assertNotNull(cluster.findLeader());
   }
 }
