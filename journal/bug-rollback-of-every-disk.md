@@ -1,23 +1,31 @@
 # A rollback of every disk keeps the epoch
 
-Open. Known from the [design of epochs](log-epochs.md).
+Partly fixed. Known from the [design of epochs](log-epochs.md).
 
 **Symptom.** Every replica's disk is put back to an old copy and every node restarts. The later orders are lost, and their
-sequence numbers are assigned again in the same epoch.
+sequence numbers are assigned again in the same epoch. On real processes, 51 to 55 were acknowledged twice.
 
-**The nodes cannot detect it.** Take the copies during a power loss. A start directly after that power loss and a start
-after the rollback then have the same disks and no other state. The first must continue the epoch without an operator, so
-the second does too. The time that has passed does not tell them apart, since an outage can be as long. Detection needs
-state that was not rolled back:
+**Cause.** Only the memory of ingresses and relays knew of the later commits.
 
-- An ingress or relay that kept running has it, and stops the recovery.
-- A participant has it, and ends with `HISTORY_CHANGED`. The nodes cannot act on a firm's claim, or one firm could stop the market.
-- A position on the disks of ingresses and relays would narrow the case, but not if their disks are rolled back too.
+**Fix.** Each ingress stores the epoch, index and horizon of the last commit that it has seen, and reports them after a restart.
+
+- A replica uses the report only in that epoch, so a restore, a forced recovery and a new cluster ignore it.
+- The index alone is not enough, since the replicas can start first and grow past it. Nor is the term: a start on the copies
+  repeats the term of the first start after the copy. But horizons never decrease along a log, so an entry at or before that
+  index with a later horizon proves the loss. A replica remembers one such entry for each term that it has applied.
+- The file has a thread of its own, outside the liveness check. With a missing, damaged, full or hung disk the ingress trades as before.
+
+**Cost.** While the market trades, each ingress replaces one small file every 100 ms. `SourceHeartbeat` is 32 bytes longer.
+
+**What stays open.**
+
+- The ingresses' disks are rolled back too, as with snapshots of whole hosts. The nodes cannot detect that. Take the copies during a
+  power loss: a start directly after it and a start after the rollback have the same disks, and the first must continue the
+  epoch. A participant ends with `HISTORY_CHANGED`, but the nodes cannot act on a firm's claim, or one firm could stop the market.
+- The rollback loses only the last 150 ms before a crash. Storing a commit before its acknowledgement would put the ingress's
+  disk on the order path.
+- The only ingress with the evidence starts after the log has grown past it, and after every replica has restarted from a later snapshot.
 
 To go back deliberately, use `log restore`, which starts a new epoch.
 
-**A related case,** found by an independent model tester of the operator's tools, by reading. A log of 0.1.0 stores no
-epoch, so each replica derives the same one from the log identifier. Restoring a backup with 0.1.0 and upgrading again thus
-repeats the epoch. By reading, that too leaves the disks as a first upgrade could have found them.
-
-**Test.** `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`.
+**Tests.** `RollbackTest`. `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`, an expected failure, has no surviving disk.

@@ -43,6 +43,10 @@
     <field name="observedCommitIndex" id="2" type="int64" description="The highest commitIndex of any Outcomes received, or 0"/>
     <field name="isDraining" id="3" type="Flag" description="The source is about to stop, and asks its gateways to move"/>
     <field name="epoch" id="4" type="int64" description="Of the history that observedCommitIndex refers to"/>
+    <field name="observedHorizonNs" id="5" type="int64" description="The highest horizonNs of any Outcomes received, or 0"/>
+    <field name="storedEpoch" id="6" type="int64" description="The epoch that an earlier process of this ingress stored, or 0"/>
+    <field name="storedCommitIndex" id="7" type="int64" description="Its observedCommitIndex, or 0"/>
+    <field name="storedHorizonNs" id="8" type="int64" description="Its observedHorizonNs, or 0"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
@@ -144,7 +148,7 @@
   <sbe:message name="Outcomes" id="24" description="Outcome blocks follow, to the end of the message. They are committed and released. Whole blocks may repeat; those of a gateway without an established session are ignored">
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
     <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
-    <field name="horizonNs" id="3" type="int64" description="Every accepted order with a lower sort key is committed. In an idle market it is ahead of the logged horizon"/>
+    <field name="horizonNs" id="3" type="int64" description="Every accepted order with a lower sort key is committed. At least the horizon logged at commitIndex, and ahead of it in an idle market"/>
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
     <data name="fit" id="1" type="bytes"/>

@@ -57,6 +57,12 @@ public interface ReplicatedLog {
    */
   void reportObservedCommit(long index);
 
+  /**
+   * Records that this log holds another entry where an ingress has seen a commit of {@code epoch}.
+   * The replica then does not lead in that epoch.
+   */
+  default void reportLostCommit(long epoch) {}
+
   /** Returns the state of this replica, at most a few tens of milliseconds old. */
   LogStatus getStatus();
 

@@ -202,7 +202,7 @@ public final class SimulatedReplica {
   }
 
   /** Returns a disk as {@code bilbrook log create} leaves it. */
-  MemoryDisk createNewLogDisk() {
+  public MemoryDisk createNewLogDisk() {
     MemoryDisk created = createEmptyDisk();
     SegmentAllocator.createFirstSegment(created, segmentLength);
     Metadata.CREATED.store(created);

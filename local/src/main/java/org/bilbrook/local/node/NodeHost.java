@@ -13,7 +13,7 @@ import org.bilbrook.transport.NioNetwork;
  * The clocks, network and disk on which a node runs.
  *
  * @param networkDecorator applied to every network that the node creates
- * @param diskDecorator applied to the disk of a replica's log
+ * @param diskDecorator applied to a replica's log, and an ingress's data directory
  */
 public record NodeHost(
     HostClock clock, UnaryOperator<Network> networkDecorator, UnaryOperator<Disk> diskDecorator) {

@@ -76,6 +76,7 @@ public final class Consensus implements Agent {
   private final AtomicReference<String> requestedTargetName = new AtomicReference<>("");
 
   private volatile Summary summary;
+  private volatile long lostCommitEpochId;
   private long observedEpochId;
   private long nextStatusNs;
   private long signalledCommitPosition;
@@ -135,9 +136,12 @@ public final class Consensus implements Agent {
     return summary;
   }
 
-  /** Returns the position up to which other nodes have seen the log committed. Thread-safe. */
+  /**
+   * Returns the position up to which other nodes have seen the log committed. A lost commit counts
+   * as beyond the end, however far the log has grown. Thread-safe.
+   */
   public long getObservedPosition() {
-    return observedPosition.get();
+    return Math.max(observedPosition.get(), hasLostCommit() ? tail.getEndPosition() + 1 : 0);
   }
 
   /**
@@ -145,7 +149,12 @@ public final class Consensus implements Agent {
    * Thread-safe.
    */
   public boolean lacksObservedCommit() {
-    return observedPosition.get() > tail.getEndPosition();
+    return hasLostCommit() || observedPosition.get() > tail.getEndPosition();
+  }
+
+  /** See {@link org.bilbrook.log.ReplicatedLog#reportLostCommit}. Thread-safe. */
+  public void reportLostCommit(long epochId) {
+    lostCommitEpochId = epochId;
   }
 
   /** Records that another node has seen the record at {@code position} committed. Thread-safe. */
@@ -257,6 +266,10 @@ public final class Consensus implements Agent {
     return context.gate();
   }
 
+  private boolean hasLostCommit() {
+    return lostCommitEpochId != 0 && lostCommitEpochId == storage.delivery().getEpoch().id();
+  }
+
   private void updateEpoch() {
     Epoch epoch = context.state().getEpoch();
     if (!epoch.isCommitted()
@@ -362,7 +375,7 @@ public final class Consensus implements Agent {
         context.state().getTerm(),
         tail.getVersionAt(boundary),
         context.getSuspensionsAt(boundary),
-        observedPosition.get(),
+        getObservedPosition(),
         context.state().isIntact(),
         leader.isActive(),
         context.gate().isOpen(),
@@ -411,6 +424,9 @@ public final class Consensus implements Agent {
     }
     if (!context.gate().isOpen()) {
       return recovery.describeWait();
+    }
+    if (!hasLeader && hasLostCommit()) {
+      return "an ingress has seen a commit that this log has lost; see 'bilbrook log recover'";
     }
     if (!hasLeader && lacksObservedCommit()) {
       return "an ingress or relay has seen a commit at position "

@@ -195,6 +195,11 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
+  public void reportLostCommit(long epoch) {
+    consensus.reportLostCommit(epoch);
+  }
+
+  @Override
   public LogStatus getStatus() {
     Consensus.Summary summary = consensus.getSummary();
     LogVersion version = tail.getVersion();

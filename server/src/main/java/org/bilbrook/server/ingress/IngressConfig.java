@@ -28,10 +28,37 @@ public record IngressConfig(
     ClockSettings clockSettings,
     MarketClock marketClock,
     Supplier<FirmRegistry> firmRegistry,
-    RandomGenerator random) {
+    RandomGenerator random,
+    CommitStore commitStore) {
 
   /** The sequencer port of one replica. */
   public record Replica(InetSocketAddress address, Security security) {}
+
+  /** Configures a worker that stores no commit. */
+  public IngressConfig(
+      int sourceId,
+      int workerCount,
+      InetSocketAddress firmAddress,
+      Security firmSecurity,
+      List<Replica> replicas,
+      IngressSettings settings,
+      ClockSettings clockSettings,
+      MarketClock marketClock,
+      Supplier<FirmRegistry> firmRegistry,
+      RandomGenerator random) {
+    this(
+        sourceId,
+        workerCount,
+        firmAddress,
+        firmSecurity,
+        replicas,
+        settings,
+        clockSettings,
+        marketClock,
+        firmRegistry,
+        random,
+        new CommitStore());
+  }
 
   /** Copies {@code replicas}. */
   public IngressConfig {

@@ -20,10 +20,15 @@ public final class IngressService {
 
   /** Starts the workers and registers their status, metrics and readiness. */
   public static void start(NodeContext context) {
+    var commitStore = new CommitStore();
+    context.scheduleDiskTask(
+        "commit-store",
+        CommitStore.SYNC_INTERVAL_NS,
+        () -> commitStore.syncDisk(() -> context.openDisk(context.getNode().dataDirectory())));
     List<IngressWorker> workers = new ArrayList<>();
     for (int index = 0; index < context.getNode().threadCount(); index++) {
       Network network = context.createNetwork();
-      var worker = new IngressWorker(createConfig(context, index), network);
+      var worker = new IngressWorker(createConfig(context, index, commitStore), network);
       workers.add(worker);
       addMetrics(context.getMetrics(), worker, Integer.toString(index));
       context.startEventLoop(worker.roleName(), network, IdlePolicy.LOW_LATENCY, List.of(worker));
@@ -37,7 +42,8 @@ public final class IngressService {
         () -> workers.stream().allMatch(worker -> worker.getStatus().isReady()));
   }
 
-  private static IngressConfig createConfig(NodeContext context, int workerIndex) {
+  private static IngressConfig createConfig(
+      NodeContext context, int workerIndex, CommitStore commitStore) {
     NodeConfig node = context.getNode();
     List<IngressConfig.Replica> replicas = new ArrayList<>();
     for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
@@ -56,7 +62,8 @@ public final class IngressService {
         context.getSettings(ClockSettings.DEFAULTS),
         context.getMarketClock(),
         context.getFirmRegistry(),
-        context.createRandom());
+        context.createRandom(),
+        commitStore);
   }
 
   private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {

@@ -13,6 +13,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.AllowanceReportEncoder;
@@ -99,6 +100,7 @@ final class LeaderLink {
   private final NanoClock clock;
   private final MarketClock marketClock;
   private final Listener listener;
+  private final CommitStore commitStore;
 
   private @Nullable Replica leader;
   private long leaderTerm;
@@ -111,6 +113,7 @@ final class LeaderLink {
   private long requiredFrameIntervalNs;
   private long observedCommitIndex;
   private long observedHorizonNs;
+  private long recordedCommitIndex;
   private long lastAcceptedTimeNs;
   private long maxNextSequence;
   private long sequenceAdvanceTimeNs;
@@ -121,6 +124,7 @@ final class LeaderLink {
     this.listener = listener;
     clock = network.getClock();
     marketClock = config.marketClock();
+    commitStore = config.commitStore();
     requiredFrameIntervalNs = config.settings().frameIntervalNs();
     random = config.random();
     incarnation = random.nextLong();
@@ -128,7 +132,6 @@ final class LeaderLink {
     heartbeat
         .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, headerEncoder)
         .sourceId(config.sourceId())
-        .observedCommitIndex(0)
         .isDraining(Flag.NO);
     heartbeatDueNs = clock.nanoTime();
     lastAcceptedTimeNs = heartbeatDueNs;
@@ -199,13 +202,14 @@ final class LeaderLink {
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
     if (isHeartbeatDue) {
       heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+      recordCommit();
     }
     int workCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
       ReconnectingLink link = replicas.get(index).link;
       workCount += link.doWork();
       if (isHeartbeatDue) {
-        link.send(heartbeat.buffer(), 0, heartbeat.limit());
+        link.send(encodeHeartbeat(), 0, heartbeat.limit());
       }
     }
     return workCount;
@@ -265,6 +269,25 @@ final class LeaderLink {
     }
   }
 
+  private void recordCommit() {
+    if (observedCommitIndex > recordedCommitIndex) {
+      recordedCommitIndex = observedCommitIndex;
+      commitStore.recordCommit(new CommitCheckpoint(epoch, observedCommitIndex, observedHorizonNs));
+    }
+  }
+
+  private DirectBuffer encodeHeartbeat() {
+    CommitCheckpoint stored = commitStore.getLoadedCommit();
+    return heartbeat
+        .epoch(epoch)
+        .observedCommitIndex(observedCommitIndex)
+        .observedHorizonNs(observedHorizonNs)
+        .storedEpoch(stored.epoch())
+        .storedCommitIndex(stored.index())
+        .storedHorizonNs(stored.horizonNs())
+        .buffer();
+  }
+
   private static HandoverCause selectHandoverCause(GatewaySession session) {
     if (session.isPublisher()) {
       return HandoverCause.NONE;
@@ -314,11 +337,10 @@ final class LeaderLink {
       observedCommitIndex = 0;
       observedHorizonNs = 0;
       maxNextSequence = 0;
-      heartbeat.observedCommitIndex(0);
+      recordedCommitIndex = 0;
       listener.onEpochChanged();
     }
     epoch = leaderEpoch;
-    heartbeat.epoch(epoch);
   }
 
   private void onSourceAccepted(SourceAcceptedDecoder message) {
@@ -353,7 +375,6 @@ final class LeaderLink {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
         observedCommitIndex = Math.max(observedCommitIndex, outcomesDecoder.commitIndex());
-        heartbeat.observedCommitIndex(observedCommitIndex);
         observedHorizonNs = Math.max(observedHorizonNs, outcomesDecoder.horizonNs());
         listener.onOutcomes(
             outcomesDecoder.resolvedFragmentNumber(),
@@ -396,7 +417,7 @@ final class LeaderLink {
     @Override
     public void onConnected(Connection connection) {
       lastMessageTimeNs = clock.nanoTime();
-      connection.send(heartbeat.buffer(), 0, heartbeat.limit());
+      connection.send(encodeHeartbeat(), 0, heartbeat.limit());
     }
 
     @Override

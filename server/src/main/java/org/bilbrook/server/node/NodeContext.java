@@ -65,6 +65,12 @@ public interface NodeContext {
   Executor startEventLoop(
       String name, Network network, IdlePolicy idlePolicy, List<? extends Agent> agents);
 
+  /**
+   * Runs {@code task} at once, every {@code intervalNs} and at shutdown, on a thread of its own. It
+   * is for a disk that the node can do without: a hung task affects neither liveness nor shutdown.
+   */
+  void scheduleDiskTask(String name, long intervalNs, Runnable task);
+
   /** Lets a polling loop that {@link #startEventLoop} did not start have a CPU of its own. */
   void addPollingLoop(EventLoop loop);
 

@@ -19,7 +19,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +193,23 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     }
     closeOnShutdown(loop);
     return loop;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.
+  public void scheduleDiskTask(String name, long intervalNs, Runnable task) {
+    ScheduledExecutorService executor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(name).daemon().factory());
+    executor.scheduleWithFixedDelay(task, 0, intervalNs, TimeUnit.NANOSECONDS);
+    closeOnShutdown(
+        () -> {
+          executor.execute(task);
+          executor.shutdown();
+          if (!executor.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            LOG.warn("{} did not end within {} ms", name, DRAIN_TIMEOUT.toMillis());
+          }
+        });
   }
 
   @Override

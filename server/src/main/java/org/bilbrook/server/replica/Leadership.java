@@ -50,6 +50,7 @@ final class Leadership {
   private PublishableModel model;
   private int entryLength;
   private long dispatchedBatchNumber = -1;
+  private long committedHorizonNs;
   private long lastClosedThroughNs;
   private long lastProposalNs = Long.MIN_VALUE / 2;
   private final TimeoutClock timeoutClock;
@@ -143,6 +144,7 @@ final class Leadership {
 
   /** Follows the commit of this leadership's oldest uncommitted entry. */
   void onEntryApplied(long index, EntryView committed) {
+    committedHorizonNs = committed.getHorizonNs();
     proposals.onEntryCommitted(index);
     dispatcher.onEntryApplied(committed);
     if (committed.hasBatch()) {
@@ -288,7 +290,8 @@ final class Leadership {
     long resolvedNumber = source.progress.getResolvedNumber();
     return () -> {
       if (link != null) {
-        link.setProgress(resolvedNumber, proposals.getCommitIndex(), horizonNs);
+        link.setProgress(
+            resolvedNumber, proposals.getCommitIndex(), Math.max(horizonNs, committedHorizonNs));
       }
     };
   }

@@ -75,6 +75,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final ModelUpdater models;
   private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
   private final EntryView entry = new EntryView();
+  private final RollbackDetector rollbacks = new RollbackDetector();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
   private final Queue<Runnable> operatorRequests = new ConcurrentLinkedQueue<>();
@@ -132,7 +133,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   @Override
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
-    state.applyEntry(entry.wrap(buffer, offset, length));
+    entry.wrap(buffer, offset, length);
+    if (entry.getHorizonNs() > state.getHorizonNs()) {
+      rollbacks.recordAdvance(services.log().getEpoch(), index, term, entry.getHorizonNs());
+    }
+    state.applyEntry(entry);
     publishState();
     if (entry.hasBatch() && entry.getBatch().hasModel()) {
       counters.modelCount.incrementAndGet();
@@ -299,6 +304,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     private final SourceLink link;
     private long idleNs;
 
+    /** Such a source must not see a new commit, which would replace its evidence. */
+    private boolean hasSeenLostCommit;
+
     SourceHandler(SourceLink link) {
       this.link = link;
     }
@@ -321,14 +329,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         link.setSourceId(heartbeat.sourceId());
         link.setDraining(heartbeat.isDraining() == Flag.YES);
         connectedSourceIds.add(heartbeat.sourceId());
-        // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
-        long epoch = services.log().getEpoch();
-        if (epoch == 0 || epoch == heartbeat.epoch()) {
-          services.log().reportObservedCommit(heartbeat.observedCommitIndex());
-        }
+        checkCommits(heartbeat);
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
         throw new FormatException("the first message of a source must be SourceHeartbeat");
-      } else if (leadership != null) {
+      } else if (leadership != null && !hasSeenLostCommit) {
         onLeaderMessage(leadership, buffer, offset, length);
       }
     }
@@ -337,6 +341,27 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     public void onClosed(Connection connection, String reason) {
       handlers.remove(this);
       LOG.info("Ingress worker {} disconnected: {}", link.getSourceId(), reason);
+    }
+
+    private void checkCommits(SourceHeartbeatDecoder heartbeat) {
+      long epoch = services.log().getEpoch();
+      hasSeenLostCommit = false;
+      // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
+      if (epoch == 0 || epoch == heartbeat.epoch()) {
+        checkCommit(epoch, heartbeat.observedCommitIndex(), heartbeat.observedHorizonNs());
+      }
+      // A new cluster has no epoch either, and may reuse the directory of an ingress.
+      if (epoch == heartbeat.storedEpoch()) {
+        checkCommit(epoch, heartbeat.storedCommitIndex(), heartbeat.storedHorizonNs());
+      }
+    }
+
+    private void checkCommit(long epoch, long index, long horizonNs) {
+      services.log().reportObservedCommit(index);
+      if (epoch != 0 && rollbacks.contradictsCommit(epoch, index, horizonNs)) {
+        hasSeenLostCommit = true;
+        services.log().reportLostCommit(epoch);
+      }
     }
 
     private void onLeaderMessage(Leadership current, DirectBuffer buffer, int offset, int length) {

@@ -74,6 +74,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public void reportLostCommit(long epoch) {
+    log.reportLostCommit(epoch);
+  }
+
+  @Override
   public LogStatus getStatus() {
     return log.getStatus();
   }

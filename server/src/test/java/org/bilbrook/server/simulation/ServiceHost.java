@@ -1,14 +1,20 @@
 package org.bilbrook.server.simulation;
 
+import java.util.Random;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.relay.RelayService;
+import org.bilbrook.transport.MemoryDisk;
 
 /** An ingress or a relay; also the base of a replica. */
 class ServiceHost extends SimulatedHost {
   final NodeConfig config;
+
+  /** The data directory of an ingress. */
+  final MemoryDisk dataDisk = new MemoryDisk(new Random(0), () -> 0);
+
   private final long maxClockErrorNs;
   private SimulatedNodeContext context;
 

@@ -1,5 +1,6 @@
 package org.bilbrook.server.simulation;
 
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -129,6 +131,35 @@ final class SimulatedNodeContext implements NodeContext {
       pollingLoops.add(tasks);
     }
     return tasks;
+  }
+
+  @Override
+  public Disk openDisk(Path directory) {
+    return host.dataDisk;
+  }
+
+  /** Shares an existing thread, since a simulated disk operation takes no time. */
+  @Override
+  public void scheduleDiskTask(String name, long intervalNs, Runnable task) {
+    var agent =
+        new Agent() {
+          private long dueTimeNs;
+
+          @Override
+          public int doWork() {
+            if (host.simulation.getTimeNs() >= dueTimeNs) {
+              dueTimeNs = host.simulation.getTimeNs() + intervalNs;
+              task.run();
+            }
+            return 0;
+          }
+
+          @Override
+          public String roleName() {
+            return name;
+          }
+        };
+    networkByThreadName.values().iterator().next().addAgent(agent);
   }
 
   @Override

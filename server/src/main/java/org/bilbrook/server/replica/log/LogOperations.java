@@ -193,8 +193,8 @@ public final class LogOperations {
         "Recovery keeps the log of %s, to position %d.\n".formatted(best.getKey(), endPosition));
     text.append(
         observedPosition > endPosition
-            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress or a stored record has seen a commit at position %d.\n"
-                .formatted(observedPosition - 1)
+            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress or a stored record has seen a commit"
+                + " that this log lacks.\n"
             : "Any later entry that was only on a lost or unreachable disk will be lost, with its"
                 + " acknowledged orders.\n");
     return text.append("The sequence numbers of lost orders will be assigned again.").toString();

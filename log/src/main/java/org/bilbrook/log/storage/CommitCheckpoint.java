@@ -1,0 +1,37 @@
+package org.bilbrook.log.storage;
+
+import java.nio.ByteBuffer;
+import org.bilbrook.transport.Disk;
+
+/**
+ * A commit that an ingress has seen, and stores as evidence against a rollback of the replicas.
+ *
+ * @param index the log index of a committed entry of {@code epoch}
+ * @param horizonNs no entry up to {@code index} has a later horizon
+ */
+public record CommitCheckpoint(long epoch, long index, long horizonNs) {
+  public static final CommitCheckpoint NONE = new CommitCheckpoint(0, 0, 0);
+
+  private static final String FILE_NAME = "commit";
+
+  /** Returns {@link #NONE} if the file is missing or damaged. */
+  public static CommitCheckpoint loadCheckpoint(Disk disk) {
+    byte[] content = disk.readAll(FILE_NAME);
+    ByteBuffer body =
+        content == null ? null : LogFiles.openContent(FILE_NAME + " in " + disk, content);
+    return body == null
+        ? NONE
+        : new CommitCheckpoint(body.getLong(), body.getLong(), body.getLong());
+  }
+
+  public void storeCheckpoint(Disk disk) {
+    ByteBuffer content =
+        LogFiles.allocateContent(3 * Long.BYTES).putLong(epoch).putLong(index).putLong(horizonNs);
+    disk.replaceFile(FILE_NAME, LogFiles.finishContent(content));
+  }
+
+  /** Returns whether this is a later commit than {@code other}, or one of another epoch. */
+  public boolean supersedesCheckpoint(CommitCheckpoint other) {
+    return index > 0 && (epoch != other.epoch || index > other.index);
+  }
+}

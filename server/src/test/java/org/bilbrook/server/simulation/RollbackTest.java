@@ -1,0 +1,131 @@
+package org.bilbrook.server.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.storage.CommitCheckpoint;
+import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.transport.MemoryDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An ingress's disk reveals a rollback of every replica, and blocks no other start. */
+class RollbackTest {
+  private ScriptedRun run;
+  private SimulatedCluster cluster;
+  private List<ServiceHost> ingresses;
+  private List<MemoryDisk> oldDisks;
+  private long initialEpoch;
+
+  /** Copies the stopped replicas' disks, so that a start on the copies repeats the lost term. */
+  @BeforeEach
+  void tradeAfterCopyOfDisks(@TempDir Path directory) throws IOException {
+    run = new ScriptedRun(directory);
+    cluster = run.cluster;
+    ingresses =
+        cluster.services.stream().filter(it -> it.config.role() == NodeRole.INGRESS).toList();
+    initialEpoch = run.findLeader().log.getLog().getEpoch();
+    cluster.services.forEach(SimulatedHost::crash);
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    cluster.services.forEach(SimulatedHost::start);
+    long sequence = cluster.checker.getLastSequence();
+    run.runForMs(2500);
+    assertTrue(cluster.checker.getLastSequence() > sequence);
+    cluster.hosts.forEach(SimulatedHost::crash);
+  }
+
+  @Test
+  void rolledBackReplicasLeadOnlyAfterForcedRecovery() {
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+
+    assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  @Test
+  void lateIngressStopsLogThatHasGrownPastItsCommit() {
+    ServiceHost lateIngress = ingresses.getLast();
+    long lostIndex = CommitCheckpoint.loadCheckpoint(lateIngress.dataDisk).index();
+    ingresses.getFirst().dataDisk.deleteFile("commit");
+    rollBackReplicas();
+    cluster.services.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
+    cluster.gateways.forEach(SimulatedHost::start);
+    run.runForMs(5000);
+    assertTrue(run.findLeader().log.getLog().getStatus().commitIndex() > lostIndex);
+
+    lateIngress.start();
+
+    run.runForMs(500);
+    assertEquals(lostIndex, CommitCheckpoint.loadCheckpoint(lateIngress.dataDisk).index());
+    assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  @Test
+  void restoredBackupStarts() {
+    for (ReplicaHost replica : cluster.replicas) {
+      replica.log.setDisk(replica.log.createEmptyDisk());
+      new LogCopier(oldDisks.getFirst(), replica.log.getDisk(), cluster.limits.segmentLength())
+          .copyLog();
+    }
+    cluster.services.forEach(SimulatedHost::start);
+
+    assertNewEpochIsStored();
+  }
+
+  @Test
+  void newClusterStartsBesideUsedIngressDirectories() {
+    cluster.replicas.forEach(it -> it.log.setDisk(it.log.createNewLogDisk()));
+    cluster.services.forEach(SimulatedHost::start);
+
+    assertNewEpochIsStored();
+  }
+
+  @Test
+  void clusterTradesAfterPowerLossWithUnusableIngressDisks() {
+    cluster.replicas.forEach(it -> it.log.getDisk().cutPower());
+    ingresses.getFirst().dataDisk.setFailing(true);
+    ingresses.getLast().dataDisk.flipBit("commit", 20);
+    cluster.hosts.forEach(SimulatedHost::start);
+
+    run.runForMs(4000);
+
+    run.assertTrading();
+    assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+  }
+
+  private void rollBackReplicas() {
+    for (int index = 0; index < oldDisks.size(); index++) {
+      cluster.replicas.get(index).log.setDisk(oldDisks.get(index));
+    }
+  }
+
+  private void assertOnlyForcedRecoveryElectsLeader() {
+    for (int step = 0; step < 100; step++) {
+      run.runForMs(20);
+      assertFalse(cluster.replicas.stream().anyMatch(ReplicaHost::isLeader));
+    }
+    for (ReplicaHost replica : cluster.replicas) {
+      LogStatus status = replica.log.getLog().getStatus();
+      assertTrue(status.detail().contains("bilbrook log recover"), status.detail());
+      assertTrue(status.observedIndex() > status.lastIndex(), status::toString);
+    }
+    cluster.replicas.forEach(it -> it.log.getLog().getConsensus().forceRecovery(77));
+    assertNewEpochIsStored();
+  }
+
+  private void assertNewEpochIsStored() {
+    cluster.gateways.stream().filter(it -> !it.isRunning()).forEach(SimulatedHost::start);
+    run.runForMs(3000);
+    long epoch = run.findLeader().log.getLog().getEpoch();
+    assertNotEquals(initialEpoch, epoch);
+    assertEquals(epoch, CommitCheckpoint.loadCheckpoint(ingresses.getLast().dataDisk).epoch());
+  }
+}
