@@ -27,12 +27,17 @@ class _PendingConfirmation(NamedTuple):
     barrier_sequence: int
 
 
+def _is_undelivered(future: OutcomeFuture) -> bool:
+    return not future.is_observed or future.is_withheld
+
+
 class ConfirmationTracker:
     """Advances `confirmed_sequence` for one client, whose unresolved orders are `outstanding`.
 
     A combinator such as `gather` withholds an outcome from the application until its other orders
     have theirs. Those orders exist when it observes that outcome's future, so the confirmation
-    waits for the last order that is outstanding then: its barrier.
+    waits for the last order that is outstanding then: its barrier. A combinator that also waits for
+    something else delays the confirmation only up to the observation timeout.
     """
 
     def __init__(
@@ -47,7 +52,7 @@ class ConfirmationTracker:
         self._pending: deque[_PendingConfirmation] = deque()
 
     def add_resolved_future(self, sequence: int, future: OutcomeFuture) -> None:
-        if not future.is_observed:
+        if _is_undelivered(future):
             expiry_time_s = time.monotonic() + _OBSERVATION_TIMEOUT_S
             self._unobserved.append(
                 _UnobservedOutcome(sequence, weakref.ref(future), expiry_time_s)
@@ -70,7 +75,7 @@ class ConfirmationTracker:
         while self._unobserved:
             sequence, reference, expiry_time_s = self._unobserved[0]
             future = reference()
-            if future is not None and not future.is_observed and time.monotonic() < expiry_time_s:
+            if future is not None and _is_undelivered(future) and time.monotonic() < expiry_time_s:
                 return sequence - 1
             self._unobserved.popleft()
         return delivered_sequence

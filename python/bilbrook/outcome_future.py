@@ -44,8 +44,5 @@ class OutcomeFuture(TrackedFuture[Outcome]):
         super().set_result(outcome)
         self.add_missed_reports([partial(self._on_missed, outcome)])
 
-    def remove_done_callback(self, callback: Callable[[Self], object], /) -> int:
-        return super().remove_done_callback(self._wrap_callback(callback))
-
     def _wrap_callback(self, callback: Callable[[Self], object]) -> Callable[[Self], object]:
         return GuardedCallback(callback, self._on_failure)

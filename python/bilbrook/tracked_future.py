@@ -7,6 +7,7 @@ import asyncio
 import contextvars
 import functools
 import sys
+import weakref
 from collections.abc import Callable, Generator
 from types import FrameType
 from typing import Any, Self, TypeVar, cast
@@ -14,6 +15,7 @@ from typing import Any, Self, TypeVar, cast
 _Result = TypeVar("_Result")
 # The names of `as_completed`'s callbacks, before and since Python 3.13.
 _QUEUING_PREFIXES = ("as_completed.", "_AsCompletedIterator.")
+_WITHHOLDING_PREFIXES = ("gather.", "_wait.")
 
 
 class TrackedFuture(asyncio.Future[_Result]):
@@ -27,6 +29,15 @@ class TrackedFuture(asyncio.Future[_Result]):
     _missed_reports: list[Callable[[], None]] | None = None
     _has_application_callback = False
     _has_awaiting_task = False
+    _combinator_count = 0
+    _reading_gather: "weakref.ref[TrackedFuture[Any]] | None" = None
+
+    @property
+    def is_withheld(self) -> bool:
+        """Whether a combinator that has not returned keeps the result from the application."""
+        if self._reading_gather and (gather_future := self._reading_gather()):
+            return gather_future.is_withheld
+        return self._combinator_count > 0 and bool(self._missed_reports)
 
     def __await__(self) -> Generator[Any, None, _Result]:
         # For a resolved future, the base class does not call the overridden `result`.
@@ -40,7 +51,9 @@ class TrackedFuture(asyncio.Future[_Result]):
         if reports and not self._has_awaiting_task:
             caller = _find_asyncio_caller("gather.<locals>._done_callback")
             if caller and asyncio.isfuture(gather_future := caller.f_locals.get("outer")):
-                _track_gather(gather_future).add_missed_reports(reports)
+                tracked_future = _track_gather(gather_future)
+                tracked_future.add_missed_reports(reports)
+                self._reading_gather = weakref.ref(tracked_future)
         return result
 
     def cancel(self, msg: object = None) -> bool:
@@ -62,6 +75,11 @@ class TrackedFuture(asyncio.Future[_Result]):
             context=contextvars.copy_context() if context is None else context,
         )
 
+    def remove_done_callback(self, callback: Callable[[Self], object], /) -> int:
+        # `wait` removes its callback when it returns, even if that has already run.
+        self._combinator_count -= _has_prefix(callback, _WITHHOLDING_PREFIXES)
+        return super().remove_done_callback(self._wrap_callback(callback))
+
     def add_missed_reports(self, reports: list[Callable[[], None]]) -> None:
         if not self._has_application_callback:
             self._missed_reports = self._missed_reports or []
@@ -69,15 +87,21 @@ class TrackedFuture(asyncio.Future[_Result]):
 
     def classify_callback(self, callback: Callable[[Self], object]) -> None:
         # `as_completed` only queues the future, and reads it when the application asks for it.
-        self.is_observed |= not getattr(callback, "__qualname__", "").startswith(_QUEUING_PREFIXES)
+        self.is_observed |= not _has_prefix(callback, _QUEUING_PREFIXES)
         if isinstance(getattr(callback, "__self__", None), asyncio.Task):
             self._has_awaiting_task = True
-        elif not _is_combinator_callback(callback):
+        elif _is_combinator_callback(callback):
+            self._combinator_count += _has_prefix(callback, _WITHHOLDING_PREFIXES)
+        else:
             self._has_application_callback = True
             self._missed_reports = None
 
     def _wrap_callback(self, callback: Callable[[Self], object]) -> Callable[[Self], object]:
         return callback
+
+
+def _has_prefix(callback: object, prefixes: tuple[str, ...]) -> bool:
+    return str(getattr(callback, "__qualname__", "")).startswith(prefixes)
 
 
 def _is_combinator_callback(callback: object) -> bool:

@@ -336,6 +336,31 @@ def test_confirms_basket_once_it_is_complete(combinator: str) -> None:
     run_script_in_virtual_time(script)
 
 
+@pytest.mark.parametrize("combinator", ["gather", "nested_gather", "wait", "wait_for_gather"])
+def test_confirms_no_outcome_while_combinator_waits_for_other_awaitable(combinator: str) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        other = asyncio.get_running_loop().create_future()
+        if combinator == "gather":
+            basket = asyncio.gather(future, other)
+        elif combinator == "nested_gather":
+            basket = asyncio.gather(asyncio.gather(future), other)
+        else:
+            member = future if combinator == "wait" else asyncio.gather(future)
+            basket = asyncio.create_task(asyncio.wait([member, other]))
+        await asyncio.sleep(0)
+        cluster.active.send_acknowledgement(1, 70)
+        await asyncio.sleep(1)
+        assert await read_confirmation_after_delivery(cluster) == 0
+
+        other.set_result(None)
+        await basket
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
 def test_confirms_no_outcome_that_as_completed_has_not_returned() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         results = asyncio.as_completed([cluster.gateway.submit(b"order") for _ in range(2)])
