@@ -91,8 +91,9 @@ final class RegistryHistory implements AutoCloseable {
     if (!registry.isLoaded()) {
       LogFiles.SNAPSHOT_NAMES.forEach(this::applySnapshot);
     }
+    // A later registry names the same owners, because a gateway id is never reassigned.
     if (!registry.isLoaded()) {
-      applyEntries(reader.getFirstIndex(), index, index);
+      applyEntries(reader.getFirstIndex(), index, Long.MAX_VALUE);
     }
     currentIndex = index;
   }

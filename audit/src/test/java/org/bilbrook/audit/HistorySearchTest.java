@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -58,7 +59,6 @@ class HistorySearchTest {
     writer = new LogWriter(new FileDisk(directory), tail, Metadata.CREATED, () -> {});
     tail.setWritableTerm(1);
     tail.appendMarker(false);
-    appendEntry(40);
   }
 
   @AfterEach
@@ -70,6 +70,7 @@ class HistorySearchTest {
   @CsvSource({"-3600,false,true", "3600,false,true", "-3600,true,true", "-3600,false,false"})
   void findsOutcomesLoggedWhileWallClocksWereWrong(
       long stepSeconds, boolean isRestart, boolean hasVariation) {
+    appendEntry(40);
     this.hasVariation = hasVariation;
     appendEntriesUntil(70);
     stepWallClocks(stepSeconds, isRestart);
@@ -84,6 +85,7 @@ class HistorySearchTest {
 
   @Test
   void readsOnlyNearTheRequestedTime() throws IOException {
+    appendEntry(40);
     appendEntriesUntil(300);
     appendEntry(40);
     Path segment = directory.resolve(LogFiles.getSegmentName(0));
@@ -99,6 +101,7 @@ class HistorySearchTest {
 
   @Test
   void refusalHasRateLimitOfItsTime() {
+    appendEntry(40);
     appendEntriesUntil(350);
     appendEntry(5000);
     appendEntriesUntil(355);
@@ -108,7 +111,19 @@ class HistorySearchTest {
   }
 
   @Test
+  void namesFirmFromLaterRegistryIfSourceHasNoEarlierOne() {
+    appendEntriesUntil(LogCursor.MAX_CONTEXT_DISTANCE / ENTRY_LENGTH + 10);
+    appendEntry(40);
+
+    LoggedOutcome.Refusal refusal = findRefusals(5).getFirst();
+
+    assertEquals(Optional.of("acme"), Optional.ofNullable(refusal.firm()).map(Firm::name));
+    assertEquals(Firm.NO_RATE_LIMIT, refusal.maxOrdersPerSecond());
+  }
+
+  @Test
   void orderHasNoStampWhoseStoredOffsetIsSaturated() {
+    appendEntry(40);
     BatchView batch = new TestHistory().getBatch(1);
     int stampsOffset = EntryView.HEADER_LENGTH + batch.getLength();
     var entry = new UnsafeBuffer(new byte[stampsOffset + Integer.BYTES * batch.getOrderCount()]);
