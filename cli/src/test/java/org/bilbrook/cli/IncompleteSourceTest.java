@@ -107,6 +107,26 @@ class IncompleteSourceTest {
   }
 
   @Test
+  void failedExtensionKeepsOrdersInDoubtInBackupOfFirstRelease() throws IOException {
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    try (var files = Files.newDirectoryStream(log)) {
+      for (Path file : files) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
+    Files.write(backup.resolve(segment.getFileName()), Arrays.copyOf(content, endOffset));
+    Files.delete(backup.resolve(LogFiles.getSegmentName(2)));
+    Files.delete(backup.resolve(LogFiles.getSegmentName(3)));
+    // A directory of this name fails the first write of a segment.
+    Files.createDirectories(backup.resolve("copied" + LogFiles.TEMPORARY_SUFFIX).resolve("child"));
+
+    assertFails("copied", "log", "backup", configOption, "replica-1", backup);
+
+    String output = runSuccessfully("log", "restore", configOption, "replica-2", backup);
+    assertTrue(output.contains(" to " + lastSequence + "."), output);
+  }
+
+  @Test
   void readsRetainedHistoryIfRetentionDeletesOldestSegmentMeanwhile() throws IOException {
     List<SequenceRange> ranges = new ArrayList<>();
 

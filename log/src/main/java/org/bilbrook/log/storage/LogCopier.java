@@ -56,11 +56,20 @@ public final class LogCopier {
     range.checkComplete();
     CommitScanner.Result scan = range.getScan();
     LastRecord last = scan.lastRestorable();
+    boolean hasOmittedEntries = range.hasEntriesInDoubt() && last.equals(scan.lastCommitted());
     Snapshot copiedSnapshot = Snapshot.INITIAL;
     long firstNumber;
     if (target.hasFile(LogFiles.METADATA_NAME)) {
       CommitScanner.Result copied = CommitScanner.scanLog(target, segmentLength);
       copiedSnapshot = copied.snapshot();
+      // A backup of format version 1 keeps the records that are still in doubt in the source.
+      LastRecord restorable = copied.lastRestorable();
+      if (restorable.endPosition() > last.endPosition()
+          && !copied.metadata().isBackup()
+          && source.hasFile(LogFiles.getSegmentName(restorable.position() / segmentLength))
+          && isInSource(restorable)) {
+        last = restorable;
+      }
       firstNumber = extendHistory(copied, last);
     } else {
       firstNumber = copyHistory(scan.snapshot(), last);
@@ -77,7 +86,7 @@ public final class LogCopier {
         firstNumber * segmentLength,
         new LogVersion(last.term(), last.endPosition()),
         copiedSegmentCount,
-        range.hasEntriesInDoubt() && last.equals(scan.lastCommitted()));
+        hasOmittedEntries);
   }
 
   private void storeMetadata(Metadata sourceMetadata, LastRecord last) {
@@ -136,12 +145,14 @@ public final class LogCopier {
     if (!earlier.metadata().clusterIdentity().isEmpty()) {
       throw refuseTarget("holds a replica's log, not a backup");
     }
-    if (copied.endPosition() > last.endPosition()) {
+    if (earlier.lastRestorable().endPosition() > last.endPosition()) {
       throw refuseTarget("holds a longer log than " + source);
     }
     checkSourceContinues(copied);
     if (!earlier.metadata().isBackup()) {
-      storeMetadata(earlier.metadata(), copied); // Format version 1 has no end position.
+      // Format version 1 has no end position. Its last records stay unless a leader discarded them.
+      copied = isInSource(earlier.lastRestorable()) ? earlier.lastRestorable() : copied;
+      storeMetadata(earlier.metadata(), copied);
     }
     long endNumber = Math.ceilDiv(last.endPosition(), segmentLength);
     for (long number = copied.position() / segmentLength; number < endNumber; number++) {
@@ -177,13 +188,18 @@ public final class LogCopier {
           "ends in %s, which retention has deleted from %s"
               .formatted(LogFiles.getSegmentName(number), source));
     }
+    if (!isInSource(copied)) {
+      throw refuseTarget("holds records that a restore or forced recovery removed from " + source);
+    }
+  }
+
+  private boolean isInSource(LastRecord copied) {
+    long number = copied.position() / segmentLength;
     if (!buffer.loadSegment(source, number, 0, segmentLength)) {
       throw createDamageError(source, number);
     }
     RecordView record = buffer.moveToRecord((int) (copied.position() % segmentLength));
-    if (copied.endPosition() > 0 && record.getChecksum() != copied.checksum()) {
-      throw refuseTarget("holds records that a restore or forced recovery removed from " + source);
-    }
+    return copied.endPosition() == 0 || record.getChecksum() == copied.checksum();
   }
 
   /** Reads the end of a complete segment from the first header of its successor. */
