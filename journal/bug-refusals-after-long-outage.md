@@ -1,13 +1,17 @@
 # Punctual orders were refused after an outage of seconds
 
-Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md).
+Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md), and the last case in the project's own fault runs.
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | After 2 s without a majority of the replicas, a healthy ingress's retained orders were refused as `OVERLOADED` | The ingresses reconnect at different times, and the later one counted as failed. Its gateways were told to move, and a handover accepts only the last 800 ms | If the horizon is more than 800 ms old when a worker's stall begins, the worker gets 1 s before its gateways are told to move or evicted. Gateways that have lost it are handed over at once, as before |
 | After a pause of 3 s of the only ingress, the backlog was refused as `WINDOW_CLOSED` | The leader forgot a stall one `eviction_timeout` after its end, and the client logged on later | It remembers the stall for each gateway, until that one logs on or sends frames again. This corrects only the reason, since the market has passed those orders |
 | After an outage of 3 s, a firm at half its rate limit got `RATE_LIMITED` | The expired part of its backlog took the tokens first | The expired orders at the start of a frame take no token |
+| After an outage of 12 s in `faults.toml`, all 240,209 orders since its start were refused as `WINDOW_CLOSED`, although 9 s refused none | After 10 s without a leader a worker closes its sessions. The gateways' next logons overtook the retained fragments, and a logon discards the previous session's pending orders | A reconnection waits while the previous worker delivers its backlog. The orders since the disconnection are refused as `OVERLOADED` |
+
+**Limit.** An ingress that is [excluded](peer-health.md) while it resends its backlog still loses the part that is older than 800 ms.
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
+A gateway that reconnects during a catch-up waits for it.
 
 **Test.** `LongOutageTest`.

@@ -23,6 +23,9 @@ final class Source {
   long closedThroughNs = Long.MIN_VALUE;
   int sessionCount;
 
+  /** The market time of the last resumption. Fragments below it were retained in an outage. */
+  long resumeTimeNs;
+
   /** After a resumption, the last fragment with orders of a handover until it arrives; else 0. */
   long awaitedFragmentNumber;
 

@@ -46,6 +46,9 @@ final class SourceManager {
    */
   private static final long MIN_LOOKAHEAD_NS = 3_000_000;
 
+  /** A reconnection waits until the horizon is at most this far behind its arrival. */
+  private static final long MAX_HORIZON_LAG_NS = 100_000_000;
+
   private static final IntArrayList NO_GATEWAY_IDS = new IntArrayList();
 
   private final LeaderSessions sessions;
@@ -124,6 +127,7 @@ final class SourceManager {
       source.closedThroughNs = Long.MIN_VALUE;
     }
     source.link = link;
+    source.resumeTimeNs = marketClock.getTimeNs();
     observedHorizonNs = Math.max(observedHorizonNs, resume.observedHorizonNs());
     source.awaitedFragmentNumber = resume.lastHandoverFragmentNumber();
     health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
@@ -132,6 +136,10 @@ final class SourceManager {
       Session session = sessions.getSession(gatewayId);
       if (session.incarnation() == incarnation) {
         dispatcher.rewindGateway(gatewayId);
+        if (isBacklogExpired(source.resumeTimeNs)) {
+          // In a long outage the source may have closed the session.
+          stallStartTimesNs.merge(gatewayId, merger.getHorizonNs(), Math::min);
+        }
       } else {
         handovers.remove(gatewayId);
         evictionTimesNs.put(gatewayId, merger.getHorizonNs());
@@ -178,7 +186,9 @@ final class SourceManager {
       return;
     }
     Source previousSource = isSameInstance ? sessions.getSourceOf(gatewayId) : null;
-    if (previousSource != null && isCauseUnknown(request, previousSource)) {
+    if (previousSource != null
+        && (isCauseUnknown(request, previousSource)
+            || isBacklogPending(request, previous, previousSource))) {
       deferredLogonsByGateway.put(gatewayId, request);
       return;
     }
@@ -313,7 +323,10 @@ final class SourceManager {
    * Notes that a gateway still sends frames, so that an earlier stall delays none of its orders.
    */
   void recordGatewayActivity(int gatewayId) {
-    stallStartTimesNs.remove(gatewayId);
+    Source source = sessions.getSourceOf(gatewayId);
+    if (source != null && source.closedThroughNs > source.resumeTimeNs) {
+      stallStartTimesNs.remove(gatewayId);
+    }
   }
 
   /** Queues the runs of a fragment, which end at {@code limit}. */
@@ -468,9 +481,7 @@ final class SourceManager {
     }
     sessions.getEnds().recordWait(waitedNs);
     isAnySourceSuspected = false;
-    boolean isBacklogExpired =
-        marketTimeNs - Math.max(merger.getHorizonNs(), observedHorizonNs)
-            > BoundLimits.MAX_RESENT_AGE_NS;
+    boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {
       source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing, isBacklogExpired);
       if (source.isExcluded && source.isLagging && !isLastResort(null)) {
@@ -536,6 +547,25 @@ final class SourceManager {
         && previousSource.sourceId != request.link().getSourceId()
         && !previousSource.isLeaving()
         && previousSource.closedThroughNs <= request.sourceTimeNs() + LIVENESS_MARGIN_NS;
+  }
+
+  /**
+   * A logon discards the previous session's pending orders, and a handover accepts only the latest
+   * again. A reconnection therefore waits while the previous source delivers its backlog.
+   */
+  private boolean isBacklogPending(LogonRequest request, Session previous, Source previousSource) {
+    return request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+        && request.sessionId() != previous.sessionId()
+        && previousSource.getOpenLink() != null
+        && !previousSource.isDisplacingGateways()
+        && !handovers.contains(request.gatewayId())
+        && request.receiveTimeNs() - merger.getMinOpenTimeNs() > MAX_HORIZON_LAG_NS;
+  }
+
+  /** Returns whether the oldest pending orders are too old to be resent in a handover. */
+  private boolean isBacklogExpired(long marketTimeNs) {
+    return marketTimeNs - Math.max(merger.getHorizonNs(), observedHorizonNs)
+        > BoundLimits.MAX_RESENT_AGE_NS;
   }
 
   private void updateFlowControl(Source source) {

@@ -1,12 +1,16 @@
 package org.bilbrook.server.ingress;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Punctual orders after an outage of seconds. Durations are virtual. */
 class LongOutageTest {
@@ -69,6 +73,29 @@ class LongOutageTest {
     fixture.simulation.healPartitions();
 
     assertRefusalReasons(Set.of(), fixture);
+  }
+
+  /** The workers close their sessions after 10 s, and then resend their fragments at 2 MB/s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsRetainedOrdersOfSessionsThatWorkerHasClosed(int workerCount) {
+    var fixture = new OrderEntryFixture(workerCount);
+    HandoverSupport.startTrading(fixture, workerCount);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(9900);
+    long retainedSequence = gateway.client.getNextGatewaySequence();
+    fixture.runMilliseconds(600);
+    assertFalse(gateway.isLoggedOn());
+    for (String host : List.of("ingress0", "ingress1")) {
+      fixture.simulation.impairLinks(host, List.of("replica1"), 0, 2_000_000);
+    }
+    fixture.startNextLeader();
+    fixture.drainAndVerify();
+
+    assertEquals(0, gateway.refusals.keySet().stream().filter(it -> it < retainedSequence).count());
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
   }
 
   @Test
