@@ -24,11 +24,12 @@ what it reports, so a suspended replica offers only commits. The receiver drops 
 
 **Why it is safe.** The better log is a prefix of the log of the leader of its last term. That leader held every commit in
 which the receiver can have counted, since the receiver has no record of a later term. Spin found no violation in any
-configuration of `model/check` with `FORWARDING=1`; the largest had five replicas and 13,365,210 states. It catches the copy of
+configuration of `model/check` with `FORWARDING=1`; the largest had five replicas and 15,636,961 states. It catches the copy of
 a log that is not better (`FORWARD_OLDER_LOG`). `LogSimulationTest` passed 2,500 seeds each for three and five replicas with the
 wait set to zero, and 2,500 others with the wait as it is.
 
 **Cost.** Three new log messages. The election takes three election timeouts longer than usual, plus one round trip for each
 256 KiB. A follower whose sequencer hangs confirms only until its 128 MiB of memory are full, as before.
 
-**Test.** `ForwardingTest`.
+**Test.** `ForwardingTest`. In one run on real processes, trading resumed 2.4 s after the two replicas were started; 0.2.0 did
+not trade within 40 s.
