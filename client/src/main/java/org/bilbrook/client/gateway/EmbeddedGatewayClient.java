@@ -56,6 +56,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private boolean hasLoggedOn;
   private long nextOutcomeSequence;
   private long confirmedSequence;
+  private volatile boolean isCloseRequested;
 
   /**
    * Creates a client, which starts to connect in the first {@link #doWork}.
@@ -211,6 +212,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     stopClient(GatewayState.CLOSED, "closed by the application");
   }
 
+  /** Ends the delivery of outcomes ahead of {@link #close}. Thread-safe. */
+  void requestClose() {
+    isCloseRequested = true;
+  }
+
+  boolean isCloseRequested() {
+    return isCloseRequested;
+  }
+
   /** Returns whether an order waits for a frame, or for room in the socket. */
   boolean hasUnsentOrders() {
     Connection connection = connector.getConnection();
@@ -313,7 +323,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   }
 
   private void processOutcomes(DirectBuffer buffer, int offset, int limit) {
-    for (int blockOffset = offset; blockOffset < limit; blockOffset += outcomeBlock.getLength()) {
+    for (int blockOffset = offset;
+        blockOffset < limit && canDeliverOutcomes();
+        blockOffset += outcomeBlock.getLength()) {
       OutcomeBlock block = outcomeBlock.wrap(buffer, blockOffset).checkLength(limit);
       long firstSequence = block.getFirstGatewaySequence();
       long endSequence = block.getNextGatewaySequence();
@@ -329,8 +341,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     orders.releaseBelow(nextOutcomeSequence);
   }
 
+  private boolean canDeliverOutcomes() {
+    return !state.isFinal() && !isCloseRequested;
+  }
+
   private void deliverOutcomes(OutcomeBlock block, long firstSequence, long endSequence) {
-    while (nextOutcomeSequence < endSequence && !state.isFinal()) {
+    while (nextOutcomeSequence < endSequence && canDeliverOutcomes()) {
       long gatewaySequence = nextOutcomeSequence;
       if (block.isRefusal()) {
         listener.onRefused(gatewaySequence, block.getRefusalReason());

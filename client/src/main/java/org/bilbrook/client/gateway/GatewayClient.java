@@ -201,6 +201,8 @@ public final class GatewayClient implements AutoCloseable {
    */
   @Override
   public void close() {
+    // The loop does not wait for its thread if the caller is the listener or is interrupted.
+    client.requestClose();
     loop.close();
   }
 
@@ -234,6 +236,9 @@ public final class GatewayClient implements AutoCloseable {
   private void checkRunning() throws GatewayException {
     if (state.isFinal()) {
       throw new GatewayException("the client is " + state + ": " + stateReason);
+    }
+    if (client.isCloseRequested()) {
+      throw new GatewayException("the client is CLOSED: closed by the application");
     }
   }
 

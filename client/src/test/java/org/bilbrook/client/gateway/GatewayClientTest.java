@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.MemoryNetwork;
@@ -20,6 +22,8 @@ class GatewayClientTest implements GatewayListener {
   private static final long CONFIRMATION_LIMIT = 1;
 
   private final ScriptedIngress ingress = new ScriptedIngress();
+  private final List<Long> refusedSequences = new CopyOnWriteArrayList<>();
+  private volatile Runnable refusalAction = () -> {};
 
   @Test
   void confirmsUpToConfirmationLimit() throws Exception {
@@ -47,11 +51,41 @@ class GatewayClientTest implements GatewayListener {
     }
   }
 
+  @Test
+  void stopsAtOnceIfListenerClosesIt() throws Exception {
+    ingress.isRefusingOrders = true;
+    ingress.minRefusalCount = 3;
+    var isSubmitRejected = new CompletableFuture<Boolean>();
+    GatewayClient client = connectClient();
+    refusalAction =
+        () -> {
+          client.close();
+          try {
+            client.submit(new byte[1]);
+            isSubmitRejected.complete(false);
+          } catch (GatewayException e) {
+            isSubmitRejected.complete(true);
+          }
+        };
+
+    for (int count = 0; count < 3; count++) {
+      client.submit(new byte[1]);
+    }
+
+    assertTrue(isSubmitRejected.get());
+    client.close();
+    assertEquals(List.of(1L), refusedSequences);
+    assertEquals(GatewayState.CLOSED, client.getState());
+  }
+
   @Override
   public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
 
   @Override
-  public void onRefused(long gatewaySequence, RefusalReason reason) {}
+  public void onRefused(long gatewaySequence, RefusalReason reason) {
+    refusedSequences.add(gatewaySequence);
+    refusalAction.run();
+  }
 
   @Override
   public long getConfirmationLimit() {

@@ -17,10 +17,15 @@ import org.bilbrook.transport.ConnectionHandler;
 /** Accepts every logon as that of a new gateway, and records the positions in its frames. */
 final class ScriptedIngress implements ConnectionHandler {
   boolean isRefusingOrders;
+
+  /** The refusals wait until there are this many, and are then sent in one message. */
+  int minRefusalCount = 1;
+
   volatile long confirmedSequence;
   volatile long lastReceivedSequence;
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[256]);
   private Connection session;
+  private long lastRefusedSequence;
 
   @Override
   public void onMessage(
@@ -41,8 +46,9 @@ final class ScriptedIngress implements ConnectionHandler {
           new FrameDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
       confirmedSequence = frame.confirmedGatewaySequence();
       lastReceivedSequence = frame.firstGatewaySequence() + frame.orderCount() - 1;
-      if (isRefusingOrders && frame.orderCount() > 0) {
-        sendRefusals(frame.firstGatewaySequence(), frame.orderCount());
+      if (isRefusingOrders && lastReceivedSequence - lastRefusedSequence >= minRefusalCount) {
+        sendRefusals(lastRefusedSequence + 1, (int) (lastReceivedSequence - lastRefusedSequence));
+        lastRefusedSequence = lastReceivedSequence;
       }
     }
   }
