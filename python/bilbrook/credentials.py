@@ -51,9 +51,13 @@ class Credentials:
             raise ValueError(f"{path} is not a valid credentials file: {error}") from error
 
     def create_tls_context(self) -> ssl.SSLContext:
-        """Returns a TLS 1.3 context that trusts only the cluster CA."""
+        """Returns a TLS 1.3 context that trusts only the cluster CA.
+
+        The caller checks the node name, which need not be a valid host name.
+        """
         context = ssl.create_default_context(cadata=self.ca_certificate)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False
         return context
 
 

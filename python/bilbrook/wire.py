@@ -189,8 +189,15 @@ class Connection:
         """Connects; `tls` is the context and the expected node name, or None for plain TCP."""
         context, node = tls or (None, None)
         async with _limit_silence(CONNECT_TIMEOUT_S):
-            streams = await asyncio.open_connection(host, port, ssl=context, server_hostname=node)
-        return Connection(schema_id, *streams)
+            reader, writer = await asyncio.open_connection(
+                host, port, ssl=context, server_hostname="" if tls else None
+            )
+        if tls:
+            names = writer.get_extra_info("peercert").get("subjectAltName", ())
+            if ("DNS", node) not in names:
+                writer.transport.abort()
+                raise ssl.SSLCertVerificationError(f"the certificate is for {names}, not {node}")
+        return Connection(schema_id, reader, writer)
 
     def send(self, framed_message: bytes) -> None:
         if not self._writer.is_closing():
