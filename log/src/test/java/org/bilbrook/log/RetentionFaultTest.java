@@ -4,6 +4,7 @@ import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,6 +46,32 @@ class RetentionFaultTest {
     assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
     StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
     assertArrayEquals(expected, export.readAll(FIRST_NAME));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedReplicaIsReadyAfterDamageToSegmentThatPeersHaveDeleted(boolean hasExport) {
+    var cluster =
+        SimulatedLogCluster.startCluster(
+            3, new LogSettings(200, 1000, 0, toNanos(40_000), 0, "", 1 << 20));
+    cluster.awaitCommits(300);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(30_000);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    MemoryDisk export = follower.createEmptyDisk();
+    cluster.wipeDisk(follower);
+    follower.setExportDisk(hasExport ? export : null);
+    cluster.startReplica(follower);
+    cluster.runForMs(15_000);
+    byte[] expected = follower.getDisk().readAll(FIRST_NAME);
+    assertNotNull(expected);
+
+    follower.getDisk().deleteFile(LogFiles.getSegmentName(1));
+    cluster.runForMs(15_000);
+
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
+    StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
+    assertArrayEquals(hasExport ? expected : null, export.readAll(FIRST_NAME));
   }
 
   @Test

@@ -167,6 +167,12 @@ public final class History implements SegmentReader.Range {
     return damagedNumber == null ? missingNumber : Math.max(missingNumber, damagedNumber);
   }
 
+  /** Returns whether a segment in {@code [firstNumber, endNumber)} awaits repair. */
+  boolean hasDamage(long firstNumber, long endNumber) {
+    Long damagedNumber = damagedNumbers.ceiling(firstNumber);
+    return damagedNumber != null && damagedNumber < endNumber;
+  }
+
   /** Returns the checksum that ends a segment; empty, with the damage reported, if unknown. */
   OptionalInt findLastChecksum(long segmentNumber) {
     Snapshot snapshot = tail.getSnapshot();

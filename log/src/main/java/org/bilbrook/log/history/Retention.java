@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
  * segment expires by age only if a majority of the replicas, this one included, find it too old.
- * One that an outage has separated from the rest of the log needs only the majority.
+ * One that an outage or damage has separated from the rest of the log needs only the majority.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
@@ -100,8 +100,11 @@ public final class Retention {
     firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
     long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
     // Downtime adds no age here, but the backfill cannot end while segments lie below its gap.
+    // Damage that has expired on the other replicas is such a gap too.
     boolean isBelowGap =
-        settings.retentionAgeNs() > 0 && number < context.history().getFirstCompleteNumber();
+        settings.retentionAgeNs() > 0
+            && (number < context.history().getFirstCompleteNumber()
+                || context.history().hasDamage(number, majorityUnexpiredNumber));
     return (settings.retentionBytes() > 0 && size > settings.retentionBytes())
         || ((isTooOld || isBelowGap) && number < majorityUnexpiredNumber);
   }
