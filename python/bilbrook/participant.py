@@ -121,7 +121,7 @@ async def read_feed(
         raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
     start_sequence = from_sequence or 0
     start_batch_numbers_by_epoch: dict[int, int] = {}
-    # None from a batch or a confirmed live end until the next failure.
+    # None from a batch or a confirmed live end until the next failure or stall.
     deadline: float | None = time.monotonic() + timeout_s
 
     def find_subscription(epoch: int) -> tuple[int, int] | None:
@@ -150,8 +150,10 @@ async def read_feed(
                             yield delivery
                         if batch or session.is_live:
                             deadline = None
-                        elif session.is_stalled and deadline and time.monotonic() > deadline:
-                            raise ConnectionError("the relay has no leader, or lacks the batch")
+                        elif session.is_stalled:
+                            deadline = deadline or time.monotonic() + timeout_s
+                            if time.monotonic() > deadline:
+                                raise ConnectionError("the relay has no leader, or lacks the batch")
             except (*CONNECTION_ERRORS, BeyondEndError) as error:
                 # Within one epoch a delivered batch is committed, so another relay will have it.
                 if isinstance(error, BeyondEndError):
