@@ -134,6 +134,18 @@ class LeaderHealthTest {
     assertEquals(term + 1, run.getTerm());
   }
 
+  @Test
+  void replacesSuccessorThatBecomesSlowForAnotherCause() {
+    GreyFault.SLOW_DISK.injectFault(leader, NodeRole.REPLICA);
+    run.runForMs(1000);
+    assertNotEquals(leader, run.findLeader());
+    leader = run.findLeader();
+
+    GreyFault.DELAY.injectFault(leader, NodeRole.RELAY);
+
+    assertLeaderIsReplaced();
+  }
+
   private void assertLeaderIsReplaced() {
     run.runForMs(1000);
     assertNotEquals(leader, run.findLeader(), cluster::describeState);

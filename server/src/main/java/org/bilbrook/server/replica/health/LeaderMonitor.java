@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.health.PeerHealth;
@@ -164,16 +165,18 @@ public final class LeaderMonitor implements ScheduledAgent {
     long ownDelayNs = ownHealth.getReportedDelayNs(HealthMeasure.REPLICAS);
     boolean isSlow = report.isSlow() || linkDelayNs > 2 * ownDelayNs + CONGESTED_DELAY_NS;
     boolean hasFailed = isLeader ? ownHealth.hasFailed() : linkDelayNs >= PeerTable.MAX_DELAY_NS;
-    holdDown.recordLeader(status.term(), isSlow, elapsedNs);
+    ReplicaHealth leader = isLeader ? ownHealth : healthByPeerName.get(leaderName);
+    holdDown.recordLeader(
+        status.term(), isSlow, leader == null ? Set.of() : leader.findLaggingMeasures(), elapsedNs);
     if (!leaderName.equals(currentLeaderName)) {
       previousLeaderName = currentLeaderName;
       currentLeaderName = leaderName;
     }
     ReplicaHealth predecessor = healthByPeerName.get(previousLeaderName);
     if (predecessor != null && predecessor.report.isSlow()) {
-      holdDown.recordSlowPredecessor();
+      holdDown.recordSlowPredecessor(predecessor.findLaggingMeasures());
     }
-    return isSlow && (hasFailed || !holdDown.isActive());
+    return isSlow && (hasFailed || !holdDown.forbidsTransfer());
   }
 
   /** Suspects a leader that has been slow or congested for a whole window without a transfer. */
@@ -249,6 +252,13 @@ public final class LeaderMonitor implements ScheduledAgent {
               it ->
                   it.getValue().isExcluded()
                       && getReportedDelayNs(it.getKey()) >= PeerTable.MAX_DELAY_NS);
+    }
+
+    Set<HealthMeasure> findLaggingMeasures() {
+      return nodes.entrySet().stream()
+          .filter(entry -> entry.getValue().isLagging() || entry.getValue().isExcluded())
+          .map(Map.Entry::getKey)
+          .collect(Collectors.toSet());
     }
 
     String describeExclusions() {
