@@ -13,6 +13,7 @@ import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.server.node.release.TreeNode;
 
 /**
@@ -26,6 +27,9 @@ final class BatchFetcher implements Agent {
 
   /** A gap is also requested from the next source when its request has taken this long. */
   private static final long PARALLEL_FETCH_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** The same for old history. A link that delivers any data never reaches its idle timeout. */
+  private static final long PARALLEL_HISTORY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final TreeNode node;
   private final RelayState state;
@@ -112,13 +116,56 @@ final class BatchFetcher implements Agent {
     }
     if (best != null && best.getFetch() == null) {
       best.startFetch(fetch, nowNs);
-    } else if (best == null && !fetch.resultsBySource.containsValue(null)) {
+    } else if (best == null
+        && !fetch.resultsBySource.containsValue(null)
+        && !changeReference(fetch, nowNs)) {
       fetch.result = combineFailures(fetch);
       if (fetch.batchNumber == readAheadBatchNumber) {
         readAheadBatchNumber = Long.MAX_VALUE;
       }
     }
     return fetch.result != null;
+  }
+
+  /**
+   * The only copy of a batch may be on a replica that lacks the release position. That replica is
+   * asked again with the hash that another one has for its last batch. Returns whether the request
+   * continues.
+   */
+  private boolean changeReference(Fetch fetch, long nowNs) {
+    if (!fetch.canChangeReference) {
+      return false;
+    }
+    Fetch referenceFetch = fetch.referenceFetch;
+    if (referenceFetch == null) {
+      long lastBatchNumber =
+          fetch.resultsBySource.values().stream()
+              .filter(Objects::nonNull)
+              .mapToLong(result -> result.nextBatchNumber() - 1)
+              .filter(number -> number < fetch.releasedBatchNumber)
+              .max()
+              .orElse(0);
+      if (lastBatchNumber <= fetch.batchNumber) {
+        return false;
+      }
+      referenceFetch = new Fetch(fetch.spool, lastBatchNumber, 0);
+      referenceFetch.canChangeReference = false;
+      fetch.referenceFetch = referenceFetch;
+    }
+    if (!advanceFetch(referenceFetch, nowNs)) {
+      return true;
+    }
+    fetch.canChangeReference = false;
+    SpoolEntry entry =
+        referenceFetch.isGap
+            ? fetch.spool.getCompleteEntry(referenceFetch.batchNumber)
+            : referenceFetch.entries.peekFirst();
+    if (entry == null) {
+      return false;
+    }
+    fetch.reference = new ReleasePosition(entry.batchNumber(), entry.requireKey().hash());
+    fetch.resultsBySource.clear();
+    return true;
   }
 
   /** Gives each idle source the next part of a gap that no request covers. */
@@ -144,7 +191,13 @@ final class BatchFetcher implements Agent {
   private boolean isInFlight(Fetch fetch, long nowNs) {
     return fetch.isGap
         ? isRequested(fetch.batchNumber, nowNs)
-        : fetch.resultsBySource.containsValue(null);
+        : links.stream()
+            .anyMatch(link -> fetch.equals(link.getFetch()) && !isStalled(link, fetch, nowNs));
+  }
+
+  private static boolean isStalled(FetchLink link, Fetch fetch, long nowNs) {
+    return link.getBusyDurationNs(nowNs)
+        >= (fetch.isGap ? PARALLEL_FETCH_DELAY_NS : PARALLEL_HISTORY_DELAY_NS);
   }
 
   private boolean isRequested(long batchNumber, long nowNs) {
@@ -165,8 +218,7 @@ final class BatchFetcher implements Agent {
   private int rankLink(FetchLink link, Fetch fetch, long nowNs) {
     NodeConfig source = link.getSource();
     int tier = source.role() == NodeRole.RELAY ? 0 : source.name().equals(state.leaderName) ? 2 : 1;
-    boolean isStalled = fetch.isGap && link.getBusyDurationNs(nowNs) >= PARALLEL_FETCH_DELAY_NS;
-    return 2 * (isStalled ? 3 : tier) + (link.getFetch() == null ? 0 : 1);
+    return 2 * (isStalled(link, fetch, nowNs) ? 3 : tier) + (link.getFetch() == null ? 0 : 1);
   }
 
   /** One replica may lack history because it is being restored, so expiry takes a majority. */

@@ -29,8 +29,6 @@ final class Fetch {
   /** The release position at the time of the request; no later batch is fetched. */
   final long releasedBatchNumber;
 
-  final long releasedHash;
-
   /** The market time at which the leader had released no later batch. */
   final long leaderTimeNs;
 
@@ -43,6 +41,14 @@ final class Fetch {
   /** For the fetch thread: what each source that was asked has answered, or null until it does. */
   final Map<String, @Nullable FetchResult> resultsBySource = new HashMap<>();
 
+  /** For the fetch thread: the released batch against which a replica confirms its log. */
+  ReleasePosition reference;
+
+  /** For the fetch thread: the request for an earlier {@link #reference}, at most one. */
+  @Nullable Fetch referenceFetch;
+
+  boolean canChangeReference = true;
+
   volatile @Nullable FetchResult result;
   volatile boolean isCancelled;
 
@@ -51,9 +57,8 @@ final class Fetch {
     this.batchNumber = batchNumber;
     this.sequence = sequence;
     leaderTimeNs = spool.getLeaderTimeNs();
-    ReleasePosition position = spool.getReleasePosition();
-    releasedBatchNumber = position.batchNumber();
-    releasedHash = position.hash();
+    reference = spool.getReleasePosition();
+    releasedBatchNumber = reference.batchNumber();
     isGap = batchNumber > 0 && spool.isGap(batchNumber);
     lastBatchNumber = isGap ? findRequestEnd() : releasedBatchNumber;
   }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.relay;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,6 +31,10 @@ final class FetchLink implements ConnectionHandler {
   private final ReconnectingLink link;
   private final FeedCodec codec = new FeedCodec();
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
+
+  /** The old history of the reply so far. Several links may be answering the same request. */
+  private final List<SpoolEntry> entries = new ArrayList<>();
+
   private @Nullable Fetch fetch;
   private long startTimeNs;
   private boolean hasFailed;
@@ -81,10 +87,10 @@ final class FetchLink implements ConnectionHandler {
     message
         .epoch(request.spool.getEpoch())
         .fromBatchNumber(request.batchNumber)
-        .lastBatchNumber(request.lastBatchNumber)
+        .lastBatchNumber(Math.min(request.lastBatchNumber, request.reference.batchNumber()))
         .sequence(request.sequence)
-        .releasedBatchNumber(request.releasedBatchNumber)
-        .releasedHash(request.releasedHash)
+        .releasedBatchNumber(request.reference.batchNumber())
+        .releasedHash(request.reference.hash())
         .isGap((short) (request.isGap ? 1 : 0));
     codec.sendMessage(link::send, message);
     link.restartIdleTimer();
@@ -139,7 +145,7 @@ final class FetchLink implements ConnectionHandler {
     if (request.isGap) {
       request.spool.putFetched(key, ciphertext);
     } else {
-      request.entries.addLast(
+      entries.add(
           new SpoolEntry(
               key.batchNumber(), key, ciphertext.copyTo(new UnsafeBuffer(new byte[length]), 0)));
     }
@@ -149,12 +155,12 @@ final class FetchLink implements ConnectionHandler {
     if (fetch != null) {
       fetch.resultsBySource.put(source.name(), result);
       hasFailed = result.status() != Status.OK;
-      if (!hasFailed) {
+      if (!hasFailed && fetch.result == null) {
+        fetch.entries.addAll(entries);
         fetch.result = result;
-      } else if (!fetch.isGap) {
-        fetch.entries.clear();
       }
     }
+    entries.clear();
     fetch = null;
     link.setIdleTimeoutNs(Long.MAX_VALUE);
   }

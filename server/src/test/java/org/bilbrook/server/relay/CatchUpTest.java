@@ -12,6 +12,8 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the batches of participants that are behind come from, and what that costs the others. */
 class CatchUpTest {
@@ -101,6 +103,53 @@ class CatchUpTest {
     assertTrue(countLogReads() > 400);
     assertEquals(0, tree.logCopies.getFirst().readCount);
     tree.participants.subList(0, 8).forEach(it -> assertEquals(0, it.countLateAfter(0)));
+  }
+
+  /** The link delivers data several times in each idle timeout, but needs 40 s for one reply. */
+  @Test
+  void servesOldHistoryFromAnotherReplicaWhileOneLinkIsSlow() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.payloadLength = 20_000;
+    tree.runBatches(400);
+    tree.simulation.setSocketBufferLength(8 << 10);
+    tree.simulation.impairLinks("replica-2", List.of("relay-1"), 0, 50_000);
+
+    RecordingParticipant reader = startReader(1);
+    tree.awaitLive();
+
+    assertEquals(400, reader.deliveries.size());
+    tree.assertPromisesHold();
+  }
+
+  /** The link carries 1.125 or 2 times the feed, so the lag must fall by the surplus. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.125, 1})
+  void catchesUpTogetherWithAllSpareCapacity(double spareShare) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1), "64MiB");
+    tree.payloadLength = 1000;
+    tree.addLiveParticipants(32);
+    tree.simulation.setSocketBufferLength(32 << 10);
+    tree.participants.forEach(it -> it.network.setPaused(true));
+    tree.runBatches(1400);
+    // A batch's key and framing take about 200 bytes.
+    long feedBytesPerSecond = 1000L * (tree.log.getBatch(2).getLength() + 200);
+    for (RecordingParticipant participant : tree.participants) {
+      tree.simulation.impairLinks(
+          "relay-1", List.of(participant.host), 0, (long) ((1 + spareShare) * feedBytesPerSecond));
+      participant.network.setPaused(false);
+    }
+    tree.runBatches(100);
+    List<Long> startNumbers =
+        tree.participants.stream().map(RecordingParticipant::getLastBatchNumber).toList();
+    long startNs = tree.simulation.getTimeNs();
+
+    tree.runBatches(800);
+
+    double elapsedMs = (tree.simulation.getTimeNs() - startNs) / 1e6;
+    for (int index = 0; index < startNumbers.size(); index++) {
+      long batchCount = tree.participants.get(index).getLastBatchNumber() - startNumbers.get(index);
+      assertEquals(1 + spareShare, batchCount / elapsedMs, 0.05);
+    }
   }
 
   @Test

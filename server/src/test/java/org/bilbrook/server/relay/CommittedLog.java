@@ -57,7 +57,13 @@ final class CommittedLog {
     /** Entries that the copy gains with each read, as while its replica catches up. */
     int growthPerRead;
 
+    private List<byte[]> entries = CommittedLog.this.entries;
     private long entryIndex;
+
+    /** Keeps the current entries, whatever is later truncated from the log or appended to it. */
+    void freezeEntries() {
+      entries = List.copyOf(entries);
+    }
 
     @Override
     public long getFirstIndex() {

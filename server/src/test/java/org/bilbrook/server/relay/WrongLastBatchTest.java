@@ -2,7 +2,7 @@ package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +10,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,14 +43,10 @@ class WrongLastBatchTest {
 
     tree.simulation.runFor(2 * SECOND_NS);
 
-    assertTrue(
-        participant.getLastBatchNumber() < 10 || participant.position.hash() == committedHash,
-        "an uncommitted batch 10 was delivered");
-    assertEquals(9, participant.getLastBatchNumber());
+    assertNothingIsDelivered(participant);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-wrong-last-batch.md")
   void deliversNeitherOfTwoUncommittedBatches() {
     tree.log.appendBatch(tree.proposeBatch());
     tree.leader.onLeadershipLost();
@@ -64,7 +59,7 @@ class WrongLastBatchTest {
 
     tree.simulation.runFor(2 * SECOND_NS);
 
-    assertEquals(9, participant.getLastBatchNumber());
+    assertNothingIsDelivered(participant);
   }
 
   @Test
@@ -80,5 +75,11 @@ class WrongLastBatchTest {
     tree.simulation.runFor(2 * SECOND_NS);
 
     assertEquals(9, participant.getLastBatchNumber());
+  }
+
+  /** No log shows where its wrong batches start. {@link WrongLogSuffixTest} has a correct one. */
+  private static void assertNothingIsDelivered(RecordingParticipant participant) {
+    assertEquals(0, participant.getLastBatchNumber());
+    assertNull(participant.error);
   }
 }

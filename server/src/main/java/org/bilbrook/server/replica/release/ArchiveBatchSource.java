@@ -41,12 +41,14 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   /** The batch in {@link #successor}, which serves only the next read, or 0. */
   private long successorBatchNumber;
 
+  private ConfirmedPrefix confirmedPrefix;
   private long lastReadEpoch;
   private long lastMismatchBatchNumber;
 
   ArchiveBatchSource(BatchArchive archive, LongSupplier epoch, RandomGenerator random) {
     this.archive = archive;
     this.epoch = epoch;
+    confirmedPrefix = new ConfirmedPrefix(archive);
     encryptor = new BatchEncryptor(random);
   }
 
@@ -68,6 +70,9 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
       return 0;
     }
     copyBatch(stored, plaintext, batch);
+    if (!confirmedPrefix.confirmBatch(batchNumber, released)) {
+      return 0;
+    }
     int length = encryptor.encryptBatch(plaintext, batch.getLength(), key.epoch(getEpoch()));
     if (!verifyHash(batchNumber, batch.computeHash(), released)) {
       return 0;
@@ -79,8 +84,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
 
   @Override
   public FetchResult explainMissingBatch(long batchNumber) {
-    return runSearch(
-        () -> describeMissing("batch " + batchNumber, batchNumber, EntryView::getBatchNumber));
+    return runSearch(() -> describeMissingBatch(batchNumber));
   }
 
   @Override
@@ -92,6 +96,9 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     long currentEpoch = getEpoch();
     boolean isCached = batchNumber == successorBatchNumber && currentEpoch == lastReadEpoch;
     successorBatchNumber = 0;
+    if (currentEpoch != lastReadEpoch) {
+      confirmedPrefix = new ConfirmedPrefix(archive);
+    }
     lastReadEpoch = currentEpoch;
     if (isCached) {
       return successor;
@@ -170,6 +177,17 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     return sequence == endSequence
         ? FetchResult.createSuccess(lastBatchNumber + 1)
         : describeMissingSequence(sequence);
+  }
+
+  /** For a batch that is stored but unconfirmed, the result names the end of this log. */
+  private FetchResult describeMissingBatch(long batchNumber) {
+    EntryView last = archive.readBatch(batchNumber) == null ? null : archive.readLastBatch();
+    return last == null
+        ? describeMissing("batch " + batchNumber, batchNumber, EntryView::getBatchNumber)
+        : new FetchResult(
+            Status.UNAVAILABLE,
+            last.getBatchNumber() + 1,
+            "this replica cannot confirm batch " + batchNumber);
   }
 
   private FetchResult describeMissingSequence(long sequence) {
