@@ -10,13 +10,8 @@ import org.jspecify.annotations.Nullable;
  * however many feeds it has. Thread-safe.
  */
 final class OverdueWindows {
-  /**
-   * The window of one batch, in monotonic time.
-   *
-   * @param seedTimeNs the start of the first window with this seed
-   */
-  record Window(
-      long batchNumber, long seed, long seedTimeNs, long startNs, long lengthNs, int maxLeadNs) {
+  /** The window of one batch, in monotonic time. */
+  record Window(long batchNumber, long seed, long startNs, long lengthNs, int maxLeadNs) {
     long computeSendTimeNs(int firmId, int compensationNs) {
       return startNs
           + Math.max(0, maxLeadNs - compensationNs)
@@ -27,8 +22,8 @@ final class OverdueWindows {
   /** A power of two. Older batches are replayed without a window. */
   private static final int MAX_BATCH_COUNT = 4096;
 
-  /** A seed is reused for at most this many window lengths, so that no firm stays first. */
-  private static final int MAX_SEED_AGE_FACTOR = 8;
+  /** A seed is reused for this many minimal window lengths, so that no firm stays first. */
+  private static final int SEED_PERIOD_FACTOR = 8;
 
   private final AtomicReferenceArray<@Nullable Window> windows =
       new AtomicReferenceArray<>(MAX_BATCH_COUNT);
@@ -43,7 +38,7 @@ final class OverdueWindows {
    */
   void recordRelease(TreeKeyDecoder key, long nowNs) {
     if (getWindow(key.batchNumber()) == null) {
-      setWindow(new Window(key.batchNumber(), key.shuffleSeed(), nowNs, nowNs, 0, 0));
+      setWindow(new Window(key.batchNumber(), key.shuffleSeed(), nowNs, 0, 0));
     }
   }
 
@@ -66,25 +61,32 @@ final class OverdueWindows {
   /** One window covers all consecutive overdue batches, so that their waits do not add up. */
   private synchronized void openWindow(TreeKeyDecoder key, long minLengthNs, long nowNs) {
     long lengthNs = Math.max(minLengthNs, key.sendWindowNs());
-    // A batch that was read from a log has no shuffleSeed. Its hash is as unpredictable.
-    long seed = key.hash();
-    long seedTimeNs = nowNs;
-    Window previous = getWindow(key.batchNumber() - 1);
-    // With a seed each, overlapping windows would move every firm to the end of the last one.
-    if (previous != null
-        && nowNs - previous.startNs() < previous.lengthNs()
-        && nowNs - previous.seedTimeNs() < MAX_SEED_AGE_FACTOR * lengthNs) {
-      seed = previous.seed();
-      seedTimeNs = previous.seedTimeNs();
-    }
+    long seed = findSeed(key, SEED_PERIOD_FACTOR * minLengthNs);
     long releasedBatchNumber = spool.getReleasedBatchNumber();
     for (long number = key.batchNumber();
         number <= releasedBatchNumber
             && getWindow(number) == null
             && spool.getCompleteEntry(number) != null;
         number++) {
-      setWindow(new Window(number, seed, seedTimeNs, nowNs, lengthNs, key.maxLeadNs()));
+      setWindow(new Window(number, seed, nowNs, lengthNs, key.maxLeadNs()));
     }
+  }
+
+  /**
+   * Returns the running hash of the first batch that committed in the same period as {@code key},
+   * which is the same on every relay. With a seed for each batch, overlapping windows would move
+   * every firm to the end of the last one. A batch that was read from a log has no commit time, and
+   * no {@code shuffleSeed}.
+   */
+  private long findSeed(TreeKeyDecoder key, long periodNs) {
+    long periodStartNs = key.commitTimeNs() - key.commitTimeNs() % periodNs;
+    TreeKeyDecoder first = key;
+    TreeKeyDecoder previous = key.releaseTimeNs() == 0 ? null : key;
+    while (previous != null && previous.commitTimeNs() >= periodStartNs) {
+      first = previous;
+      previous = spool.getKey(first.batchNumber() - 1);
+    }
+    return first.hash();
   }
 
   private @Nullable Window getWindow(long batchNumber) {

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,11 +51,46 @@ class OverdueBatchFairnessTest {
     int firstCount = 0;
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       releaseOverdueBatch(fault);
-      firstCount += isFirmZeroFirst() ? 1 : 0;
+      firstCount += isFirmZeroFirst(tree.log.getLastBatchNumber()) ? 1 : 0;
     }
 
     assertEquals(TRIAL_COUNT / 4.0, firstCount, TRIAL_COUNT / 8.0);
     tree.assertPromisesHold();
+  }
+
+  /** Every commit is slow, and the relays receive the keys at slightly different times. */
+  @Test
+  void feedsOnSeveralRelaysGiveNoFurtherDrawWhileCommitsStaySlow(@TempDir Path directory)
+      throws IOException {
+    tree =
+        new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(WORKER_COUNT, 1));
+    tree.simulation.setDelay(25_000, 0);
+    List<Endpoint> workers = tree.cluster.getRelayEndpoints(0);
+    workers.forEach(worker -> tree.simulation.setDelay("replica-1", worker.node(), 25_000, 40_000));
+    addFirm(workers);
+    for (int count = 0; count < 3; count++) {
+      addFirm(workers.subList(0, 1));
+    }
+    tree.awaitLive();
+    int batchCount = 4000;
+    int uncommittedCount = 80;
+
+    for (int number = 1; number <= batchCount + uncommittedCount; number++) {
+      if (number <= batchCount) {
+        tree.log.appendBatch(tree.proposeBatch());
+      }
+      if (number > uncommittedCount) {
+        int committed = number - uncommittedCount;
+        tree.leader.setCommittedHash(committed, tree.log.getBatch(committed).computeHash());
+        tree.leader.onCommitted(committed, committed);
+      }
+      tree.simulation.runFor(MILLISECOND_NS / 2);
+    }
+    tree.awaitLive();
+
+    long firstCount = LongStream.rangeClosed(1, batchCount).filter(this::isFirmZeroFirst).count();
+    assertEquals(batchCount / 4.0, (double) firstCount, batchCount / 10.0);
+    assertEquals(batchCount, tree.participants.getFirst().countLateAfter(0));
   }
 
   private void addFirm(List<Endpoint> workers) {
@@ -90,10 +127,10 @@ class OverdueBatchFairnessTest {
     tree.simulation.runFor(5 * MILLISECOND_NS);
   }
 
-  private boolean isFirmZeroFirst() {
+  private boolean isFirmZeroFirst(long batchNumber) {
     List<Long> timesNs =
         tree.participants.stream()
-            .map(participant -> participant.getDelivery(tree.log.getLastBatchNumber()).timeNs())
+            .map(participant -> participant.getDelivery(batchNumber).timeNs())
             .toList();
     return timesNs.indexOf(Collections.min(timesNs)) < WORKER_COUNT;
   }
