@@ -12,4 +12,6 @@ less than the load at which it lagged. A lag that follows the participants then 
 
 **Cost.** If the successor gets a sending fault of its own during that exclusion, it may keep its participants for that minute.
 
+**A defect of that fix.** The limit also kept participants on a successor whose batches arrived late, which no load explains. Late arrivals that last for the lag window now end the other relays' limits.
+
 **Test.** `EdgeExclusionTest`: 91 moves in 50 s before, and one now.

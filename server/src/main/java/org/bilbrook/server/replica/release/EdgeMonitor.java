@@ -31,6 +31,9 @@ final class EdgeMonitor {
   /** For this long, a relay is not given back a load that has also made its successor lag. */
   private static final long LOAD_LIMIT_DURATION_NS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Covers the 10 to 20 s after which participants return to their preferred relay. */
+  private static final long RETURN_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
+
   /** After this time without a report, a relay is no longer waited for. */
   private static final long REPORT_TIMEOUT_NS = 10 * ChildRelays.HEARTBEAT_INTERVAL_NS;
 
@@ -49,6 +52,12 @@ final class EdgeMonitor {
     long loadLimitEndNs;
     boolean wasExcluded;
 
+    /** The participants that it had when its reports stopped, until the return period ends. */
+    int displacedCount;
+
+    long returnEndNs;
+    long lateArrivalDurationNs;
+
     Edge(String name, PeerHealth.Node health) {
       this.name = name;
       this.health = health;
@@ -56,12 +65,13 @@ final class EdgeMonitor {
   }
 
   private final long spreadTargetNs;
+  private final long windowNs;
   private final PeerHealth health;
   private final Map<String, Edge> edgesByName = new LinkedHashMap<>();
 
   EdgeMonitor(TreeNode node) {
     spreadTargetNs = node.settings().spreadTargetNs();
-    long windowNs = Math.max(MIN_LAG_WINDOW_NS, LAG_WINDOW_PER_SPREAD_TARGET * spreadTargetNs);
+    windowNs = Math.max(MIN_LAG_WINDOW_NS, LAG_WINDOW_PER_SPREAD_TARGET * spreadTargetNs);
     health = new PeerHealth(spreadTargetNs, windowNs, HOLD_DOWN_NS);
     for (NodeConfig relay : node.cluster().getEdgeRelays()) {
       edgesByName.put(relay.name(), new Edge(relay.name(), health.addNode()));
@@ -86,9 +96,9 @@ final class EdgeMonitor {
     edge.arrivalLagNs = report.arrivalLagNs();
     edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
     edge.health.setDelayNs(edge.lagNs);
-    edge.health.setLoad(
-        report.participantCount(), Math.min(edge.loadLimit, report.participantCapacity()));
     edge.participantCount = report.participantCount();
+    edge.health.setLoad(
+        edge.participantCount, Math.min(getLoadLimit(edge), report.participantCapacity()));
   }
 
   /** Updates the exclusions. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
@@ -98,7 +108,14 @@ final class EdgeMonitor {
         edge.isReporting = false;
         edge.health.clearDelay();
         edge.health.setLoad(0, 0);
+        edge.displacedCount = Math.max(edge.displacedCount, edge.participantCount);
       }
+      if (!edge.isReporting) {
+        edge.returnEndNs = nowNs + RETURN_PERIOD_NS;
+      } else if (nowNs - edge.returnEndNs >= 0) {
+        edge.displacedCount = 0;
+      }
+      reviewArrivals(edge);
     }
     health.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
     edgesByName.values().forEach(edge -> updateLoadLimit(edge, nowNs));
@@ -162,6 +179,32 @@ final class EdgeMonitor {
         selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
         selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs),
         selectMaxWithoutOutliers(timings, TreeTiming::maxLeadNs));
+  }
+
+  /**
+   * A relay that has restarted has no send lag until its participants return. That does not show
+   * that it could carry those of the relay that took them, too.
+   */
+  private static int getLoadLimit(Edge edge) {
+    return edge.participantCount < edge.displacedCount
+        ? Math.min(edge.loadLimit, edge.displacedCount)
+        : edge.loadLimit;
+  }
+
+  /** Late arrivals do not follow the participants, so no load limit may keep them on that relay. */
+  private void reviewArrivals(Edge edge) {
+    boolean isLate =
+        edge.isReporting && edge.health.isLagging() && !edge.wasExcluded && !hasSendLag(edge);
+    edge.lateArrivalDurationNs =
+        isLate ? edge.lateArrivalDurationNs + ChildRelays.HEARTBEAT_INTERVAL_NS : 0;
+    if (edge.lateArrivalDurationNs >= windowNs) {
+      for (Edge other : edgesByName.values()) {
+        if (other.isReporting && !other.equals(edge)) {
+          other.loadLimit = Integer.MAX_VALUE;
+          other.displacedCount = 0;
+        }
+      }
+    }
   }
 
   /**

@@ -28,6 +28,9 @@ class EdgeExclusionTest {
 
   private EdgeMonitor monitor;
   private int loadedIndex = 1;
+  private int lateArrivalIndex = -1;
+  private int firstReportingIndex;
+  private boolean isBalanced;
   private int moveCount;
   private long nowNs;
 
@@ -65,16 +68,60 @@ class EdgeExclusionTest {
     assertEquals(List.of("relay-1"), monitor.getExcludedRelays());
   }
 
+  @Test
+  void excludesRelayForLateArrivalsDespiteLoadLimitOfOther() {
+    runReports(20, index -> index == loadedIndex ? OVERLOAD_LAG_NS : 0);
+    lateArrivalIndex = loadedIndex;
+
+    runReports(2, _ -> 0);
+
+    assertEquals(List.of(RELAYS.get(lateArrivalIndex)), monitor.getExcludedRelays());
+  }
+
+  @Test
+  void movesNobodyToRestartedRelayBeforeItsParticipantsHaveReturned() {
+    restartFirstRelay();
+
+    runReports(20, index -> index == loadedIndex ? OVERLOAD_LAG_NS : 0);
+
+    assertEquals(0, moveCount);
+  }
+
+  @Test
+  void excludesSlowRelayAfterReturnPeriodOfRestartedOne() {
+    restartFirstRelay();
+
+    runReports(32, index -> index == 1 ? OVERLOAD_LAG_NS : 0);
+
+    assertEquals(List.of("relay-2"), monitor.getExcludedRelays());
+  }
+
+  /** Each relay has half of the participants, until relay-2 takes all while relay-1 is down. */
+  private void restartFirstRelay() {
+    isBalanced = true;
+    runReports(1, _ -> 0);
+    isBalanced = false;
+    firstReportingIndex = 1;
+    runReports(1, _ -> 0);
+    runReports(40, _ -> OVERLOAD_LAG_NS);
+    firstReportingIndex = 0;
+  }
+
+  private int getParticipantCount(int index) {
+    return isBalanced ? PARTICIPANT_COUNT / 2 : index == loadedIndex ? PARTICIPANT_COUNT : 0;
+  }
+
   private void runReports(int durationS, IntToLongFunction computeSendLagNs) {
     long endNs = nowNs + durationS * 1_000_000_000L;
     for (; nowNs < endNs; nowNs += ChildRelays.HEARTBEAT_INTERVAL_NS) {
-      for (int index = 0; index < RELAYS.size(); index++) {
+      for (int index = firstReportingIndex; index < RELAYS.size(); index++) {
         RelayReportEncoder report =
             new FeedCodec()
                 .startMessage(new RelayReportEncoder())
                 .timeNs(nowNs)
                 .sendLagNs(computeSendLagNs.applyAsLong(index))
-                .participantCount(index == loadedIndex ? PARTICIPANT_COUNT : 0)
+                .arrivalLagNs(index == lateArrivalIndex ? OVERLOAD_LAG_NS : 0)
+                .participantCount(getParticipantCount(index))
                 .participantCapacity(4096);
         monitor.recordReport(
             RELAYS.get(index),
