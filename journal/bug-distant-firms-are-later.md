@@ -23,5 +23,8 @@ from the honest distant firm, with any clock reading and at any protocol layer. 
 and whatever it gives back to the honest firm is a lead for this one. A round trip only bounds a distance from above. The evidence must
 come from outside, which is what zones and pinned delays are; see zone-compensation.md.
 
+**Attempt.** Compensating every measured delay up to `max_path_compensation` makes the distant firm's test pass. A near firm that inflates its round trip
+then has each key up to 880 µs before the others, exactly what the honest firm lost. That turns a disadvantage which the operator can remove into a lead which any firm can take.
+
 **Test.** `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` is expected to fail, and
 `EarlyKnowledgeTest.inflatedRoundTripGainsNothingAndIsReported` shows the promise that takes precedence.

@@ -16,7 +16,19 @@ lower bound trails by its path delay. Counting only the compensation above the m
 compensation grows, it takes full effect only with the relay's next report, within about 100 ms. The system simulation, whose
 longest step makes every hop and clock bound 400 µs, can prove only 2.07 ms, so its clusters now have a target of 2.2 ms.
 
-**Not covered.** The Java client's bound can be wrong during the first 100 ms of a fast slew; see client-clock-bounds.md.
-
 **Tests.** `SustainedReleaseTest.marksDeliveryThatIsBeyondSpreadTargetFromFirst` (2.285 ms before) and `python/tests/test_late_mark.py`.
 `SimulatedTree.assertPromisesHold` now allows one spread target instead of two.
+
+## The start of a fast slew (open on Java 17 to 21)
+
+When a time daemon starts to slow the monotonic clock by 1/12, the Java client underestimated the time since its last probe. Of 200
+deliveries that were 3 ms late, it marked 21 on time.
+
+**Fix.** On Java 22 or later on 64-bit Linux, the client bounds market time on `CLOCK_MONOTONIC_RAW`, as the nodes and the Python client do. Punctual
+deliveries also stay on time during a slew. It costs two clock readings for each batch, and a warning of the JVM unless native access is enabled.
+
+**No fix without that clock.** A key that is 3 ms late on a clock that has lost 3 ms has the same timestamps as a punctual key on a good
+clock, until the next probe is answered. Allowing for a slew at all times adds up to 12.5 ms between probes, which marks nearly every batch late.
+Keeping that below 250 µs would take 500 probes a second from each participant. Java 17 reads only slewed clocks; see client-clock-bounds.md.
+
+**Test.** `SlewedClockTest`, whose case without the raw clock is expected to fail.

@@ -19,13 +19,21 @@ In three runs on an idle host with 32 cores, the participants needed 3.4 to 6.4 
 start to return to their preferred relay, 540 to 730 of them fell behind once more, by up to 4.6 s, and 74 to 79% of the deliveries were
 late. Three runs without the third fix showed the same, with up to 5.8 s.
 
-The remaining cause is not established. Both episodes coincide with 500 logons, but no profile has shown whether the relays or the
-benchmark's participant threads are the limit. With 200 participants and three relays, the move took about 1 s.
+Two more defects of logic fit those episodes, and are fixed:
+
+| Defect | In simulation | Fix |
+|---|---|---|
+| A logon that took over 1 s was abandoned, and the next one waited behind all others, abandoned ones included | 20 logons of 100 ms took 30 handshakes and 3.0 s; now 20 and 2.05 s | The attempt continues for up to 5 s while other relays are tried, and the first reply counts |
+| The returned relay had no participants and so no lag. The relay with all of them was excluded, and they all moved at once | One exclusion; now none | For 30 s, a returned relay's capacity counts as the participants that it had |
+
+## What remains
+
+A move cannot be faster than its TLS handshakes, and until its participants have returned, one relay carries twice its load.
 
 ## Cost
 
-None.
+A client can have two logons in progress. For 30 s after a relay's return, another one that sends slowly keeps its participants, unless further relays can take them.
 
 ## Test
 
-None for the remainder: the simulation has no TLS, and virtual time does not pass while a thread computes.
+`SlowLogonTest`, whose `movesWithinOneSecond` is expected to fail, and `EdgeExclusionTest`.

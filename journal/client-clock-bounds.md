@@ -8,8 +8,8 @@ may slew at 83,333 ppm. In a test with slews of ±5,000 and ±83,333 ppm the bou
 | Option | Result |
 |---|---|
 | Always allow 12.5% | Our first guess. A probe every 100 ms makes that 12.5 ms, so every batch would be marked late |
-| Read `CLOCK_MONOTONIC_RAW` | Java 17 has no access to it without native code |
-| **Keep both intervals, and use the wide one for 1 s after the narrow one is contradicted** | Built |
+| Read `CLOCK_MONOTONIC_RAW` | Built for Java 22 and later. Java 17 has no access to it without native code |
+| **Keep both intervals, and use the wide one for 1 s after the narrow one is contradicted** | Built, for the other runtimes |
 
 A slew shows itself at the next relay timestamp or probe, so the narrow interval can be wrong for the
 first 100 ms of one. During a fast slew most batches are marked late.

@@ -33,6 +33,7 @@ _RETRYABLE_STATUSES = (1, 5)
 _BEYOND_END, _HISTORY_CHANGED = 7, 8
 _FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED, _FLAG_REPLAYED, _FLAG_MODEL_ONLY = 1, 2, 4, 8, 16
 _KEY_FORMAT = "24xqQqii16s32sBi"
+_HEARTBEAT_FORMAT = "24xBq"
 _SILENCE_TIMEOUT_S = 1.0
 _REPLY_TIMEOUT_S = 5.0
 _PROGRESS_INTERVAL_S = 0.1
@@ -112,8 +113,9 @@ class RelaySession:
         self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
         # For recent probes: the unslewed send time, and the market time of the arrival.
         self._probe_arrivals_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
-        # For recent messages: the market time of the send, and an unslewed time after the arrival.
-        self._relay_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
+        # For the message that gives the best lower bound of market time: the market time of the
+        # send, and an unslewed time after the arrival.
+        self._relay_time_ns = (0, 0)
 
     async def connect(self, credentials: Credentials, endpoint: Endpoint) -> None:
         tls = (credentials.create_tls_context(), endpoint.node)
@@ -172,11 +174,12 @@ class RelaySession:
         del self._keys[key.batch_number], self._ciphertexts[key.batch_number]
         self._next_batch_number += 1
         self._stalled_heartbeat_count = 0
-        if key.flags & _FLAG_HOLD and self._relay_times_ns:
+        if key.flags & _FLAG_HOLD and self._relay_time_ns[0]:
             # The lower bound trails market time by the path delay, which the relay has measured.
             lead_ns = min(key.path_compensation_ns, key.max_lead_ns - key.clock_bound_ns)
             hold_end_ns = key.release_time_ns - lead_ns
-            await asyncio.sleep((hold_end_ns - self._compute_earliest_market_time_ns()) / 1e9)
+            earliest_time_ns = self._compute_earliest_market_time_ns(_read_unslewed_clock_ns())
+            await asyncio.sleep((hold_end_ns - earliest_time_ns) / 1e9)
         return key, plaintext
 
     def is_late(self, key: Key) -> bool:
@@ -194,12 +197,9 @@ class RelaySession:
             and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
         )
 
-    def _compute_earliest_market_time_ns(self) -> int:
-        now_ns = _read_unslewed_clock_ns()
-        return max(
-            send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
-            for send_ns, arrival_ns in self._relay_times_ns
-        )
+    def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
+        send_ns, arrival_ns = self._relay_time_ns
+        return send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
 
     def _compute_latest_market_time_ns(self) -> int:
         now_ns = _read_unslewed_clock_ns()
@@ -221,10 +221,21 @@ class RelaySession:
                     message.unpack_fields("q")  # Checks the unauthenticated block length.
                 elif secret:
                     message = unseal_message(secret, message)
+                if message.template_id in (_KEY, _HEARTBEAT):
+                    self._record_relay_time(*message.unpack_fields("q"))
                 await self._messages.put((message, secret is not None))
         except (*CONNECTION_ERRORS, ServiceError) as error:
             # Anyone on the path can corrupt the data connection, so that must not end the feed.
             await self._messages.put(ConnectionError(repr(error)) if secret else error)
+
+    def _record_relay_time(self, send_time_ns: int) -> None:
+        """Runs at the arrival. A bound that a hold has delayed would prolong the next hold."""
+        now_ns = _read_unslewed_clock_ns()
+        if send_time_ns and (
+            not self._relay_time_ns[0]
+            or send_time_ns > self._compute_earliest_market_time_ns(now_ns)
+        ):
+            self._relay_time_ns = send_time_ns, now_ns
 
     async def _process_message(self) -> None:
         received = await self._messages.get()
@@ -264,23 +275,27 @@ class RelaySession:
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)
-            self._relay_times_ns.append((send_time_ns, _read_unslewed_clock_ns()))
         while self._probe_times_ns and self._probe_times_ns[0][0] <= probe_monotonic_ns:
             monotonic_ns, unslewed_ns = self._probe_times_ns.popleft()
             if monotonic_ns == probe_monotonic_ns:
                 self._probe_arrivals_ns.append((unslewed_ns, probe_receive_time_ns))
 
     def _process_heartbeat(self, message: Message) -> None:
-        (flags,) = message.unpack_fields("24xB")
+        if len(message.block) < struct.calcsize(f"<{_HEARTBEAT_FORMAT}"):
+            raise ServiceError(
+                "the relay's Heartbeat lacks nextBatchNumber; upgrade the cluster to 0.3.0"
+            )
+        flags, next_batch_number = message.unpack_fields(_HEARTBEAT_FORMAT)
         self._record_relay_state(message, flags)
-        self.is_live = not flags & _FLAG_REPLAYED
+        is_batch_missing = next_batch_number > self._next_batch_number
+        self.is_live = not flags & _FLAG_REPLAYED and not is_batch_missing
         self.is_stalled = not self.is_live
-        if self._next_batch_number in self._keys:
+        if is_batch_missing or self._next_batch_number in self._keys:
             self._stalled_heartbeat_count += 1
             if (
-                self._next_batch_number in self._ciphertexts
-                or self._stalled_heartbeat_count > _MAX_STALLED_HEARTBEAT_COUNT
-            ):
+                self._next_batch_number in self._keys
+                and self._next_batch_number in self._ciphertexts
+            ) or self._stalled_heartbeat_count > _MAX_STALLED_HEARTBEAT_COUNT:
                 raise self._create_ciphertext_error()
 
     def _create_ciphertext_error(self) -> ConnectionError:

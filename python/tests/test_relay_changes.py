@@ -30,6 +30,7 @@ class ScriptedRelay:
     def __init__(self) -> None:
         self.reject_status = 0
         self.heartbeat_flags = 0
+        self.next_batch_number = 0
         self.probe_receive_time_ns = 1
         self.corrupt_offset: int | None = None
         self.key = bytearray(read_vector("feed", "Key"))
@@ -58,11 +59,12 @@ class ScriptedRelay:
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
         elif request.template_id == PROGRESS:
             block = struct.pack(
-                "<qqqB",
+                "<qqqBq",
                 1,
                 *request.unpack_fields("24xq"),
                 self.probe_receive_time_ns,
                 self.heartbeat_flags,
+                self.next_batch_number,
             )
             self._send_sealed(encode_message(SCHEMA_ID, HEARTBEAT, block, b"", VERSION))
         elif request.template_id == SUBSCRIBE:
@@ -187,6 +189,62 @@ def test_recovers_from_flipped_bit_in_ciphertext_message(offset: int) -> None:
         await asyncio.sleep(3)
 
     read_batch_during(script)
+
+
+def test_leaves_relay_whose_heartbeats_pass_while_batch_is_withheld() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.next_batch_number = POSITION.next_batch_number + 1
+        with mock.patch.object(preferred, "_send_batch"):
+            await asyncio.sleep(5)
+
+        assert backup.subscription_count == 1
+
+    read_batch_during(script)
+
+
+def test_does_not_fall_behind_by_holding_batches(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Keys arrive 3 ms before their release time, and a batch is released every 2 ms."""
+    monkeypatch.setattr(
+        relay_session, "_read_unslewed_clock_ns", lambda: int(time.monotonic() * 1e9)
+    )
+    relay = ScriptedRelay()
+    batch_count = 4000
+
+    async def open_connection(_schema_id: int, _host: str, _port: int, tls: object) -> Connection:
+        return relay.open_connection(is_control=tls is not None)
+
+    async def send_batches() -> None:
+        ciphertext = bytearray(read_vector("feed", "Ciphertext"))
+        for batch_number in range(1, batch_count + 1):
+            await asyncio.sleep(0.002)
+            now_ns = int(time.monotonic() * 1e9)
+            struct.pack_into("<q", ciphertext, 12, batch_number)
+            struct.pack_into("<qqqq", relay.key, 12, now_ns, 0, 0, batch_number)
+            struct.pack_into("<qii", relay.key, 52, now_ns + 3_000_000, 0, 0)
+            struct.pack_into("<Bi", relay.key, 116, FLAG_HOLD, 0)
+            relay._data.feed_data(ciphertext)
+            relay._send_sealed(bytes(relay.key))
+
+    async def measure_lags_ns() -> list[int]:
+        lags_ns: list[int] = []
+        with contextlib.ExitStack() as cleanup:
+            session = relay_session.RelaySession(cleanup)
+            await session.connect(mock.Mock(firm="acme", token="t0"), Endpoint("a", "a", 1))
+            session._next_batch_number = 1
+            sender = asyncio.create_task(send_batches())
+            while len(lags_ns) < batch_count:
+                if batch := await session.receive_batch():
+                    lags_ns.append(int(time.monotonic() * 1e9) - batch[0].release_time_ns)
+                    if len(lags_ns) == 100:
+                        await asyncio.sleep(0.3)
+            await sender
+        return lags_ns
+
+    with mock.patch.object(Connection, "open", open_connection):
+        lags_ns = VirtualTimeSelector().run_coroutine(measure_lags_ns())
+
+    assert min(lags_ns) > -1000
+    assert max(lags_ns[300:]) < 1_000_000
 
 
 @pytest.mark.parametrize("is_gateway", [False, True])

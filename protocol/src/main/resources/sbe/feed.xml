@@ -70,6 +70,7 @@
   <sbe:message name="Heartbeat" id="7">
     <field name="relayTime" id="1" type="RelayTime"/>
     <field name="flags" id="2" type="FeedFlags"/>
+    <field name="nextBatchNumber" id="3" type="int64" description="The first batch whose key this session has not been sent, or 0 before its subscription"/>
   </sbe:message>
   <sbe:message name="Progress" id="8" description="A participant's periodic report">
     <field name="nextBatchNumber" id="1" type="int64"/>

@@ -48,6 +48,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public NanoClock getUnslewedClock() {
+    return network.getUnslewedClock();
+  }
+
+  @Override
   public void close() {
     network.close();
   }

@@ -43,6 +43,11 @@ public interface Network extends AutoCloseable {
   /** Returns the monotonic clock from which {@code receiveTimeNs} is read. */
   NanoClock getClock();
 
+  /** Returns a monotonic clock that no time daemon slews, or else {@link #getClock}. */
+  default NanoClock getUnslewedClock() {
+    return getClock();
+  }
+
   /** Closes all listeners and connections without running their handlers. */
   @Override
   void close();

@@ -179,6 +179,11 @@ public final class NioNetwork implements Network {
   }
 
   @Override
+  public NanoClock getUnslewedClock() {
+    return clock instanceof SystemNanoClock ? RawMonotonicClock.create() : clock;
+  }
+
+  @Override
   public void close() {
     if (!selector.isOpen()) {
       return;

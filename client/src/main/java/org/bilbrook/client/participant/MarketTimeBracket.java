@@ -5,8 +5,9 @@ package org.bilbrook.client.participant;
  * precedes its receipt, and a probe's departure precedes its arrival. No stall or queue can make a
  * bound wrong, which is what the late mark needs; it only widens until a faster exchange.
  *
- * <p>A time daemon can slew that clock by up to 10%. An upper bound that always allowed for it
- * would be milliseconds wide between two probes, so it does so only once a slew has shown itself.
+ * <p>Unless it is the raw clock, a time daemon can slew it by up to 10%. An upper bound that always
+ * allowed for it would be milliseconds wide between two probes, so it does so only once a slew has
+ * shown itself.
  */
 final class MarketTimeBracket {
   /** Each bound widens by elapsed time over 2^11, which allows for 488 ppm of relative drift. */

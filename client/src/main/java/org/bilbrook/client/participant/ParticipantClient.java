@@ -60,6 +60,13 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   private @Nullable RelaySession session;
   private @Nullable RelaySession candidate;
+
+  /**
+   * An attempt that has timed out, and continues while other relays are tried. Its relay may be
+   * busy with the logons of a failed one, and a new handshake would wait behind them all again.
+   */
+  private @Nullable RelaySession overdueSession;
+
   private @Nullable RelayMove move;
   private long earliestMoveTimeNs;
   private long lastCloseTimeNs;
@@ -185,11 +192,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       return 1;
     }
     long batchNumber = context.history().getNextBatchNumber();
-    if (session == null) {
-      session = openSession(relay, false);
-    }
+    RelaySession active = session == null ? resumeOrOpenSession() : session;
+    session = active;
     nextDeadlineNs = nowNs + RETURN_DELAY_NS;
-    advanceDeadline(nowNs + Math.min(session.runTimers(nowNs), runCandidate(session, nowNs)));
+    advanceDeadline(nowNs + Math.min(active.runTimers(nowNs), runCandidate(active, nowNs)));
     return (int) (context.history().getNextBatchNumber() - batchNumber);
   }
 
@@ -279,6 +285,24 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
   }
 
+  private RelaySession resumeOrOpenSession() {
+    RelaySession overdue = overdueSession;
+    if (overdue == null || !overdue.getRelay().node().equals(relay.node())) {
+      return openSession(relay, false);
+    }
+    overdueSession = null;
+    relay = overdue.getRelay();
+    overdue.restartTimeout();
+    return overdue;
+  }
+
+  private void closeOverdueSession(String reason) {
+    if (overdueSession != null) {
+      overdueSession.close(reason);
+      overdueSession = null;
+    }
+  }
+
   private RelaySession openSession(Endpoint endpoint, boolean isCandidate) {
     // A timeout that grows lets a logon finish while many clients compete for a relay's CPU.
     int timeoutFactor = Math.min(MAX_LOGON_TIMEOUT_FACTOR, Math.max(1, failureCount - 1));
@@ -312,6 +336,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private void closeFeed(String reason) {
     isStopped = true;
     closeCandidate(reason);
+    closeOverdueSession(reason);
     if (session != null) {
       session.close(reason);
     }
@@ -407,7 +432,24 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
 
     @Override
-    public void onLogon(String endpoints) {
+    public void onLogonTimeout(RelaySession source, String reason) {
+      long maxAgeNs = FIRST_LOGON_TIMEOUT_FACTOR * settings.idleTimeout().toNanos();
+      if (source.equals(session) && overdueSession == null && source.getAgeNs() < maxAgeNs) {
+        overdueSession = source;
+        endActiveSession(source, reason);
+      } else {
+        source.close(reason);
+      }
+    }
+
+    @Override
+    public void onLogon(RelaySession source, String endpoints) {
+      if (source.equals(overdueSession)) {
+        overdueSession = session;
+        session = source;
+        relay = source.getRelay();
+      }
+      closeOverdueSession("logged on at " + getRelayName());
       relays.addDiscovered(endpoints);
       advanceDeadline(network.getClock().nanoTime());
     }
@@ -450,20 +492,25 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
     @Override
     public void onSessionClosed(RelaySession closed, String reason) {
-      boolean wasActive = closed.equals(session);
-      if (!wasActive && !closed.equals(candidate)) {
-        return;
+      if (closed.equals(session)) {
+        endActiveSession(closed, reason);
+      } else if (closed.equals(candidate)) {
+        closeCandidate(reason);
+        lastCloseTimeNs = network.getClock().nanoTime();
+      } else if (closed.equals(overdueSession)) {
+        overdueSession = null;
       }
+    }
+
+    private void endActiveSession(RelaySession ended, String reason) {
       closeCandidate(reason);
       lastCloseTimeNs = network.getClock().nanoTime();
-      if (wasActive) {
-        session = null;
-        move = null;
-        lastCloseReason = getRelayName() + ": " + reason;
-        recordStall();
-        selectNextRelay(closed);
-        setState(FeedState.CONNECTING, lastCloseReason);
-      }
+      session = null;
+      move = null;
+      lastCloseReason = getRelayName() + ": " + reason;
+      recordStall();
+      selectNextRelay(ended);
+      setState(FeedState.CONNECTING, lastCloseReason);
     }
 
     /**

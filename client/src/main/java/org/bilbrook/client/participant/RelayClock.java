@@ -4,10 +4,12 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
+import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeDecoder;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** One session's exchange of times with its relay: the probes, and the bounds that they give. */
 final class RelayClock {
@@ -18,17 +20,27 @@ final class RelayClock {
 
   private static final int INITIAL_PROGRESS_COUNT = 12;
 
+  /** The echo of an older probe is ignored; it would give a wider bound than any spread target. */
+  private static final int RECENT_PROBE_COUNT = 64;
+
   private final FeedCodec codec = new FeedCodec();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
   private final MarketTimeBracket marketTime = new MarketTimeBracket();
   private final ProbeSampler probeSampler;
+
+  /** The clock of {@link #marketTime}, or null if that is the monotonic clock. */
+  private final @Nullable NanoClock unslewedClock;
+
+  private final long[] probeMonotonicTimesNs = new long[RECENT_PROBE_COUNT];
+  private final long[] probeUnslewedTimesNs = new long[RECENT_PROBE_COUNT];
   private long nextProgressTimeNs;
   private long progressCount;
   private long echoTransitNs;
   private boolean hasFreshEcho;
   private long maxLagNs;
 
-  RelayClock(ClockSource clockSource, NanoClock clock) {
+  RelayClock(ClockSource clockSource, NanoClock clock, NanoClock unslewedClock) {
+    this.unslewedClock = unslewedClock.equals(clock) ? null : unslewedClock;
     probeSampler = new ProbeSampler(clockSource, clock);
     nextProgressTimeNs = clock.nanoTime();
   }
@@ -44,9 +56,9 @@ final class RelayClock {
       echoTransitNs = transitNs;
       probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
     }
-    marketTime.addRelayTime(time.sendTimeNs(), receiveTimeNs);
+    marketTime.addRelayTime(time.sendTimeNs(), readBracketTimeNs(receiveTimeNs));
     if (time.probeReceiveTimeNs() != 0) {
-      marketTime.addProbeArrival(time.probeMonotonicNs(), time.probeReceiveTimeNs());
+      recordProbeArrival(time.probeMonotonicNs(), time.probeReceiveTimeNs());
     }
   }
 
@@ -54,11 +66,12 @@ final class RelayClock {
   long sendProgress(Connection connection, long nextBatchNumber, long nowNs) {
     if (nowNs - nextProgressTimeNs >= 0) {
       codec.startMessage(progressEncoder).nextBatchNumber(nextBatchNumber).maxLagNs(maxLagNs);
-      probeSampler
-          .sampleProbe()
-          .encode(
-              codec.getSendBuffer(),
-              FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
+      int index = (int) (progressCount % RECENT_PROBE_COUNT);
+      probeUnslewedTimesNs[index] = readBracketTimeNs(nowNs);
+      Probe probe = probeSampler.sampleProbe();
+      probeMonotonicTimesNs[index] = probe.getMonotonicNs();
+      probe.encode(
+          codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());
       codec.sendMessage(connection::send, progressEncoder);
       connection.flush();
       hasFreshEcho = false;
@@ -87,15 +100,37 @@ final class RelayClock {
     if (batch.isReplayed || !marketTime.isKnown()) {
       return true;
     }
-    maxLagNs = Math.max(maxLagNs, marketTime.getEstimateNs(nowNs) - batch.releaseTimeNs);
+    long timeNs = readBracketTimeNs(nowNs);
+    maxLagNs = Math.max(maxLagNs, marketTime.getEstimateNs(timeNs) - batch.releaseTimeNs);
     long earliestDeliveryTimeNs = batch.releaseTimeNs - batch.maxLeadNs;
     return batch.isLate
-        || marketTime.getUpperBoundNs(nowNs) - earliestDeliveryTimeNs > spreadTargetNs;
+        || marketTime.getUpperBoundNs(timeNs) - earliestDeliveryTimeNs > spreadTargetNs;
   }
 
   /** The lower bound trails market time by the path delay, which the relay has measured. */
   long getRemainingHoldNs(PendingBatch batch, long nowNs) {
     long leadNs = Math.min(batch.pathCompensationNs, batch.maxLeadNs - batch.clockBoundNs);
-    return batch.isHeld ? batch.releaseTimeNs - leadNs - marketTime.getLowerBoundNs(nowNs) : 0;
+    return batch.isHeld
+        ? batch.releaseTimeNs - leadNs - marketTime.getLowerBoundNs(readBracketTimeNs(nowNs))
+        : 0;
+  }
+
+  private void recordProbeArrival(long monotonicNs, long marketTimeNs) {
+    if (unslewedClock == null) {
+      marketTime.addProbeArrival(monotonicNs, marketTimeNs);
+      return;
+    }
+    for (long age = 1; age <= Math.min(progressCount, RECENT_PROBE_COUNT); age++) {
+      int index = (int) ((progressCount - age) % RECENT_PROBE_COUNT);
+      if (probeMonotonicTimesNs[index] == monotonicNs) {
+        marketTime.addProbeArrival(probeUnslewedTimesNs[index], marketTimeNs);
+        return;
+      }
+    }
+  }
+
+  /** Returns a time on the bracket's clock between the reading {@code monotonicNs} and now. */
+  private long readBracketTimeNs(long monotonicNs) {
+    return unslewedClock == null ? monotonicNs : unslewedClock.nanoTime();
   }
 }

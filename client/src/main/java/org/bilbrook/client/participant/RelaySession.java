@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class RelaySession implements ConnectionHandler {
   /** Receives the events of a session. */
   interface Observer {
-    void onLogon(String endpoints);
+    void onLogon(RelaySession source, String endpoints);
+
+    /** The session is silent before its logon. The observer closes it, or lets it continue. */
+    void onLogonTimeout(RelaySession source, String reason);
 
     /** The session is level with the client's position, or replays toward it. */
     void onStreaming(RelaySession session, boolean isReplaying);
@@ -84,6 +87,7 @@ final class RelaySession implements ConnectionHandler {
   private final Endpoint relay;
   private final boolean isCandidate;
   private final long logonTimeoutNs;
+  private final long openTimeNs;
   private final RelayClock relayClock;
   private final PendingBatches pending;
   private final Delivery delivery = new Delivery();
@@ -113,9 +117,12 @@ final class RelaySession implements ConnectionHandler {
     history = context.history();
     decryptor = context.decryptor();
     clock = context.network().getClock();
-    relayClock = new RelayClock(context.settings().clockSource(), clock);
+    relayClock =
+        new RelayClock(
+            context.settings().clockSource(), clock, context.network().getUnslewedClock());
     pending = new PendingBatches(decryptor);
-    lastProgressTimeNs = clock.nanoTime();
+    openTimeNs = clock.nanoTime();
+    lastProgressTimeNs = openTimeNs;
     lastCiphertextTimeNs = lastProgressTimeNs;
     control =
         context
@@ -155,6 +162,14 @@ final class RelaySession implements ConnectionHandler {
     return isWorkerFull;
   }
 
+  long getAgeNs() {
+    return clock.nanoTime() - openTimeNs;
+  }
+
+  void restartTimeout() {
+    recordProgress(clock.nanoTime());
+  }
+
   /** Runs the timers, and returns the time until they must run again. */
   long runTimers(long nowNs) {
     deliverBatches();
@@ -163,7 +178,12 @@ final class RelaySession implements ConnectionHandler {
     if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
-        close("no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms");
+        String reason = "no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms";
+        if (isLoggedOn()) {
+          close(reason);
+        } else {
+          context.observer().onLogonTimeout(this, reason);
+        }
       }
       isTimeoutSuspected = true;
       return LOGON_POLL_INTERVAL_NS;
@@ -238,7 +258,7 @@ final class RelaySession implements ConnectionHandler {
       history.onLogon(epoch);
       startStream();
     }
-    context.observer().onLogon(FeedCodec.readField(reply::endpoints));
+    context.observer().onLogon(this, FeedCodec.readField(reply::endpoints));
   }
 
   private void startStream() {
@@ -290,8 +310,8 @@ final class RelaySession implements ConnectionHandler {
   private void onHeartbeat(HeartbeatDecoder heartbeat, long receiveTimeNs) {
     relayClock.recordRelayTime(heartbeat.relayTime(), receiveTimeNs);
     isDegraded = heartbeat.flags().relayDegraded();
-    // A key that stays undeliverable means that a message was lost, so it must time out.
-    if (!pending.hasKeys()) {
+    // A key that stays undeliverable or absent means that a message was lost, so it must time out.
+    if (!pending.hasKeys() && heartbeat.nextBatchNumber() <= streamBatchNumber) {
       recordProgress(receiveTimeNs);
       boolean isReplaying = heartbeat.flags().replayed();
       context.observer().onStallChanged(this, isReplaying);
@@ -398,13 +418,13 @@ final class RelaySession implements ConnectionHandler {
         return;
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);
-      if (codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID) {
-        if (message.capacity() < FeedCodec.HEADER_LENGTH + KeyDecoder.BLOCK_LENGTH) {
-          onReject(
-              Status.UNSUPPORTED_VERSION,
-              "the relay's Key lacks maxLeadNs; upgrade the cluster to 0.3.0");
-          return;
-        }
+      boolean isKey = codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID;
+      int blockLength = isKey ? KeyDecoder.BLOCK_LENGTH : HeartbeatDecoder.BLOCK_LENGTH;
+      if (message.capacity() < FeedCodec.HEADER_LENGTH + blockLength) {
+        String defect = isKey ? "Key lacks maxLeadNs" : "Heartbeat lacks nextBatchNumber";
+        onReject(
+            Status.UNSUPPORTED_VERSION, "the relay's " + defect + "; upgrade the cluster to 0.3.0");
+      } else if (isKey) {
         onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
       } else {
         onHeartbeat(codec.wrapDecoder(decryptor.heartbeatDecoder), receiveTimeNs);

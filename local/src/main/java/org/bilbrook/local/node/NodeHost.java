@@ -4,10 +4,10 @@ import java.util.function.UnaryOperator;
 import org.agrona.concurrent.SystemEpochNanoClock;
 import org.bilbrook.server.node.BatchDatagramReader;
 import org.bilbrook.server.node.time.HostClock;
-import org.bilbrook.server.node.time.RawMonotonicClock;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.bilbrook.transport.RawMonotonicClock;
 
 /**
  * The clocks, network and disk on which a node runs.

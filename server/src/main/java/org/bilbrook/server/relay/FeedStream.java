@@ -171,6 +171,10 @@ final class FeedStream {
     return window == null ? defaultSeed : window.seed();
   }
 
+  long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
   long getHistoryBytes() {
     return reader.getHistoryBytes();
   }
@@ -267,8 +271,9 @@ final class FeedStream {
 
   private void sendModel(long nowNs) {
     SpoolEntry entry = reader.readBatch(modelVersion, nowNs);
-    if (entry != null
-        && writer.writeBatch(entry, context.node.marketClock().getTimeNs(), 0, true)) {
+    long marketTimeNs = context.node.marketClock().getTimeNs();
+    if (entry != null && writer.writeBatch(entry, marketTimeNs, 0, true)) {
+      context.recorder.recordReplay(firmId, modelVersion, 1, marketTimeNs);
       state = State.STREAMING;
     }
   }

@@ -117,10 +117,11 @@ final class FeedWriter {
   }
 
   /** Sends a heartbeat, unless a key was sent since the last call. */
-  void sendHeartbeatIfIdle(boolean isCaughtUp) {
+  void sendHeartbeatIfIdle(boolean isCaughtUp, long nextBatchNumber) {
     if (!hasSentKey && data != null && isWritable()) {
       HeartbeatEncoder message = context.codec.startMessage(context.heartbeatEncoder);
       message.flags().clear().relayDegraded(context.state.isDegraded).replayed(!isCaughtUp);
+      message.nextBatchNumber(nextBatchNumber);
       encodeRelayTime(message.relayTime(), context.node.marketClock().getTimeNs());
       writeSealed(data, message);
       data.flush();

@@ -124,7 +124,8 @@ final class ParticipantSession implements ConnectionHandler {
     isLiveEndConfirmed |=
         spool.getLeaderTimeNs() >= context.node.marketClock().toMarketTimeNs(logonTimeNs);
     writer.sendHeartbeatIfIdle(
-        isLiveEndConfirmed && stream.isCaughtUp(spool.getReleasedBatchNumber()));
+        isLiveEndConfirmed && stream.isCaughtUp(spool.getReleasedBatchNumber()),
+        stream.getNextBatchNumber());
   }
 
   @Override

@@ -2,14 +2,26 @@ package org.bilbrook.server.relay;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.ForwardingNetwork;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +47,32 @@ class CorruptCiphertextTest {
 
     tree.simulation.runUntil(
         () -> tree.participants.getFirst().getLastBatchNumber() == 1, SimulatedTree.SECOND_NS);
+  }
+
+  @Test
+  void isNotLiveWhileBatchesAreWithheldAndHeartbeatsPass() throws IOException {
+    var tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.runBatches(10);
+    tree.simulation.runFor(SimulatedTree.SECOND_NS);
+    SimulatedNetwork network = tree.simulation.createAnonymousNetwork("participant");
+    var filter = new BatchFilter(network);
+    var participant =
+        new RecordingParticipant(
+            tree,
+            network,
+            filter,
+            tree.addFirm(),
+            ParticipantSettings.createDefault().withStartSequence(1));
+    tree.participants.add(participant);
+
+    for (int step = 0; step < 50; step++) {
+      tree.simulation.runFor(10 * SimulatedTree.MILLISECOND_NS);
+      assertNotEquals(FeedState.LIVE, participant.client.getState());
+    }
+    assertEquals(5, participant.getLastBatchNumber());
+
+    tree.assertPromisesHold();
+    assertEquals(10, participant.deliveries.size());
   }
 
   @ParameterizedTest
@@ -63,5 +101,37 @@ class CorruptCiphertextTest {
     errors.clear();
     tree.assertPromisesHold();
     tree.participants.forEach(it -> assertEquals(BATCH_COUNT, it.deliveries.size()));
+  }
+
+  /** Removes the ciphertexts and keys after batch 5 from the first data connection. */
+  private static final class BatchFilter extends ForwardingNetwork {
+    private final FeedCodec codec = new FeedCodec();
+    private boolean hasDataConnection;
+    private boolean isKeyRemoved;
+
+    BatchFilter(Network network) {
+      super(network);
+    }
+
+    @Override
+    public Connection connect(
+        InetSocketAddress address, Security security, ConnectionHandler handler) {
+      if (hasDataConnection || !security.equals(Security.PLAIN)) {
+        return super.connect(address, security, handler);
+      }
+      hasDataConnection = true;
+      return super.connect(
+          address,
+          security,
+          (source, buffer, offset, length, timeNs) -> {
+            boolean isCiphertextRemoved =
+                codec.readHeader(buffer, offset, length) == CiphertextDecoder.TEMPLATE_ID
+                    && codec.wrapDecoder(new CiphertextDecoder()).batchNumber() > 5;
+            if (!isCiphertextRemoved && !isKeyRemoved) {
+              handler.onMessage(source, buffer, offset, length, timeNs);
+            }
+            isKeyRemoved = isCiphertextRemoved;
+          });
+    }
   }
 }

@@ -76,6 +76,26 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void recordsBatchThatIsSentForItsModel() throws IOException {
+    var tree =
+        new SimulatedTree(
+            1, directory.resolve("cluster"), LocalTopology.createDefault().withRelays(1, 1));
+    tree.runBatches(50);
+    tree.simulation.runFor(100 * SimulatedTree.MILLISECOND_NS);
+    tree.addLiveParticipants(1);
+
+    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> 0)
+        .onClose();
+
+    assertEquals(
+        List.of("1-1"),
+        readEvents().stream()
+            .filter(event -> event.kind() == Kind.REPLAY)
+            .map(event -> event.firstBatchNumber() + "-" + event.lastBatchNumber())
+            .toList());
+  }
+
+  @Test
   void readsEmptyRecordOfRelayWithoutParticipants() throws IOException {
     directory = DeliveryRecordReader.getDirectory(directory.resolve("relay"));
     new DeliveryRecordWriter(directory, 4000, List.of(), () -> 0).onStart();

@@ -15,6 +15,7 @@ import org.bilbrook.client.participant.FeedPosition;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.transport.Network;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /** A real client that compares each delivery with the log, and records its timing. */
@@ -46,10 +47,21 @@ final class RecordingParticipant implements FeedListener {
       SimulatedNetwork network,
       Credentials credentials,
       ParticipantSettings settings) {
+    this(tree, network, network, credentials, settings);
+  }
+
+  /** {@code clientNetwork} is {@code network} or a decorator of it. */
+  RecordingParticipant(
+      SimulatedTree tree,
+      SimulatedNetwork network,
+      Network clientNetwork,
+      Credentials credentials,
+      ParticipantSettings settings) {
     this.tree = tree;
     this.network = network;
     host = network.getHost();
-    client = new ParticipantClient(credentials, settings, network, new BatchDecryptor(), this);
+    client =
+        new ParticipantClient(credentials, settings, clientNetwork, new BatchDecryptor(), this);
     network.addAgent(client);
   }
 
