@@ -146,6 +146,24 @@ class LeaderHealthTest {
     assertLeaderIsReplaced();
   }
 
+  @Test
+  void replacesCongestedLeaderAlthoughFollowerWithLongerLogWasSlow() {
+    List<ReplicaHost> followers =
+        cluster.replicas.stream().filter(replica -> !replica.equals(leader)).toList();
+    followers.getFirst().log.setDiskHung(true);
+    run.runForMs(1000);
+    followers.getFirst().log.setDiskHung(false);
+    run.runForMs(200);
+    run.simulation.impairLinks(leader.name, List.of(followers.getLast().name), 0, 100);
+    run.runForMs(50);
+
+    GreyFault.THROTTLE.injectFault(leader, NodeRole.REPLICA);
+
+    run.runForMs(3000);
+    assertNotEquals(leader, run.findLeader());
+    run.assertTrading();
+  }
+
   private void assertLeaderIsReplaced() {
     run.runForMs(1000);
     assertNotEquals(leader, run.findLeader(), cluster::describeState);

@@ -112,7 +112,9 @@ public final class LeaderMonitor implements ScheduledAgent {
 
     boolean isLeader = status.role() == LogStatus.Role.LEADER;
     boolean isReplacementDue = checkLeader(status, nowNs, elapsedNs);
-    updateSuspicion(isReplacementDue && !isLeader && ownHealth.isFit(), status, nowNs);
+    // A slow follower may have the only log that can win against a leader that has failed.
+    boolean canStand = ownHealth.isFit() || isLeaderUnreachable(status, nowNs);
+    updateSuspicion(isReplacementDue && !isLeader && canStand, status, nowNs);
     if (isReplacementDue && isLeader) {
       status.followers().stream()
           .filter(
@@ -164,7 +166,7 @@ public final class LeaderMonitor implements ScheduledAgent {
     long linkDelayNs = isLeader ? 0 : peers.getDelayNs(leaderName, nowNs);
     long ownDelayNs = ownHealth.getReportedDelayNs(HealthMeasure.REPLICAS);
     boolean isSlow = report.isSlow() || linkDelayNs > 2 * ownDelayNs + CONGESTED_DELAY_NS;
-    boolean hasFailed = isLeader ? ownHealth.hasFailed() : linkDelayNs >= PeerTable.MAX_DELAY_NS;
+    boolean hasFailed = isLeader ? ownHealth.hasFailed() : isLeaderUnreachable(status, nowNs);
     ReplicaHealth leader = isLeader ? ownHealth : healthByPeerName.get(leaderName);
     holdDown.recordLeader(
         status.term(), isSlow, leader == null ? Set.of() : leader.findLaggingMeasures(), elapsedNs);
@@ -177,6 +179,13 @@ public final class LeaderMonitor implements ScheduledAgent {
       holdDown.recordSlowPredecessor(predecessor.findLaggingMeasures());
     }
     return isSlow && (hasFailed || !holdDown.forbidsTransfer());
+  }
+
+  private boolean isLeaderUnreachable(LogStatus status, long nowNs) {
+    String leaderName = status.leaderName();
+    return leaderName != null
+        && status.role() != LogStatus.Role.LEADER
+        && peers.getDelayNs(leaderName, nowNs) >= PeerTable.MAX_DELAY_NS;
   }
 
   /** Suspects a leader that has been slow or congested for a whole window without a transfer. */
