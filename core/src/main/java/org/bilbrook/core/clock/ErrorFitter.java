@@ -47,6 +47,10 @@ final class ErrorFitter {
   /** The prior odds that a group shares an asymmetry against the reference group. */
   private static final double SKEW_ODDS = 4;
 
+  // For each class of hidden skew. A share of 0 would stay 0, and their sum must be below 1.
+  private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
+  private static final double MAX_HIDDEN_SKEW_SHARE = 0.45;
+
   private static final int ITERATION_COUNT = 30;
 
   private static final class Gateway {
@@ -130,8 +134,12 @@ final class ErrorFitter {
             summaries.stream()
                 .filter(summary -> summary.path().baselineId() != PathEvidence.NO_BASELINE)
                 .toList());
-    List<Gateway> conservativeFits = new ErrorFitter(groups, GOOD_CLOCKS).fitGateways();
-    List<Gateway> typical = new ErrorFitter(groups, TYPICAL_CLOCKS).fitGateways();
+    double[] skewShares = new double[ErrorModel.HIDDEN_SKEW_COUNT];
+    Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
+    List<Gateway> typical = new ErrorFitter(groups, TYPICAL_CLOCKS).fitGateways(skewShares, true);
+    // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
+    List<Gateway> conservativeFits =
+        new ErrorFitter(groups, GOOD_CLOCKS).fitGateways(skewShares, false);
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < conservativeFits.size(); index++) {
       double errorNs = conservativeFits.get(index).model.findQuantileNs(0.5);
@@ -152,7 +160,8 @@ final class ErrorFitter {
     return estimates;
   }
 
-  private List<Gateway> fitGateways() {
+  /** With {@code isSkewFitted}, also updates {@code skewShares}, the shares of hidden skews. */
+  private List<Gateway> fitGateways(double[] skewShares, boolean isSkewFitted) {
     double[] priorShares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     double[] shares = priorShares;
@@ -161,7 +170,11 @@ final class ErrorFitter {
         each.model.computePosterior(
             each.getBaselineNs() - each.centre.valueNs - each.skew.valueNs,
             each.pathVariance + each.centre.variance + each.skew.variance,
-            shares);
+            shares,
+            skewShares);
+      }
+      if (isSkewFitted) {
+        Arrays.setAll(skewShares, this::computeHiddenSkewShare);
       }
       shares = computeClassShares(priorShares);
       updateCentres();
@@ -198,6 +211,22 @@ final class ErrorFitter {
     }
     double totalCount = StatUtils.sum(counts);
     return Arrays.stream(counts).map(count -> count / totalCount).toArray();
+  }
+
+  /**
+   * Only baselines beyond their reports distinguish a hidden skew from clock error. One firm's vote
+   * is subtracted, so that a single false report changes no other correction.
+   */
+  private double computeHiddenSkewShare(int skewIndex) {
+    double skewedCount = -1;
+    double totalCount = PRIOR_FIRM_COUNT;
+    for (Gateway gateway : gateways) {
+      if (gateway.model.canRevealHiddenSkew(skewIndex)) {
+        skewedCount += gateway.vote * gateway.model.getHiddenSkewProbability(skewIndex);
+        totalCount += gateway.vote;
+      }
+    }
+    return Numbers.clamp(skewedCount / totalCount, 0, MAX_HIDDEN_SKEW_SHARE);
   }
 
   /** A worker's centre is drawn to the other workers' as far as their market times must agree. */

@@ -177,7 +177,6 @@ class ScenarioSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-hidden-skew.md")
   void hiddenSkewCausesNoOverconfidence() {
     var kind =
         new MarketKind(30, MarketKind.Clocks.WIDE, MarketKind.Bounds.TIGHT, 10, 200, true, 0);
