@@ -136,7 +136,7 @@ final class Leadership {
     if (sessionSource == null || sessionSource.equals(source)) {
       long ageNs = services.marketClock().getTimeNs() - merger.getHorizonNs();
       sources.recordGatewayActivity(summary.gatewayId());
-      fits.addSummary(summary);
+      fits.addSummary(summary, source.closedThroughNs);
       histories.updateHistory(summary.gatewayId(), summary.history());
       models.onSummary(summary, source.closedThroughNs, ageNs > MIN_BACKLOG_AGE_NS);
     }

@@ -16,6 +16,9 @@ final class MarketFitUpdater {
   /** Every connected gateway has sent a summary within this time. */
   private static final long SUMMARY_PERIOD_NS = 600_000_000;
 
+  /** Market time slews by up to 60 us in this time, which the fit's uncertainty covers. */
+  private static final long MAX_SUMMARY_AGE_NS = 3_000_000_000L;
+
   private record ReceivedSummary(ClockSummary summary, long timeNs) {}
 
   private final Sequencer.Services services;
@@ -27,7 +30,11 @@ final class MarketFitUpdater {
     this.services = services;
   }
 
-  void addSummary(ClockSummary summary) {
+  /** Ignores a summary whose {@code marketTimeNs} is too old, as in the backlog of an outage. */
+  void addSummary(ClockSummary summary, long marketTimeNs) {
+    if (marketTimeNs < services.marketClock().getTimeNs() - MAX_SUMMARY_AGE_NS) {
+      return;
+    }
     long nowNs = services.monotonicClock().nanoTime();
     if (summariesByGateway.isEmpty()) {
       dueTimeNs = nowNs + SUMMARY_PERIOD_NS;

@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
+import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
@@ -45,6 +46,7 @@ final class ScriptedSource implements ConnectionHandler {
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
   HandoverCause handoverCause = HandoverCause.NONE;
   boolean cancelsOnDisconnect;
+  boolean hasReceivedFit;
   long correctionNs = 7;
   int maxLatenessNs = 500_000;
   long lastHandoverFragmentNumber;
@@ -183,6 +185,7 @@ final class ScriptedSource implements ConnectionHandler {
         retainedFragments.headMap(received.resolvedFragmentNumber(), true).clear();
         recordOutcomes(buffer, received.limit(), offset + length);
       }
+      case MarketFitUpdateDecoder.TEMPLATE_ID -> hasReceivedFit = true;
       default -> {}
     }
   }
