@@ -31,7 +31,25 @@ A baseline's deviation includes its delay beyond the path's, which a session inh
 **Failed attempts.** Comparing a baseline with the session's shortest round trip discarded a good baseline when the route became shorter. Adding a
 worker's queueing to the uncertainty of its centre changed no result.
 
-**What remains.** A correction is an estimate, and only `strict_reported_bounds` keeps every time within its report. Two of 100 simulated markets (`-DgoodClockSeedCount=100`) still had a residual of 49 µs under a report of 45. If a gateway's last two sessions never saw an empty queue, a queue that moves from
-one direction to the other gives the same probes as a shift.
+**Further causes.** A search of 1,200 simulated overloaded markets (`-DgoodClockSeedCount=1200`) found 18 with a good clock beyond its report. The worst was moved by 1.27 ms, and three clocks were flagged.
 
-**Tests.** `GoodClockPropertyTest`, `GoodClockTest` and `KnownClockIssuesTest.errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport`.
+| Cause | Fix |
+|---|---|
+| A standing queue counted as the path. When it emptied for one block and returned in one direction, the other direction proved a shift | One shorter round trip ends the longer path |
+| The shortest path reversed such a shift in full, although part had decayed, which left a proof in the opposite direction | The decayed part is not reversed |
+| Baselines are net of the worker's common offset, which the peers' queues move. Baselines from different times were therefore not comparable | Each is compared with the gateway's own proven offset. Its distance from the firms' median of that difference counts as noise, and that median limits the common offset in the fit |
+| The fit took a distorted baseline for an unsynchronized clock | Far beyond an unrefuted report, it is taken for the path |
+| A session without a baseline passed no path delay to the next | It passes the least one known |
+
+| Same search | Markets beyond a report | Worst residual | Flags | RMS error |
+|---|---|---|---|---|
+| Before | 18 | 1,269 µs | 3 | 5.27 µs |
+| After | 5 | 84 µs | 0 | 5.18 µs |
+
+Letting a queued gateway follow its peers' proven shift changed no result. Freezing a baseline during a queue removed one more market of the 1,200, and was not kept.
+
+**What remains.** A correction is an estimate, and only `strict_reported_bounds` keeps every time within its report. In the worst of the five markets, the
+delays are 310 µs up and 412 µs down for 2.6 s, and then 561 and 254 µs. A path with the first delays, a new queue of 93 µs on its uplink and a clock that falls behind by 158 µs gives the same probes.
+That [must be followed](bug-drift-after-longer-path.md).
+
+**Tests.** `GoodClockPropertyTest`, of which `queueThatChangesDirectionMovesNoGoodClock` is an expected failure, `GoodClockTest` and `KnownClockIssuesTest.errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport`.

@@ -13,8 +13,22 @@ Found in benchmark runs; see [offset estimation](offset-estimation.md) and [flag
 
 **Cost.** A revision takes about 1 ms of the sequencer's thread, at most once in 100 ms. Healthy gateways' bound ratios in `simulate` are unchanged. In three recordings from overloaded hosts, 0.06 to 1.1% of good clocks' frames got a wider bound.
 
-**Still open.** A clock that falls behind by x lengthens its uplink transits by x, and shortens its downlink transits by x. While every downlink
-probe queues for longer than x, a right clock with a longer uplink queue and a shorter downlink queue gives the same probes. Covering that would
-widen every reporting gateway's bound to its queueing, and following it was the cause of the false flags. So the report is believed.
+**Behind standing queues.** A clock that falls behind by x lengthens its uplink transits by x, and shortens its downlink transits by x. While every downlink
+probe queues for longer than x, a right clock with a longer uplink queue and a shorter downlink queue gives the same probes. Following that was the cause of the false flags.
+The bound now covers the filter's shift against the peers from the same threshold on, and the correction still needs a proof.
 
-**Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, an expected failure.
+We simulated 20 markets of 12 gateways that report 45 µs. One drifts by 200 µs behind queues of 2 ms.
+
+| The bound also covers | Orders beyond it, all paths queue | Only its own does | Good clocks' mean bound when all queue |
+|---|---|---|---|
+| The proven shift | 12,774 | 12,281 | 45.5 µs |
+| **The filter's shift** | **145** | **801** | **45.9 µs** |
+| The envelope's too | 145 | 698 | 60 µs |
+| All queueing | 0 | 0 | 1,670 µs |
+
+The mean bound in 40 markets of `GoodClockPropertyTest` grew from 541 to 565 µs. On `peak.toml` with a delay jitter of 150 µs, the bound ratio stayed at 1.31 and 1.53 (p50 and p99). Covering all
+queueing raised it to 1.49 and 2.50.
+
+**Still open.** A drift is not covered while it is within the queue's noise, or in the first 1.6 s of a queue that the peers do not share. Only the last row covers those, and it widens every bound.
+
+**Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, and `driftBehindOwnStandingQueueStaysWithinDeclaredBounds`, an expected failure.

@@ -6,7 +6,7 @@ package org.bilbrook.core.clock;
  */
 final class CommonShift {
   /** With fewer votes, one firm could decide the median. */
-  private static final int MIN_VOTE_COUNT = 3;
+  static final int MIN_VOTE_COUNT = 3;
 
   private static final int RECENT_BLOCK_COUNT = 8;
 

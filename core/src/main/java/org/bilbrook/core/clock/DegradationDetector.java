@@ -105,8 +105,10 @@ final class DegradationDetector {
     }
     double boundNs = estimator.getReportedBoundNs();
     double jitterNs = estimator.getReadingJitterNs();
-    if (estimator.getMinErrorNs() + jitterNs > boundNs
-        || estimator.getMaxErrorNs() + jitterNs < -boundNs) {
+    boolean isMarketTimeUsed = isRefuted || estimator.isMarketTimeComparable();
+    if (isMarketTimeUsed
+        && (estimator.getMinErrorNs() + jitterNs > boundNs
+            || estimator.getMaxErrorNs() + jitterNs < -boundNs)) {
       return true;
     }
     if (estimator.jitter.getSampleCount() >= MIN_JITTER_SAMPLE_COUNT
@@ -118,7 +120,8 @@ final class DegradationDetector {
     // error that is harmless by the market's standard is not worth the risk of a false flag.
     double harmlessNs = HARMLESS_DEVIATION_COUNT * maxDeviationNs;
     double errorNs = estimator.getErrorNs();
-    boolean isShifted = estimator.shift.isShiftConfirmed();
+    boolean isShifted =
+        estimator.shift.isShiftConfirmed() && (isMarketTimeUsed || estimator.hasPeers());
     if (Double.isInfinite(boundNs)) {
       // A clock that reports no bound is held to its own baseline.
       isShifted &= Math.abs(estimator.shift.getClockShiftNs()) > harmlessNs;

@@ -148,6 +148,16 @@ final class OffsetEstimator {
     return hasUncorrectedError;
   }
 
+  /** Returns whether the offset from market time can refute a report. */
+  boolean isMarketTimeComparable() {
+    return !worker.isFitOverdue();
+  }
+
+  /** Returns whether the shift is measured against other firms, and not against market time. */
+  boolean hasPeers() {
+    return worker.common.hasPeers();
+  }
+
   /** Returns the reported bound, or infinity. */
   double getReportedBoundNs() {
     return boundNs;
@@ -245,9 +255,9 @@ final class OffsetEstimator {
         boundNs,
         isSettled ? shift.envelope.baseline.getOffsetNs() : 0,
         isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? getBaselineDelayNs() : 0,
+        isSettled ? getBaselineDelayNs() : shift.proven.getMinDelayNs(),
         limitNs,
-        worker.commonEnvelope.getOffsetNs(),
+        worker.getCommonOffsetNs(),
         marketBoundNs,
         shift.isShifted() ? shift.getClockShiftNs() : 0,
         inheritedErrorNs,

@@ -14,7 +14,8 @@ import java.nio.ByteBuffer;
  * @param baselineNs the long-run offset if both directions were equally fast, net of {@code
  *     commonShiftNs}
  * @param baselineNoiseNs standard deviation of the baseline's error
- * @param halfRoundTripNs half the long-run round trip without queueing
+ * @param halfRoundTripNs half the long-run round trip without queueing. Without a baseline, the
+ *     least one known, or 0
  * @param errorLimitNs the report at the baseline less the jitter's extent, or infinity
  * @param commonShiftNs the shift that the gateways of the worker share
  * @param marketBoundNs the error bound of the worker's market time

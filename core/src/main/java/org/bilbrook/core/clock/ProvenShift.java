@@ -70,6 +70,10 @@ final class ProvenShift {
   private double inheritedDelayNs = Double.POSITIVE_INFINITY;
   private double usualExcessNs = Double.POSITIVE_INFINITY;
   private double shiftNs;
+
+  /** What {@link #decayShift} has added to the shift since the shortest path was last in use. */
+  private double decayedNs;
+
   private double commonShiftNs;
   private double commonTotalNs;
   private double previousUplinkNs = Double.POSITIVE_INFINITY;
@@ -91,12 +95,19 @@ final class ProvenShift {
     if (Double.isInfinite(delayNs)) {
       return;
     }
+    if (isOnLongerPath() && blockDelayNs < currentPath.delayNs - MIN_PATH_CHANGE_NS) {
+      // One block with a shorter round trip shows that the longer path was a standing queue.
+      currentPath.setDelay(Math.max(blockDelayNs, shortestPath.delayNs));
+      recentDelaysNs.addValue(currentPath.delayNs);
+    }
     updatePathDelay(delayNs);
     double offsetNs = (downlinkNs - uplinkNs) / 2;
-    double movementNs =
-        shortestPath.clampMovement(
-            currentPath.clampMovement(0, offsetNs, delayNs), offsetNs, delayNs);
-    shiftNs += movementNs;
+    double currentMovementNs = currentPath.clampMovement(0, offsetNs, delayNs);
+    double movementNs = shortestPath.clampMovement(currentMovementNs, offsetNs, delayNs);
+    // When the shortest path reverses a movement, the decay has already removed part of it.
+    double reversedNs = Numbers.clampToward(movementNs - currentMovementNs, decayedNs, 0);
+    decayedNs = isOnLongerPath() ? decayedNs - reversedNs : 0;
+    shiftNs += movementNs - reversedNs;
     currentPath.moveOffset(movementNs);
     currentPath.narrowRange(offsetNs, delayNs);
     shortestPath.moveOffset(movementNs);
@@ -126,19 +137,39 @@ final class ProvenShift {
 
   /** Keeps the shift relative to a baseline that absorbs all but {@code filterShiftNs} of it. */
   void decayShift(double filterShiftNs, double filterToleranceNs) {
-    shiftNs +=
+    double decayNs =
         DECAY_GAIN * (Numbers.clampToward(shiftNs, filterShiftNs, filterToleranceNs) - shiftNs);
+    shiftNs += decayNs;
+    decayedNs += decayNs;
     commonShiftNs -= DECAY_GAIN * commonShiftNs;
   }
 
   void clearShift() {
     shiftNs = 0;
+    decayedNs = 0;
     commonShiftNs = 0;
   }
 
   /** Returns the movement against the worker's other firms. */
   double getShiftNs() {
     return shiftNs;
+  }
+
+  /** Returns the offset from market time on the shortest path, less the shift. */
+  double getUnshiftedOffsetNs() {
+    return (shortestPath.minOffsetNs + shortestPath.maxOffsetNs) / 2 - shiftNs;
+  }
+
+  /** Returns how far {@link #getUnshiftedOffsetNs()} can be wrong. */
+  double getOffsetToleranceNs() {
+    return (shortestPath.maxOffsetNs - shortestPath.minOffsetNs) / 2
+        + (recentDelaysNs.isFull() ? getResolutionNs() : 0);
+  }
+
+  /** Returns the least delay of this session and the previous one, or 0 if there is none. */
+  double getMinDelayNs() {
+    double delayNs = Math.min(shortestPath.delayNs, inheritedDelayNs);
+    return Double.isFinite(delayNs) ? delayNs : 0;
   }
 
   /** Returns whether the other firms have moved against market time, and this clock has not. */
@@ -158,6 +189,10 @@ final class ProvenShift {
   /** Returns the movement that the path's usual queueing can hide. */
   double getResolutionNs() {
     return 2 * usualExcessNs;
+  }
+
+  private boolean isOnLongerPath() {
+    return currentPath.delayNs - shortestPath.delayNs > MIN_PATH_CHANGE_NS;
   }
 
   private void updatePathDelay(double delayNs) {
@@ -181,7 +216,7 @@ final class ProvenShift {
   }
 
   private void setMargins(double maxMarginNs) {
-    double minDelayNs = Math.min(shortestPath.delayNs, inheritedDelayNs);
+    double minDelayNs = getMinDelayNs();
     currentPath.marginNs = Math.min(maxMarginNs, currentPath.delayNs - minDelayNs);
     shortestPath.marginNs = Math.min(maxMarginNs, shortestPath.delayNs - minDelayNs);
   }

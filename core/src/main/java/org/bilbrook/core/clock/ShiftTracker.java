@@ -34,6 +34,9 @@ final class ShiftTracker {
   /** A moving clock can stop or turn, and the filter needs about this long to follow. */
   private static final double RATE_HORIZON_NS = 150e6;
 
+  /** A delay above this multiple of the least one is a queue's or a much longer route's. */
+  private static final double MIN_QUEUED_DELAY_RATIO = 1.5;
+
   private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
   private static final int MATURE_BLOCK_COUNT = 5 * SETTLING_BLOCK_COUNT;
@@ -62,6 +65,10 @@ final class ShiftTracker {
   /** The sum of the shifts that the standby flow has shown to be the path's. */
   private double pathShiftNs;
 
+  /** The least distance between the baseline and one that is comparable with the peers'. */
+  private double baselineMismatchNs;
+
+  private double lastDelayNs;
   private double delayChangeNs;
   private double meanDelayChangeNs;
 
@@ -88,6 +95,7 @@ final class ShiftTracker {
   void reset(long timeNs) {
     startTimeNs = timeNs;
     pathShiftNs = 0;
+    baselineMismatchNs = 0;
     isSignificant = false;
     block.clear();
     baseline.reset();
@@ -189,7 +197,8 @@ final class ShiftTracker {
   }
 
   private void addBlock(long timeNs, CommonShift common) {
-    recentDelaysNs.addValue(block.getHalfRoundTripNs());
+    lastDelayNs = block.getHalfRoundTripNs();
+    recentDelaysNs.addValue(lastDelayNs);
     if (canRestart() && (common.wereBaselinesCongested() || wasBaselineCongested())) {
       reset(nowNs);
       return;
@@ -293,13 +302,16 @@ final class ShiftTracker {
         getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs)));
   }
 
-  /** Returns the magnitude of the proven shift that the filter has not followed, as under noise. */
+  /**
+   * Returns the magnitude of the shift that the correction lacks: a proven one that the filter has
+   * not followed, as under noise, or one against the peers that queueing could also explain.
+   */
   double getUnfollowedShiftNs(double reportedBoundNs) {
-    double provenNs = Math.abs(proven.getShiftNs());
+    double shiftNs = Math.max(Math.abs(proven.getShiftNs()), hasPeers ? Math.abs(getShiftNs()) : 0);
     // A young baseline may never have seen an empty queue.
-    return provenNs > Math.max(MIN_SHIFT_NS, reportedBoundNs / 2)
+    return shiftNs > Math.max(MIN_SHIFT_NS, reportedBoundNs / 2)
             && baseline.getBlockCount() >= MATURE_BLOCK_COUNT
-        ? Math.max(0, provenNs - Math.abs(getClockShiftNs()))
+        ? Math.max(0, shiftNs - Math.abs(getClockShiftNs()))
         : 0;
   }
 
@@ -323,7 +335,31 @@ final class ShiftTracker {
     double queueNs =
         proven.getQueueingNs(envelope.baseline.getDelayNs() + envelope.baseline.getCommonDelayNs());
     return Math.max(
-        Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance()), queueNs - getProofMarginNs());
+        Math.max(Math.sqrt(NOISE_SHARE * baseline.getOffsetVariance()), baselineMismatchNs),
+        queueNs - getProofMarginNs());
+  }
+
+  /**
+   * Returns the common offset that the baseline is net of, by this gateway's own transits. It is
+   * equal for all of a worker's gateways, unless the peers' queues moved it while a baseline
+   * formed.
+   */
+  double getImpliedCommonOffsetNs() {
+    return proven.getUnshiftedOffsetNs() + localOffsetNs - envelope.baseline.getOffsetNs();
+  }
+
+  /** Compares {@link #getImpliedCommonOffsetNs()} with its median over the worker's firms. */
+  void updateBaselineMismatch(double medianOffsetNs) {
+    // A route of about the shortest delay moves the proven offset, but not the baseline.
+    boolean isQueued =
+        Math.min(lastDelayNs, getRecentDelayNs()) > MIN_QUEUED_DELAY_RATIO * proven.getMinDelayNs();
+    if (!isQueued && !wasBlockAccepted) {
+      return;
+    }
+    double differenceNs = getImpliedCommonOffsetNs() - medianOffsetNs;
+    double routeNs = Numbers.clampToward(differenceNs, isQueued ? 0 : routes.getAsymmetryNs(), 0);
+    double distanceNs = Math.abs(differenceNs - routeNs);
+    baselineMismatchNs = Math.max(0, distanceNs - proven.getOffsetToleranceNs() - MIN_SHIFT_NS);
   }
 
   /** Returns whether the round trip has since halved, and the baseline is noisy on that scale. */

@@ -27,6 +27,9 @@ public final class WorkerClocks {
   /** A larger change of the market offset follows a step of the clocks, and applies at once. */
   private static final long MAX_OFFSET_LAG_NS = 1_000_000;
 
+  /** A common offset that is further from the one that the baselines imply includes a queue. */
+  private static final double MAX_COMMON_OFFSET_ERROR_NS = 30_000;
+
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
@@ -41,13 +44,19 @@ public final class WorkerClocks {
 
   private final BitSet votedFirmIds = new BitSet();
   private final FirmVotes provenShiftVotes = new FirmVotes();
+  private final FirmVotes impliedOffsetVotes = new FirmVotes();
   private MarketFit fit = MarketFit.NONE;
   private long fitTimeNs;
+  private boolean isFitOverdue;
   private long utcOffsetNs;
 
   /** The sum of the proven shifts that the firms have shared. */
   private double commonProvenShiftNs;
 
+  /** The median of {@link ShiftTracker#getImpliedCommonOffsetNs()}, if enough firms voted. */
+  private double impliedOffsetNs;
+
+  private boolean hasImpliedOffset;
   private long blockStartNs;
   private long blockNumber;
   private long firstFitEndNs = Long.MAX_VALUE;
@@ -98,6 +107,7 @@ public final class WorkerClocks {
     }
     fit = newFit;
     fitTimeNs = marketTimeNs;
+    isFitOverdue = false;
     commonDelayNs = commonEnvelope.getBaselineDelayNs();
   }
 
@@ -112,8 +122,9 @@ public final class WorkerClocks {
     utcOffsetNs = newUtcOffsetNs;
     long ageNs = marketTimeNs - fitTimeNs;
     long changeNs = utcOffsetNs - fit.getUtcOffsetNs();
+    isFitOverdue = ageNs > OFFSET_TRANSITION_NS;
     if (fit.isFitted()
-        && ageNs > OFFSET_TRANSITION_NS
+        && isFitOverdue
         && Math.abs(changeNs) > MAX_STALE_FIT_ERROR_NS + marketBoundNs) {
       long maxSlewNs = (long) (MAX_MARKET_SLEW_RATE * ageNs);
       fit = fit.createUnfitted(Math.max(-maxSlewNs, Math.min(changeNs, maxSlewNs)));
@@ -136,6 +147,23 @@ public final class WorkerClocks {
 
   MarketFit getFit() {
     return fit;
+  }
+
+  /** Returns the envelopes' common offset, without the part that a standing queue has caused. */
+  double getCommonOffsetNs() {
+    double offsetNs = commonEnvelope.getOffsetNs();
+    return hasImpliedOffset
+        ? impliedOffsetNs
+            + Numbers.clampMagnitude(offsetNs - impliedOffsetNs, MAX_COMMON_OFFSET_ERROR_NS)
+        : offsetNs;
+  }
+
+  /**
+   * Returns whether market time can have slewed away from the fit. While a majority of the replicas
+   * is unreachable, the offset to UTC does not show that.
+   */
+  boolean isFitOverdue() {
+    return isFitOverdue;
   }
 
   long getUtcOffsetNs() {
@@ -166,7 +194,7 @@ public final class WorkerClocks {
    * that rests on a report need not cover market time.
    */
   boolean areReportsComparable() {
-    return fit.isUncertaintyProven() && blockStartNs >= unprovenFitEndNs;
+    return fit.isUncertaintyProven() && !isFitOverdue && blockStartNs >= unprovenFitEndNs;
   }
 
   /** Returns what a bound that rests on the causal bracket adds for the market offset's error. */
@@ -221,6 +249,7 @@ public final class WorkerClocks {
       activeEstimators.get(index).getShiftTracker().updateEnvelope(commonEnvelope);
     }
     countProvenShifts();
+    compareBaselines();
     activeEstimators.clear();
     votedFirmIds.clear();
     blockNumber++;
@@ -234,8 +263,20 @@ public final class WorkerClocks {
       shift.proven.setCommonTotal(commonProvenShiftNs);
       if (shift.isSettled() && tryVote(estimator, shift.baseline)) {
         provenShiftVotes.addVote(shift.proven.getShiftNs());
+        impliedOffsetVotes.addVote(shift.getImpliedCommonOffsetNs());
       }
     }
     commonProvenShiftNs += provenShiftVotes.takeMedian(0);
+  }
+
+  private void compareBaselines() {
+    hasImpliedOffset = impliedOffsetVotes.getCount() >= CommonShift.MIN_VOTE_COUNT;
+    impliedOffsetNs = impliedOffsetVotes.takeMedian(impliedOffsetNs);
+    for (int index = 0; hasImpliedOffset && index < activeEstimators.size(); index++) {
+      ShiftTracker shift = activeEstimators.get(index).getShiftTracker();
+      if (shift.isSettled()) {
+        shift.updateBaselineMismatch(impliedOffsetNs);
+      }
+    }
   }
 }

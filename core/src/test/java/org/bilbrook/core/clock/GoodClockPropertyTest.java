@@ -29,9 +29,19 @@ class GoodClockPropertyTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
   void logonsDuringLastingOverloadMoveNoGoodClock() {
-    assertNoViolations(67, 99);
+    assertNoViolations(67, 99, 401, 861, 952);
+  }
+
+  @Test
+  void queueThatEmptiesForOneBlockMovesNoGoodClock() {
+    assertNoViolations(393, 1149);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
+  void queueThatChangesDirectionMovesNoGoodClock() {
+    assertNoViolations(410);
   }
 
   private static void assertNoViolations(long... seeds) {

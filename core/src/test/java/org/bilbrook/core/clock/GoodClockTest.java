@@ -49,6 +49,37 @@ class GoodClockTest {
     assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
   }
 
+  /** Without a majority of the replicas, the offset to UTC does not show the slew either. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "-60, 0", "20, 1", "-20, 1"})
+  void slewOfMarketTimeInOutageFlagsNoClock(double slewPpm, int workerIndex) {
+    market.logOn(gateway, workerIndex);
+    market.addGateway(0, 0, -1, 60);
+    runWarmUp();
+
+    market.hasLeader = false;
+    market.gateways.forEach(each -> each.offsetUs = createRamp(0, 30 * slewPpm, 6, 30));
+    market.runFor(30);
+    market.hasLeader = true;
+    market.utcOffsetNs = Math.round(30_000 * slewPpm);
+    market.runFor(5);
+
+    market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
+    assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
+    assertTrue(gateway.estimator.getBoundNs() < 60_000, "bound " + gateway.estimator.getBoundNs());
+  }
+
+  @Test
+  void driftAgainstPeersIsFlaggedInOutage() {
+    runWarmUp();
+
+    market.hasLeader = false;
+    gateway.offsetUs = createRamp(0, -300, 12, 1);
+    market.runFor(8);
+
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+  }
+
   @ParameterizedTest
   @CsvSource({"-3000, 30", "3000, 30", "-500, 30", "500, 30", "-3000, -1", "500, -1"})
   void undetectedJumpOfMarketTimeMovesNoOrder(long jumpUs, double boundUs) {

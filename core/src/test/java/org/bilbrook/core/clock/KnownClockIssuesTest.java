@@ -37,17 +37,17 @@ class KnownClockIssuesTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
   void driftBehindStandingQueuesStaysWithinDeclaredBounds() {
-    runWarmUp();
+    runDriftBehindQueues(market.gateways);
 
-    gateway.offsetUs = createRamp(0, -200, 6.5, 3);
-    for (SimulatedGateway each : market.gateways) {
-      each.uplinkUs = timeS -> 2_000;
-      each.downlinkUs = timeS -> 2_000;
-      each.downlinkQueueingUs = timeS -> 1_000;
-    }
-    market.runFor(4);
+    assertEquals(0, gateway.violationCount);
+    assertEquals(45, market.gateways.get(1).getMeanBoundUs(), 3);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
+  void driftBehindOwnStandingQueueStaysWithinDeclaredBounds() {
+    runDriftBehindQueues(List.of(gateway));
 
     assertEquals(0, gateway.violationCount);
   }
@@ -101,6 +101,18 @@ class KnownClockIssuesTest {
   private void runWarmUp() {
     market.runFor(6);
     gateway.clearStatistics();
+  }
+
+  private void runDriftBehindQueues(List<SimulatedGateway> queuedGateways) {
+    runWarmUp();
+    market.gateways.forEach(SimulatedGateway::clearStatistics);
+    gateway.offsetUs = createRamp(0, -200, 6.5, 3);
+    for (SimulatedGateway each : queuedGateways) {
+      each.uplinkUs = timeS -> 2_000;
+      each.downlinkUs = timeS -> 2_000;
+      each.downlinkQueueingUs = timeS -> 1_000;
+    }
+    market.runFor(4);
   }
 
   private GatewayModel buildEntry() {

@@ -22,6 +22,7 @@ final class SimulatedMarket {
   final List<SimulatedGateway> gateways = new ArrayList<>();
 
   long utcOffsetNs;
+  boolean hasLeader = true;
 
   /**
    * The largest gap between two declared intervals of one block, each relative to its order's true
@@ -107,7 +108,7 @@ final class SimulatedMarket {
     }
     maxIntervalGapNs = Math.max(maxIntervalGapNs, maxStartNs - minEndNs);
     if (blockCount % BLOCKS_PER_FIT == 0) {
-      fit = gateways.isEmpty() ? MarketFit.NONE : computeFit();
+      fit = gateways.isEmpty() || !hasLeader ? MarketFit.NONE : computeFit();
     }
     for (WorkerClocks worker : workers) {
       worker.startBlock(toNs(getTimeS()), 0);
