@@ -140,6 +140,7 @@ final class FrameProcessor {
     pacer.recordArrivals(session.pace, frame.stampCount, receiveTimeNs);
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
+      session.window.minOpenNs = 0;
     } else if (frame.isWatermark) {
       advanceWatermark(session, marketTimeNs);
     }
@@ -162,6 +163,8 @@ final class FrameProcessor {
         pacer.computeMaxFrameGapNs(pace) + pace.transitNs + settings.slackNs(),
         pacer.computeAllowanceNs(pace),
         marketTimeNs);
+    session.window.minOpenNs =
+        pace.transitNs + Math.min(settings.slackNs(), settings.frameIntervalNs());
     session.watermarkStampNs = estimator.getWatermarkNs() + estimator.getCorrectionNs();
     session.hasWatermark = true;
   }

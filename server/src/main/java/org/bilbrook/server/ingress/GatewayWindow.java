@@ -22,6 +22,12 @@ final class GatewayWindow {
   /** False after the wait for this gateway has run out, until its next watermark. */
   boolean isAwaited;
 
+  /**
+   * While the gateway is not awaited, slots still close no sooner than this, which a fresh order
+   * needs to arrive. That is no longer than they stay open while it is punctual.
+   */
+  long minOpenNs;
+
   /** Before this time the gateway is not awaited once it is late. */
   long creditStartNs;
 

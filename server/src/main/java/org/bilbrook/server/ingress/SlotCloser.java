@@ -96,6 +96,7 @@ final class SlotCloser {
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
       if (!window.isAwaited) {
+        closableThroughNs = Math.min(closableThroughNs, nowNs - window.minOpenNs);
         continue;
       }
       if (drainTimeNs > window.dueNs) {

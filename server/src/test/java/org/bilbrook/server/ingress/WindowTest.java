@@ -147,6 +147,22 @@ class WindowTest {
   }
 
   @Test
+  void acceptsFreshOrderInFirstFrameAfterStall() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.simulation.setDelay("gateway0", "ingress0", 300_000, 0);
+    fixture.runMilliseconds(200);
+    gateway.network.setPaused(true);
+    fixture.runMilliseconds(50);
+
+    long lateOrder = gateway.submitOrder(-3 * MILLISECOND_NS);
+    gateway.submitOrder(0);
+    gateway.network.setPaused(false);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(lateOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+  }
+
+  @Test
   void stopsWaitingForFirmThatStallsRepeatedly() {
     fixture.startTrading(3, 2000);
     List<SimulatedGateway> staller = fixture.gateways.subList(0, 1);
