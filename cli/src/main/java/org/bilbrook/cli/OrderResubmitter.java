@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submits the latest order again if its window closed, because a process on busy CPUs can be
- * descheduled between any stamp and its frame. An earlier order is never submitted again, since
- * that would reorder the input. Thread-safe. See journal/client-bursts.md.
+ * descheduled between any stamp and its frame. After an eviction that refusal is {@code
+ * OVERLOADED}. An earlier order is never submitted again, since that would reorder the input.
+ * Thread-safe. See journal/client-bursts.md.
  */
 final class OrderResubmitter {
   /** An order whose refusal took longer, as in an outage, may be out of date. */
@@ -41,7 +42,7 @@ final class OrderResubmitter {
   /** Returns true if the order was submitted again, so that a later outcome replaces this one. */
   synchronized boolean tryResubmitOrder(long gatewaySequence, RefusalReason reason) {
     try {
-      return reason == RefusalReason.WINDOW_CLOSED
+      return (reason == RefusalReason.WINDOW_CLOSED || reason == RefusalReason.OVERLOADED)
           && latestOrder != null
           && gatewaySequence == latestSequence
           && clock.nanoTime() - latestOrder.firstSubmitTimeNs() < MAX_ORDER_AGE_NS

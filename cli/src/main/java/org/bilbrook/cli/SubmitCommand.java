@@ -133,6 +133,7 @@ final class SubmitCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long intervalNs =
         maxOrdersPerSecond == 0 ? 0 : Math.ceilDiv(TimeUnit.SECONDS.toNanos(1), maxOrdersPerSecond);
+    OrderResubmitter.Submitter submitter = isPublisher ? client::submit : client::submitUnstamped;
     long dueTimeNs = System.nanoTime();
     for (byte[] payload = reader.readPayload(); payload != null; payload = reader.readPayload()) {
       printer.acquirePermit();
@@ -141,7 +142,7 @@ final class SubmitCommand implements Callable<Integer> {
       }
       printer.checkOutput();
       // The client's buffer holds every permitted order, so only its handoff queue can be full.
-      while (!resubmitter.trySubmitOrder(client::submit, payload)) {
+      while (!resubmitter.trySubmitOrder(submitter, payload)) {
         LockSupport.parkNanos(BACKPRESSURE_DELAY_NS);
       }
     }

@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import static org.bilbrook.protocol.RefusalReason.OVERLOADED;
 import static org.bilbrook.protocol.RefusalReason.RATE_LIMITED;
 import static org.bilbrook.protocol.RefusalReason.WINDOW_CLOSED;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -61,6 +62,12 @@ class OrderResubmitterTest {
 
     assertEquals(3, submittedPayloads.size());
     assertEquals(2, output.toString().lines().count());
+  }
+
+  @Test
+  void resubmitsOrderThatEvictionDelayed() {
+    assertTrue(resubmitter.tryResubmitOrder(1, OVERLOADED));
+    assertEquals(List.of(payload, payload), submittedPayloads);
   }
 
   @Test

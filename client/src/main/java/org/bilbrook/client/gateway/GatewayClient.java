@@ -41,6 +41,9 @@ public final class GatewayClient implements AutoCloseable {
 
   private static final long POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  /** Marks an order in the handoff that the client's thread must stamp. */
+  private static final long NO_STAMP = Long.MIN_VALUE;
+
   /** Serializes the callers of {@code submit}. No frame needs it, so they cannot delay one. */
   private final Object submitLock = new Object();
 
@@ -64,6 +67,10 @@ public final class GatewayClient implements AutoCloseable {
   private volatile long nextOutcomeSequence;
   private volatile long epoch;
   private final AtomicLong supplierCallCount = new AtomicLong();
+
+  // Used only by the client's thread.
+  private final StampScheduler stampScheduler = new StampScheduler();
+  private boolean isStampDue;
 
   private GatewayClient(GatewaySettings settings, GatewayListener listener, Network network) {
     this.network = network;
@@ -159,6 +166,19 @@ public final class GatewayClient implements AutoCloseable {
       long gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
       network.wakeup();
       return gatewaySequence;
+    }
+  }
+
+  /**
+   * Like {@link #submit(byte[])}, but the client's thread stamps the order when it sends its next
+   * punctual frame, or else after 100 ms. A stall of this host then delays the order instead of
+   * getting it refused. For orders whose time does not matter, such as those of a file. A stamped
+   * order behind it waits too, and can be refused.
+   */
+  public long submitUnstamped(byte[] payload) throws GatewayException {
+    synchronized (submitLock) {
+      arrayView.wrap(payload);
+      return submit(NO_STAMP, arrayView, 0, payload.length);
     }
   }
 
@@ -263,7 +283,16 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   private boolean transferOrder(long stampNs, DirectBuffer payload, int offset, int length) {
-    return client.submit(stampNs, payload, offset, length) >= 0;
+    if (stampNs != NO_STAMP) {
+      return client.submit(stampNs, payload, offset, length) >= 0;
+    }
+    isStampDue =
+        isStampDue
+            || stampScheduler.checkStampDue(
+                client.getState() == GatewayState.LOGGED_ON,
+                client.getNextDeadlineNs(),
+                network.getClock().nanoTime());
+    return isStampDue && client.submit(payload, offset, length) >= 0;
   }
 
   /** Runs the embedded client, and publishes its progress to the application's threads. */
@@ -279,6 +308,7 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public int doWork() {
       int workCount = handoff.transferOrders() + sendDueFrame();
+      isStampDue = false;
       updateLimit();
       nextOutcomeSequence = client.getNextGatewaySequence() - client.getOutstandingCount();
       if (state == GatewayState.CONNECTING) {
