@@ -43,7 +43,10 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookreplicalagging
 
       - alert: BilbrookFrequentElections
-        expr: max(max_over_time(bilbrook_log_term[10m]) - min_over_time(bilbrook_log_term[10m])) > 3
+        # A restore or forced recovery raises the term by 1,000 or more. The median ignores a wiped replica.
+        expr: >
+          quantile(0.5, sum_over_time(
+            (bilbrook_log_term - bilbrook_log_term offset 15s >= 0 < 1000)[10m:15s])) > 3
         labels: {severity: warning}
         annotations:
           summary: More than three elections in ten minutes

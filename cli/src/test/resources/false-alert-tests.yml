@@ -18,6 +18,13 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="BilbrookFrequentElections"}[40m])', eval_time: 40m}
 
+  - name: a restore raises the term by 1,000 or more
+    interval: 15s
+    input_series:
+      - {series: 'bilbrook_log_term', values: '1x20 stale _ _ 927321 927322x100'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="BilbrookFrequentElections"}[30m])', eval_time: 30m}
+
   - name: two of three replica hosts are 2 s ahead
     interval: 1m
     input_series:
