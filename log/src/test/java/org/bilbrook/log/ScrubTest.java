@@ -63,6 +63,32 @@ class ScrubTest {
   }
 
   @Test
+  void scrubReplacesDeletedSnapshots() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(100);
+    LogFiles.SNAPSHOT_NAMES.forEach(replica.getDisk()::deleteFile);
+
+    replica.getLog().getHistoryAgent().requestScrub();
+    cluster.runForMs(1000);
+
+    assertTrue(LogFiles.SNAPSHOT_NAMES.stream().anyMatch(replica.getDisk()::hasFile));
+    cluster.createBackup(replica);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata", "retention"})
+  void scrubReplacesDamagedFileWhileTrading(String name) {
+    LogFiles.storeFirstRetainedNumber(replica.getDisk(), 0);
+    byte[] expected = replica.getDisk().readAll(name);
+    replica.getDisk().flipBit(name, 10);
+
+    replica.getLog().getHistoryAgent().requestScrub();
+    cluster.runForMs(1000);
+
+    assertArrayEquals(expected, replica.getDisk().readAll(name));
+  }
+
+  @Test
   void replicaThatRestartsDailyScrubs() {
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(CHECKPOINT_DELAY_MS);

@@ -1,5 +1,6 @@
 package org.bilbrook.log.history;
 
+import java.io.UncheckedIOException;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.TreeSet;
@@ -236,6 +237,15 @@ public final class History implements SegmentReader.Range {
     firstCompleteNumber = Math.max(firstCompleteNumber, segmentNumber);
     damagedNumbers.headSet(segmentNumber).clear();
     olderNumbers.headSet(segmentNumber).clear();
+  }
+
+  /** Replaces the retention file from memory, in case it is damaged. */
+  void rewriteRetentionFile() {
+    try {
+      LogFiles.storeFirstRetainedNumber(disk, firstRetainedNumber);
+    } catch (UncheckedIOException e) {
+      LOGGER.error("The retention file in {} is not scrubbed: {}", disk, e.getMessage());
+    }
   }
 
   /** Returns the lowest segment on disk. */

@@ -11,7 +11,6 @@ import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.history.HistoryTask.Progress;
 import org.bilbrook.log.storage.LogFiles;
-import org.bilbrook.log.storage.SnapshotWriter;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ public final class HistoryAgent implements Agent {
   private final HistoryContext context;
   private final History history;
   private final Retention retention;
-  private final SnapshotWriter snapshotWriter;
+  private final Runnable scrubListener;
   private final List<HistoryLink> links = new ArrayList<>();
   private final long chunkIntervalNs;
   private final ScrubSchedule scrubSchedule;
@@ -48,7 +47,11 @@ public final class HistoryAgent implements Agent {
   /** The next segment of the current scrub, which runs downwards; -1 between scrubs. */
   private volatile long scrubNumber = -1;
 
-  /** Starts to listen on {@code network}, whose thread must then call {@link #doWork}. */
+  /**
+   * Starts to listen on {@code network}, whose thread must then call {@link #doWork}.
+   *
+   * @param scrubListener has the files that other threads write checked, at the start of a scrub
+   */
   public HistoryAgent(
       Network network,
       LogMembership membership,
@@ -57,8 +60,8 @@ public final class HistoryAgent implements Agent {
       int segmentLength,
       History history,
       Retention retention,
-      SnapshotWriter snapshotWriter) {
-    this.snapshotWriter = snapshotWriter;
+      Runnable scrubListener) {
+    this.scrubListener = scrubListener;
     this.history = history;
     this.retention = retention;
     context = new HistoryContext(disk, history, segmentLength, network.getClock());
@@ -206,7 +209,8 @@ public final class HistoryAgent implements Agent {
       long endNumber = history.getEndNumber();
       scrubNumber = scrubSchedule.startScrub(nowNs, endNumber, isScrubRequested);
       isScrubRequested = false;
-      snapshotWriter.requestScrub();
+      scrubListener.run();
+      history.rewriteRetentionFile();
       return new TailVerifyTask(context, endNumber);
     }
     long number = scrubNumber - 1;

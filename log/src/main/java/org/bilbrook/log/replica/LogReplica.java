@@ -97,7 +97,13 @@ public final class LogReplica implements ReplicatedLog {
             segmentLength,
             history,
             environment.retention(),
-            snapshotWriter);
+            () -> {
+              snapshotWriter.requestScrub();
+              // A probe stores the metadata again, which must not create it on a wiped disk.
+              if (writer.getDurableMetadata().isIntact()) {
+                writer.requestProbe();
+              }
+            });
     var storage =
         new Consensus.Storage(
             tail,

@@ -28,7 +28,7 @@ public final class SnapshotWriter implements Agent {
     pending = snapshot;
   }
 
-  /** Requests that damaged snapshot files be replaced. Thread-safe. */
+  /** Requests that damaged or missing snapshot files be replaced. Thread-safe. */
   public void requestScrub() {
     isScrubRequested = true;
   }
@@ -45,6 +45,7 @@ public final class SnapshotWriter implements Agent {
     if (isScrubRequested && tail.getDurablePosition() >= latest.getEndPosition()) {
       isScrubRequested = false;
       LogFiles.SNAPSHOT_NAMES.forEach(name -> repairFile(name, latest));
+      repairMissingFile(latest);
     }
     Snapshot snapshot = pending;
     long baseNumber = tail.getSnapshot().getSegmentNumber();
@@ -66,6 +67,23 @@ public final class SnapshotWriter implements Agent {
   @Override
   public String roleName() {
     return "snapshot-writer";
+  }
+
+  private void repairMissingFile(Snapshot latest) {
+    try {
+      if (latest.getSegmentNumber() > 0
+          && LogFiles.SNAPSHOT_NAMES.stream()
+              .map(disk::readAll)
+              .map(content -> content == null ? null : Snapshot.decode(content))
+              .noneMatch(
+                  stored ->
+                      stored != null && stored.getSegmentNumber() >= latest.getSegmentNumber())) {
+        LOGGER.error("The latest snapshot is missing from {}, and is replaced from memory", disk);
+        latest.withFirstStaleSegmentNumber(latest.getSegmentNumber()).storeAsOwn(disk);
+      }
+    } catch (UncheckedIOException e) {
+      LOGGER.error("The snapshots in {} are not scrubbed: {}", disk, e.getMessage());
+    }
   }
 
   /** Stores the {@code latest} snapshot again before it deletes a file that may have held it. */
