@@ -124,7 +124,7 @@ public final class GatewayClockEstimator {
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     if (!isFirstProbe) {
-      jumps.addProbe(probe, nowNs, estimator.getJumpNs());
+      jumps.addProbe(probe, nowNs, estimator.getJumpNs(), estimator.hasPeers());
     }
     boolean isMarketTimeSuspect = jumps.isJumpUnattributed();
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);

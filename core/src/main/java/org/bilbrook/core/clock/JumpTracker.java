@@ -8,6 +8,9 @@ final class JumpTracker {
   /** A node has detected its own jump within this time. */
   private static final long MAX_ATTRIBUTION_DELAY_NS = 100_000_000;
 
+  /** The firms have proven a shared jump within this time, also one that the node has missed. */
+  private static final long MAX_COMMON_SHIFT_DELAY_NS = 250_000_000;
+
   /** A firm that jumps more often cannot postpone its flag again. */
   private static final long MIN_JUMP_INTERVAL_NS = 1_000_000_000;
 
@@ -29,9 +32,10 @@ final class JumpTracker {
   }
 
   /** Adds a probe that shows a jump of at least {@code jumpNs}, which is 0 for none. */
-  void addProbe(Probe probe, long nowNs, double jumpNs) {
+  void addProbe(Probe probe, long nowNs, double jumpNs, boolean hasPeers) {
     if (nowNs - jumpTimeNs < MIN_JUMP_INTERVAL_NS) {
-      if (nowNs - jumpTimeNs > MAX_ATTRIBUTION_DELAY_NS || isMarketTimeConfirmed()) {
+      long maxDelayNs = hasPeers ? MAX_COMMON_SHIFT_DELAY_NS : MAX_ATTRIBUTION_DELAY_NS;
+      if (nowNs - jumpTimeNs > maxDelayNs || isMarketTimeConfirmed()) {
         unattributedJumpNs = 0;
       }
       return;

@@ -186,7 +186,7 @@ final class OffsetEstimator {
    * market offset's uncertainty.
    */
   double clampToBracket(double errorNs, double maxUncertaintyNs) {
-    double excessNs = Math.max(0, fit.getMarketUncertaintyNs() - maxUncertaintyNs);
+    double excessNs = Math.max(0, getMarketUncertaintyNs() - maxUncertaintyNs);
     return Numbers.clamp(errorNs, getMinErrorNs() + excessNs, getMaxErrorNs() - excessNs);
   }
 
@@ -197,19 +197,20 @@ final class OffsetEstimator {
 
   /** Returns the lowest error without jitter that causality allows. */
   double getMinErrorNs() {
-    return getMinOffsetNs() - fit.getMarketOffsetNs() - fit.getMarketUncertaintyNs();
+    return getMinOffsetNs() - fit.getMarketOffsetNs() - getMarketUncertaintyNs();
   }
 
   /** Returns the highest error without jitter that causality allows. */
   double getMaxErrorNs() {
-    return getMaxOffsetNs() - fit.getMarketOffsetNs() + fit.getMarketUncertaintyNs();
+    return getMaxOffsetNs() - fit.getMarketOffsetNs() + getMarketUncertaintyNs();
   }
 
   /** Returns how far from {@code errorNs} the error can be, even during the fastest slew. */
   double getCausalRadiusNs(double errorNs) {
     return slewProofBracket.getRadiusNs(errorNs + fit.getMarketOffsetNs() - readings.getOffsetNs())
         + marketBoundNs
-        + worker.getBoundMarginNs();
+        + worker.getBoundMarginNs()
+        + worker.getCommonJumpNs();
   }
 
   /** Returns the error that the next session inherits, or {@link KnownError#NONE}. */
@@ -307,6 +308,10 @@ final class OffsetEstimator {
         Math.min(deviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
     return Math.sqrt(
         readings.getOffsetVariance() + shift.getClockShiftVariance() + baselineNs * baselineNs);
+  }
+
+  private double getMarketUncertaintyNs() {
+    return fit.getMarketUncertaintyNs() + worker.getCommonJumpNs();
   }
 
   private double getMinOffsetNs() {

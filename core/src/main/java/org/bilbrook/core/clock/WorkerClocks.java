@@ -30,6 +30,10 @@ public final class WorkerClocks {
   /** A common offset that is further from the one that the baselines imply includes a queue. */
   private static final double MAX_COMMON_OFFSET_ERROR_NS = 30_000;
 
+  // Market time slews by less than the first in 3 s, and a node detects a jump beyond the second.
+  private static final double MIN_COMMON_JUMP_NS = 100_000;
+  private static final double MAX_COMMON_JUMP_NS = 1_500_000;
+
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
@@ -52,6 +56,11 @@ public final class WorkerClocks {
 
   /** The sum of the proven shifts that the firms have shared. */
   private double commonProvenShiftNs;
+
+  /** The values of {@link #commonProvenShiftNs} in the last 3 s. */
+  private final SampleWindow recentProvenShiftsNs = new SampleWindow(60);
+
+  private double commonJumpNs;
 
   /** The median of {@link ShiftTracker#getImpliedCommonOffsetNs()}, if enough firms voted. */
   private double impliedOffsetNs;
@@ -166,6 +175,14 @@ public final class WorkerClocks {
     return isFitOverdue;
   }
 
+  /**
+   * Returns the size of a recent movement that the firms share, or 0. It can be a jump of market
+   * time that is too small for the node to detect, and that the node has yet to correct.
+   */
+  double getCommonJumpNs() {
+    return commonJumpNs;
+  }
+
   long getUtcOffsetNs() {
     return utcOffsetNs;
   }
@@ -267,6 +284,9 @@ public final class WorkerClocks {
       }
     }
     commonProvenShiftNs += provenShiftVotes.takeMedian(0);
+    recentProvenShiftsNs.addValue(commonProvenShiftNs);
+    double rangeNs = recentProvenShiftsNs.getMax() - recentProvenShiftsNs.getQuantile(0);
+    commonJumpNs = rangeNs > MIN_COMMON_JUMP_NS ? Math.min(rangeNs, MAX_COMMON_JUMP_NS) : 0;
   }
 
   private void compareBaselines() {

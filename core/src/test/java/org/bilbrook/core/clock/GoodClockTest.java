@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,26 @@ class GoodClockTest {
     market.runFor(0.05);
 
     assertUnmoved();
+  }
+
+  /** The node takes such a jump for an error of its estimate, which it corrects within 1 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {-900, -500, 300, 500, 900})
+  void smallJumpOfMarketTimeFlagsNoClock(long jumpUs) {
+    List<SimulatedGateway> affectedGateways = List.copyOf(market.gateways);
+    for (int index = 0; index < 8; index++) {
+      market.addGateway(1, 0, index == 0 ? -1 : 30, 60);
+    }
+    runWarmUp();
+
+    affectedGateways.forEach(each -> each.nodeErrorNs = 1000 * jumpUs);
+    market.runFor(1);
+    affectedGateways.forEach(each -> each.nodeErrorNs = 0);
+    market.runFor(5);
+
+    market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
+    assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
+    assertTrue(gateway.estimator.getBoundNs() < 40_000, "bound " + gateway.estimator.getBoundNs());
   }
 
   @ParameterizedTest

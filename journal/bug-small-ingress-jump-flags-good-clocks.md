@@ -1,0 +1,17 @@
+# A jump of under 1 ms in an ingress's clock flagged its good clocks
+
+Found by an independent model tester of the clients' record.
+
+**Symptom.** A jump of 300 or 500 µs in an ingress host's `CLOCK_MONOTONIC_RAW` flagged all ten of its gateways `BOUND_REFUTED` for about 1 s. Declared bounds held.
+
+**Cause.** A node detects only a jump of over 1 ms, and corrects a smaller one as an error of its estimate. Meanwhile its bound on market time was too small, so
+causality refuted every report, and moved the orders by almost the whole jump.
+
+**Fix.** A movement of over 100 µs that the worker's firms have proven together in the last 3 s counts as uncertainty of market time, up to 1.5 ms. A gateway with peers waits up to 250 ms for that
+proof, instead of 100 ms, before a jump counts as its own. Another firm's steady probe still ends the wait at once.
+
+**Failed attempt.** An allowance that decayed within 2 s ended before the node had corrected a jump of 900 µs.
+
+**Cost.** If most firms of a worker step together, causality flags them up to 3 s later. Causal bounds are wider by the movement for that time. A worker's only firm is still flagged, since nothing at the worker shows which clock jumped.
+
+**Test.** `GoodClockTest.smallJumpOfMarketTimeFlagsNoClock`.
