@@ -90,8 +90,7 @@ final class OffsetEstimator {
   /** Adds a probe that has an echo. */
   void addProbe(Probe probe, long receiveTimeNs, long nodeBoundNs) {
     // Receive times would add the frame's queueing, during which the readings did not advance.
-    double elapsedNs =
-        Numbers.clamp((double) (probe.getMonotonicNs() - previousMonotonicNs), 0, 10e9);
+    double elapsedNs = Math.max(0, (double) (probe.getMonotonicNs() - previousMonotonicNs));
     previousMonotonicNs = probe.getMonotonicNs();
     nowNs = receiveTimeNs;
     marketBoundNs = (double) nodeBoundNs;

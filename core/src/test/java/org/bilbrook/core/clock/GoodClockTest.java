@@ -34,6 +34,18 @@ class GoodClockTest {
     assertUnmoved();
   }
 
+  /** The session survives the pause if the ingress is paused too. */
+  @Test
+  void longPauseOfFreeRunningMonotonicClockFlagsNoClock() {
+    runWarmUp();
+
+    market.gateways.forEach(each -> each.skipUntil(36));
+    market.runFor(32);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+  }
+
   @Test
   void slewOfMarketTimeDoesNotFlagOnlyFirmOfWorker() {
     market.gateways.retainAll(Set.of(gateway));
