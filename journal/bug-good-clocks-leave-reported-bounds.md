@@ -28,6 +28,9 @@ A baseline's deviation includes its delay beyond the path's, which a session inh
 | `degrade.toml` | 0.99, 0.99 | 1.27, 1.27 | 1.52, 1.52 |
 | `drift.toml` | 0.98, 0.98 | 1.27, 1.27 | 1.51, 1.51 |
 
+A run of `peak.toml` on a contended host suggested a loss of gain, from 0.89 to 0.84. In `simulate`, at 50,000 to 100,000 orders a second, there is none. With the file's delay jitter, 40 µs and 150 µs,
+0.2.0 gains 0.99, 0.98 and 0.95, and the estimator with this fix 0.99, 0.98 and 0.96. No idle host was available for a comparison on real processes.
+
 **Failed attempts.** Comparing a baseline with the session's shortest round trip discarded a good baseline when the route became shorter. Adding a
 worker's queueing to the uncertainty of its centre changed no result.
 

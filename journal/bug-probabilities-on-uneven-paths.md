@@ -16,6 +16,9 @@ those probes is therefore wrong in each one. [A skew at the usual round trip](bu
 | 4 and 2 | 0.04 to 0.12 | 0.09 to 0.30 | 8 |
 | None | 0.05 to 0.12 | 0.10 to 0.29 | 7 |
 
+**Second attempt.** [Learning the share of hidden skews](bug-hidden-skew.md) removed most wrong confident pairs where reports reveal the skews. The calibration error in those seven kinds of market was 0.06 to 0.18 before, and
+0.06 to 0.19 after. The test's skew is within its report: a right clock behind delays of 270 and 220 µs sends the probes of a clock that is 25 µs slow behind 245 µs each way, and one of its peers is 24 µs slow.
+
 Racing orders are close in true time, so the same gap between two published times is weaker evidence for them than for other orders. The service does not know which orders race, and
 publishes one probability for both.
 

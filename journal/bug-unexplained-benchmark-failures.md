@@ -12,3 +12,7 @@ Each was seen once, on real processes of 0.2.0 or earlier. None has been reprodu
 We ran the first one's market on the estimator of 0.2.0, in virtual time. Every order was refused in 0 of 100 seeds with first echoes
 up to 3 s late, in 0 of 100 with market time up to 500 ppm off, and in 14 of 100 with the leader's UTC offset wrong by up to 20 ms.
 That points to bug-market-time-starts-off.md.
+
+In the system simulation we also stopped or paused the replicas, a majority of them, the ingresses, the gateways or every host for 27 to 300 s, with market time 50 ms
+from UTC and slewing. All 12 cases traded again. Only the pause of every host refused orders as `CLOCK_OUT_OF_RANGE` afterwards: two, in its first 5 ms. It also
+[flagged good clocks](bug-long-pause-flags-good-clocks.md).

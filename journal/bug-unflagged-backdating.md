@@ -20,6 +20,9 @@
 | 50 ms after an outage | It stalls while it reads the outage's outcomes, which took [5 to 28 ms](failover-refusals.md). `CatchUpTest` requires that it is not refused |
 | The wait of a handover | It sent those orders to the ingress that failed, which was their only witness |
 
+We ran the last two in simulation twice each: with an order that was stamped and submitted honestly, and with one that was submitted 25 ms (outage) or 90 ms (handover) later and
+backdated by as much. Both reached the service only after the stall or the handover, and got the same sequence number and the same declared bound.
+
 A firm can also resend other contents for orders that the leader held and discarded, since they are not compared. That, and the handover's gain as a whole,
 would end only if each gateway sent digests of its orders to a second ingress. That doubles the frames and changes the clients' protocol, and was not built.
 
