@@ -215,6 +215,12 @@ class ProvisionalSuspensionTest {
             });
   }
 
+  /** One disk is wiped while another replica has never left term 0. */
+  @Test
+  void keepsOneHistoryBesideReplicaThatNeverJoined() {
+    new RandomDeclarationRun(1050, 3).runFaults();
+  }
+
   private void restartWithoutOthers(List<SimulatedReplica> remaining) {
     remaining.forEach(cluster::restartReplica);
     cluster.assertNoLeader();

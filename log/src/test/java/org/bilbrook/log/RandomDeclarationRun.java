@@ -58,7 +58,26 @@ final class RandomDeclarationRun {
     cluster.simulation.healPartitions();
     cluster.replicas.forEach(replica -> replica.setMaxDiskDelayNs(toNanos(1)));
     cluster.replicas.stream().filter(r -> !r.isRunning()).forEach(cluster::startReplica);
-    cluster.awaitConvergence();
+    int commitCount = cluster.history.getCommitCount();
+    cluster.runUntil(() -> cluster.history.getCommitCount() > commitCount || isRefusalRequired());
+    if (isRefusalRequired()) {
+      cluster.assertNoLeader();
+    } else {
+      cluster.awaitConvergence();
+    }
+  }
+
+  /**
+   * A log that has never left term 0 equals one that was created in place of a lost disk. Returns
+   * whether all replicas refuse to recover, and a majority of intact disks needs such a log.
+   */
+  private boolean isRefusalRequired() {
+    List<LogStatus> statuses = cluster.replicas.stream().map(cluster::getStatus).toList();
+    List<LogStatus> intact = statuses.stream().filter(LogStatus::intact).toList();
+    int minoritySize = statuses.size() / 2;
+    return intact.size() > minoritySize
+        && intact.stream().filter(status -> status.term() > 0).count() <= minoritySize
+        && statuses.stream().allMatch(status -> status.detail().contains("disks are intact"));
   }
 
   private void changeRunningReplicas() {

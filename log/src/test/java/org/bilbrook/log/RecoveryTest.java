@@ -304,6 +304,20 @@ class RecoveryTest {
   }
 
   @Test
+  void createdLogBesideWipedDiskDoesNotContinueEpochOfLaggingReplica() {
+    first.crash();
+    cluster.awaitCommits(20);
+    leader.crash();
+    second.crash();
+    leader.setDisk(leader.createEmptyDisk());
+    second.setDisk(second.createNewLogDisk());
+    cluster.replicas.forEach(cluster::startReplica);
+
+    cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(first).detail().contains("only 1 disks are intact"));
+  }
+
+  @Test
   void leaderOnOldDisksStopsWhenAnIngressReportsLaterCommit() {
     cluster.awaitConvergence();
     MemoryDisk oldDisk = first.getDisk().createCopy();
