@@ -136,7 +136,8 @@ async def read_feed(
                 with contextlib.ExitStack() as cleanup:
                     session = await connector.open_session(cleanup)
                     if (subscription := find_subscription(session.epoch)) is None:
-                        batch_number = await session.locate_sequence(start_sequence)
+                        deadline = deadline or time.monotonic() + timeout_s
+                        batch_number = await session.locate_sequence(start_sequence, deadline)
                         start_batch_numbers_by_epoch[session.epoch] = batch_number
                         subscription = batch_number, 0
                     if not session.is_subscribed:

@@ -116,6 +116,8 @@ class RelaySession:
         # For the message that gives the best lower bound of market time: the market time of the
         # send, and an unslewed time after the arrival.
         self._relay_time_ns = (0, 0)
+        # The same times for the latest message.
+        self._last_relay_time_ns = (0, 0)
 
     async def connect(self, credentials: Credentials, endpoint: Endpoint) -> None:
         tls = (credentials.create_tls_context(), endpoint.node)
@@ -136,10 +138,15 @@ class RelaySession:
         self._start_task(self._receive_messages(data, AESGCM(secret)))
         self._start_task(self._send_progress())
 
-    async def locate_sequence(self, sequence: int) -> int:
-        """Returns the number of the batch that holds `sequence`, or for 0 of the next batch."""
+    async def locate_sequence(self, sequence: int, deadline: float) -> int:
+        """Returns the number of the batch that holds `sequence`, or for 0 of the next batch.
+
+        Raises ConnectionError if the relay is degraded, or `time.monotonic()` passes `deadline`.
+        """
         self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", sequence)))
         while not self._next_batch_number:
+            if self.should_move() or (self.is_stalled and time.monotonic() > deadline):
+                raise ConnectionError(f"the relay has no leader, or lacks sequence {sequence}")
             await self._process_message()
         return self._next_batch_number
 
@@ -198,15 +205,19 @@ class RelaySession:
         )
 
     def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
-        send_ns, arrival_ns = self._relay_time_ns
-        return send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
+        return _compute_lower_bound_ns(*self._relay_time_ns, now_ns)
 
     def _compute_latest_market_time_ns(self) -> int:
         now_ns = _read_unslewed_clock_ns()
-        return min(
-            arrival_ns + now_ns - send_ns + (now_ns - send_ns) // _DRIFT_DIVISOR
-            for send_ns, arrival_ns in self._probe_arrivals_ns
-        )
+        return min(_compute_upper_bound_ns(*probe, now_ns) for probe in self._probe_arrivals_ns)
+
+    def _discard_refuted_probes(self, now_ns: int) -> None:
+        """A probe from before a forward step of market time gives too low an upper bound."""
+        if self._last_relay_time_ns[0]:
+            lower_bound_ns = _compute_lower_bound_ns(*self._last_relay_time_ns, now_ns)
+            for probe in list(self._probe_arrivals_ns):
+                if _compute_upper_bound_ns(*probe, now_ns) < lower_bound_ns:
+                    self._probe_arrivals_ns.remove(probe)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         self._cleanup.callback(asyncio.create_task(coroutine).cancel)
@@ -236,6 +247,8 @@ class RelaySession:
             or send_time_ns > self._compute_earliest_market_time_ns(now_ns)
         ):
             self._relay_time_ns = send_time_ns, now_ns
+        self._last_relay_time_ns = send_time_ns, now_ns
+        self._discard_refuted_probes(now_ns)
 
     async def _process_message(self) -> None:
         received = await self._messages.get()
@@ -279,6 +292,7 @@ class RelaySession:
             monotonic_ns, unslewed_ns = self._probe_times_ns.popleft()
             if monotonic_ns == probe_monotonic_ns:
                 self._probe_arrivals_ns.append((unslewed_ns, probe_receive_time_ns))
+                self._discard_refuted_probes(_read_unslewed_clock_ns())
 
     def _process_heartbeat(self, message: Message) -> None:
         if len(message.block) < struct.calcsize(f"<{_HEARTBEAT_FORMAT}"):
@@ -309,6 +323,16 @@ class RelaySession:
             block = struct.pack(f"<qq{PROBE_FORMAT}", self._next_batch_number, 0, *probe)
             self._control.send(_encode_feed_message(_PROGRESS, block))
             await asyncio.sleep(_PROGRESS_INTERVAL_S)
+
+
+def _compute_lower_bound_ns(send_ns: int, arrival_ns: int, now_ns: int) -> int:
+    """Bounds market time at `now_ns` by a message that was sent at the market time `send_ns`."""
+    return send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
+
+
+def _compute_upper_bound_ns(send_ns: int, arrival_ns: int, now_ns: int) -> int:
+    """Bounds market time at `now_ns` by a probe that arrived at the market time `arrival_ns`."""
+    return arrival_ns + now_ns - send_ns + (now_ns - send_ns) // _DRIFT_DIVISOR
 
 
 def _read_unslewed_clock_ns() -> int:

@@ -26,3 +26,19 @@ def test_adds_max_lead_to_lag(
 def test_rejects_key_without_max_lead() -> None:
     with pytest.raises(ServiceError, match="upgrade the cluster"):
         relay_session.decode_key(Message(6, bytes(105), b"", 0))
+
+
+def test_discards_bound_from_before_forward_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session, "_read_unslewed_clock_ns", lambda: 0)
+    key = replace(read_key_vector(), flags=0, max_lead_ns=0)
+    session = relay_session.RelaySession(contextlib.ExitStack())
+    session._spread_target_ns = 2000
+    session._probe_arrivals_ns.append((0, key.release_time_ns - 50_000))
+    session._record_relay_time(key.release_time_ns)
+    assert session.is_late(key)
+
+    session._probe_arrivals_ns.append((0, key.release_time_ns + 2001))
+    assert session.is_late(key)
+
+    session._probe_arrivals_ns.append((0, key.release_time_ns + 2000))
+    assert not session.is_late(key)
