@@ -186,9 +186,11 @@ final class FeedStream {
 
   /** The window must be long against the differences between the workers' wake-up times. */
   private OverdueWindows.@Nullable Window findWindow(long nowNs) {
-    return state == State.STREAMING
+    return state == State.STREAMING || state == State.SENDING_MODEL
         ? spool.overdueWindows.findOrOpenWindow(
-            nextBatchNumber, context.node.settings().spreadTargetNs() / 2, nowNs)
+            state == State.STREAMING ? nextBatchNumber : modelVersion,
+            context.node.settings().spreadTargetNs() / 2,
+            nowNs)
         : null;
   }
 
@@ -272,7 +274,9 @@ final class FeedStream {
   private void sendModel(long nowNs) {
     SpoolEntry entry = reader.readBatch(modelVersion, nowNs);
     long marketTimeNs = context.node.marketClock().getTimeNs();
-    if (entry != null && writer.writeBatch(entry, marketTimeNs, 0, true)) {
+    if (entry != null
+        && computeWaitNs(nowNs) <= 0
+        && writer.writeBatch(entry, marketTimeNs, 0, true)) {
       context.recorder.recordReplay(firmId, modelVersion, 1, marketTimeNs);
       state = State.STREAMING;
     }

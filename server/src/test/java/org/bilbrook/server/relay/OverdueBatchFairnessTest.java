@@ -2,15 +2,22 @@ package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.MessageHandler;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.FeedPosition;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.sbe.delivery.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.delivery.ReplayEntryDecoder;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +98,54 @@ class OverdueBatchFairnessTest {
     long firstCount = LongStream.rangeClosed(1, batchCount).filter(this::isFirmZeroFirst).count();
     assertEquals(batchCount / 4.0, (double) firstCount, batchCount / 10.0);
     assertEquals(batchCount, tree.participants.getFirst().countLateAfter(0));
+  }
+
+  @Test
+  void subscriptionAfterOverdueBatchGetsItsModelInSameDraw(@TempDir Path directory)
+      throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.simulation.setDelay(25_000, 0);
+    Credentials firm = tree.addFirm();
+    RecordingParticipant live = tree.addParticipant(firm, ParticipantSettings.createDefault());
+    tree.awaitLive();
+
+    for (int trial = 0; trial < 5; trial++) {
+      tree.runBatches(SimulatedTree.BATCHES_PER_MODEL - (trial == 0 ? 0 : 1));
+      tree.log.appendBatch(tree.proposeBatch());
+      long batchNumber = tree.log.getLastBatchNumber();
+      BatchView batch = tree.log.getBatch(batchNumber);
+      var position =
+          new FeedPosition(
+              batchNumber + 1, batch.getNextSequence(), tree.epoch, batch.computeHash());
+      tree.addParticipant(firm, ParticipantSettings.createDefault().withStartPosition(position));
+      tree.simulation.runFor(40 * MILLISECOND_NS);
+      tree.leader.setCommittedHash(batchNumber, position.hash());
+      tree.leader.onCommitted(batchNumber, batchNumber);
+      tree.simulation.runFor(5 * MILLISECOND_NS);
+
+      List<Long> timesNs = listReplayTimesNs(batchNumber);
+      assertEquals(tree.participants.size(), timesNs.size());
+      long leadNs = live.getDelivery(batchNumber).timeNs() - Collections.min(timesNs);
+      assertTrue(leadNs <= MILLISECOND_NS / 5, "the model was sent " + leadNs + " ns earlier");
+    }
+  }
+
+  /** Drains the delivery record, and returns when replays from {@code batchNumber} were sent. */
+  private List<Long> listReplayTimesNs(long batchNumber) {
+    List<Long> timesNs = new ArrayList<>();
+    var entry = new ReplayEntryDecoder();
+    MessageHandler handler =
+        (templateId, buffer, offset, _) -> {
+          if (templateId == ReplayEntryDecoder.TEMPLATE_ID
+              && entry
+                      .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                      .firstBatchNumber()
+                  == batchNumber) {
+            timesNs.add(entry.timeNs());
+          }
+        };
+    tree.recordersByRelay.get("relay-1").forEach(recorder -> recorder.drainTo(handler));
+    return timesNs;
   }
 
   private void addFirm(List<Endpoint> workers) {
