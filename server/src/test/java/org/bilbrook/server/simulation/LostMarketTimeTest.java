@@ -1,12 +1,16 @@
 package org.bilbrook.server.simulation;
 
 import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +55,36 @@ class LostMarketTimeTest {
     run.runForMs(3000);
 
     run.assertTrading();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, 60_000})
+  void leaderAcknowledgesNothingByJumpedClock(long stepMs) {
+    long lastSequence = run.cluster.checker.getLastSequence();
+    run.findLeader().stepMonotonicClock(stepMs * MILLISECOND_NS);
+    // Earlier acknowledgements are still in transit.
+    run.runForMs(1);
+    List<Long> acknowledgedTimesNs = listAcknowledgedTimesNs();
+    // No successor ends its hold-off within this time.
+    run.runForMs(29);
+
+    assertTrue(run.cluster.checker.getLastSequence() > lastSequence, "no order was committed");
+    assertEquals(acknowledgedTimesNs, listAcknowledgedTimesNs());
+    run.runForMs(3000);
+    run.assertTrading();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-leader-clock-jump.md")
+  void nothingPrecedesReleaseTimeFromJumpedClock() {
+    run.findLeader().stepMonotonicClock(2000 * MILLISECOND_NS);
+    run.runForMs(1000);
+
+    run.assertPromisesKept();
+  }
+
+  private List<Long> listAcknowledgedTimesNs() {
+    return run.cluster.gateways.stream().map(GatewayHost::getLastAcknowledgedTrueTimeNs).toList();
   }
 
   private void stepIngressClock(long stepMs) {

@@ -8,6 +8,14 @@ public interface MarketClock {
   /** Returns how far this node's market time may be from the common market time. */
   long getBoundNs();
 
+  /**
+   * Returns the market time up to which another host's clock has ruled out a forward jump of this
+   * one, or {@link Long#MAX_VALUE} if no other host's clock is tracked.
+   */
+  default long getVerifiedTimeNs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether this node follows the common market time. Until then it must not use it. */
   boolean isSynchronized();
 

@@ -57,6 +57,7 @@ final class PeerLink implements ConnectionHandler {
   private long receiveTimeNs;
   private boolean hasEcho;
   private long echoSendTimeNs;
+  private long verifiedTimeNs = Long.MIN_VALUE;
 
   /** It outlives a connection, so that a reconnection during a delay keeps the offset. */
   private @Nullable OscillatorTracker tracker;
@@ -124,6 +125,14 @@ final class PeerLink implements ConnectionHandler {
         && peerTime.isSynchronized()
         && hasEcho
         && nowNs - echoSendTimeNs <= STALE_NS;
+  }
+
+  /**
+   * Returns the monotonic send time of the last probe whose arrival on another kernel matched the
+   * tracked offset, or {@link Long#MIN_VALUE}.
+   */
+  long getVerifiedTimeNs() {
+    return verifiedTimeNs;
   }
 
   /** Returns whose jump is the reason that the offset is being learned again. */
@@ -195,6 +204,7 @@ final class PeerLink implements ConnectionHandler {
             echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
       if (tracker.isSettled()) {
         jumpSource = JumpSource.NONE;
+        verifiedTimeNs = isKernelShared ? Long.MIN_VALUE : echoSendTimeNs;
       }
     } else {
       if (tracker != null && tracker.isSettled() && !isKernelShared) {

@@ -23,6 +23,7 @@ final class SteeredMarketClock implements MarketClock {
   private volatile boolean isSynchronized;
   private volatile boolean isDoubtful;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
+  private volatile long verifiedTimeNs = Long.MAX_VALUE;
   private volatile long utcOffsetNs;
   private volatile long utcTimeMs;
 
@@ -50,6 +51,11 @@ final class SteeredMarketClock implements MarketClock {
   @Override
   public long getBoundNs() {
     return boundNs;
+  }
+
+  @Override
+  public long getVerifiedTimeNs() {
+    return verifiedTimeNs;
   }
 
   @Override
@@ -121,6 +127,10 @@ final class SteeredMarketClock implements MarketClock {
     isDoubtful = newIsDoubtful;
     boundNs = newBoundNs;
     isSynchronized = newIsSynchronized;
+  }
+
+  void setVerifiedTimeNs(long newVerifiedTimeNs) {
+    verifiedTimeNs = newVerifiedTimeNs;
   }
 
   void setUtcOffsetNs(long newUtcOffsetNs) {

@@ -131,6 +131,15 @@ public final class TimeMesh {
     return links.stream().anyMatch(link -> link.isPeerSynchronized(nowNs));
   }
 
+  /** Returns the latest {@link PeerLink#getVerifiedTimeNs} of any link. */
+  long getVerifiedTimeNs() {
+    long timeNs = Long.MIN_VALUE;
+    for (int index = 0; index < links.size(); index++) {
+      timeNs = Math.max(timeNs, links.get(index).getVerifiedTimeNs());
+    }
+    return timeNs;
+  }
+
   long countClockJumps(PeerLink.JumpSource source, long nowNs) {
     return links.stream().filter(link -> link.getJumpSource(nowNs) == source).count();
   }

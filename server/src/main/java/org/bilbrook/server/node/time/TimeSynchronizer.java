@@ -36,6 +36,12 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private static final long UPDATE_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
+  /**
+   * After this many updates without a tracked clock on another kernel, market time needs no
+   * verification. It outlasts the settling of a link, and a jump cannot shorten it.
+   */
+  private static final int MAX_UNVERIFIED_UPDATE_COUNT = 300;
+
   /** Time for the nodes that outlived all replicas to reconnect and report their market time. */
   private static final long MIN_BOOTSTRAP_DELAY_NS = MILLISECONDS.toNanos(300);
 
@@ -80,6 +86,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private long medianLinkBoundNs;
   private long majorityBoundNs = Long.MAX_VALUE;
   private int maxTrackedReplicaCount;
+  private long unverifiedUpdateCount = MAX_UNVERIFIED_UPDATE_COUNT;
   private long replicaJoinTimeNs;
   private @Nullable ReferenceEstimate directEstimate;
   private NodeTime ownTime;
@@ -138,6 +145,12 @@ public final class TimeSynchronizer implements ScheduledAgent {
       ownTime = createOwnTime(nowNs);
       mesh.getPeerTable().setMarketTimeLost(clock.isInitialized() && !clock.isSynchronized());
     }
+    if (clock.isSynchronized()) {
+      clock.setVerifiedTimeNs(
+          unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT
+              ? clock.toMarketTimeNs(Math.max(startTimeNs, mesh.getVerifiedTimeNs()))
+              : Long.MAX_VALUE);
+    }
     return mesh.sendDueProbes(ownTime, nowNs);
   }
 
@@ -186,6 +199,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     directEstimate = null;
     updateMajorityBound(replicas, nowNs);
     long remotePeerCount = peers.stream().filter(it -> !it.isKernelShared()).count();
+    unverifiedUpdateCount = remotePeerCount > 0 ? 0 : unverifiedUpdateCount + 1;
     if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
         || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.

@@ -42,6 +42,7 @@ final class ReleaseCoordinator {
 
   private final TreeNode node;
   private final MarketClock marketClock;
+  private final VerifiedClock verifiedClock;
   private final LongSupplier logEpoch;
   private final ChildRelays children;
   private final StripeWriter stripes;
@@ -73,6 +74,7 @@ final class ReleaseCoordinator {
     this.node = node;
     this.logEpoch = logEpoch;
     marketClock = node.marketClock();
+    verifiedClock = new VerifiedClock(marketClock);
     NodePorts ports = node.config().ports();
     edges = new EdgeMonitor(node);
     children =
@@ -255,8 +257,9 @@ final class ReleaseCoordinator {
   }
 
   private int advanceReleasePosition() {
+    long timeNs = verifiedClock.pollTimeNs();
     if (pendingReleases.isEmpty()
-        || marketClock.getTimeNs() - marketClock.getBoundNs() < pendingReleases.peekLong()) {
+        || timeNs - marketClock.getBoundNs() < pendingReleases.peekLong()) {
       return 0;
     }
     pendingReleases.pollLong();

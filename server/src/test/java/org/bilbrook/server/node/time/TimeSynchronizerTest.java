@@ -348,6 +348,31 @@ class TimeSynchronizerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {5, 50, 1500})
+  void verifiedTimeNeverFollowsOwnJump(long jumpMs) {
+    startNodes();
+    MarketClock clock = nodes.getFirst().clock;
+    nodes.getFirst().originNs += jumpMs * MILLISECOND_NS;
+
+    for (int elapsedMs = 0; elapsedMs < 4000; elapsedMs++) {
+      simulation.runFor(MILLISECOND_NS);
+      assertTrue(clock.getVerifiedTimeNs() < nodes.getLast().clock.getTimeNs() + MILLISECOND_NS);
+    }
+    assertTrue(clock.getTimeNs() - clock.getVerifiedTimeNs() < 11 * MILLISECOND_NS);
+  }
+
+  @Test
+  void nodeWithoutPeersNeedsNoVerification() {
+    startNodes();
+    while (nodes.size() > 1) {
+      nodes.removeLast().network.close();
+    }
+    simulation.runFor(4 * SECOND_NS);
+
+    assertEquals(Long.MAX_VALUE, nodes.getFirst().clock.getVerifiedTimeNs());
+  }
+
+  @ParameterizedTest
   @CsvSource({"200, 6", "-200, 6", "3000, 6", "-3000, 6", "200, 4", "-3000, 4"})
   void jumpOfOneOfTwoHostsMovesNoNodeOfOtherHost(long jumpMs, int stoppedIndex) {
     for (Node node : nodes) {
