@@ -176,8 +176,8 @@ final class EdgeMonitor {
         selectMaxWithoutOutliers(timings, TreeTiming::dataDelayNs),
         selectMaxWithoutOutliers(timings, TreeTiming::pathCompensationNs),
         Math.min(maxWindowNs, selectMaxWithoutOutliers(timings, TreeTiming::sendWindowNs)),
-        selectMaxWithoutOutliers(timings, TreeTiming::keyCostNs),
-        selectMaxWithoutOutliers(timings, TreeTiming::roundCostNs),
+        selectMaxCostNs(TreeTiming::keyCostNs),
+        selectMaxCostNs(TreeTiming::roundCostNs),
         selectMaxWithoutOutliers(timings, TreeTiming::maxLeadNs));
   }
 
@@ -240,6 +240,30 @@ final class EdgeMonitor {
             : "sending to its participants";
     return "%s is %d ms late in %s"
         .formatted(edge.name, TimeUnit.NANOSECONDS.toMillis(edge.lagNs), stage);
+  }
+
+  /**
+   * An edge is no outlier for having more participants than the median one, at up to twice its cost
+   * for each. A batch interval that ignored it would leave it no time for them.
+   */
+  private long selectMaxCostNs(ToLongFunction<TreeTiming> field) {
+    List<Edge> edges =
+        streamReportingEdges()
+            .filter(edge -> edge.timing.keyCostNs() > 0)
+            .sorted(Comparator.comparingLong(edge -> field.applyAsLong(edge.timing)))
+            .toList();
+    Edge median = edges.get((edges.size() - 1) / 2);
+    long medianNs = field.applyAsLong(median.timing);
+    long maxNs = medianNs;
+    for (Edge edge : edges) {
+      long costNs = field.applyAsLong(edge.timing);
+      long extraCount = Math.max(0, edge.participantCount - median.participantCount);
+      long allowanceNs = 2 * medianNs * extraCount / Math.max(1, median.participantCount);
+      if (costNs <= medianNs + spreadTargetNs + allowanceNs) {
+        maxNs = Math.max(maxNs, costNs);
+      }
+    }
+    return maxNs;
   }
 
   private long selectMaxWithoutOutliers(

@@ -14,6 +14,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +95,42 @@ class EdgeExclusionTest {
     runReports(32, index -> index == 1 ? OVERLOAD_LAG_NS : 0);
 
     assertEquals(List.of("relay-2"), monitor.getExcludedRelays());
+  }
+
+  /** Batches as short as the first few participants need would overload the other relay. */
+  @Test
+  void keepsBatchIntervalOfLoadedRelayWhileParticipantsReturnToOther() {
+    for (int count = 1; count <= PARTICIPANT_COUNT / 2; count++) {
+      int otherCount = PARTICIPANT_COUNT - count;
+      reportCost("relay-1", count, 8_000L * count);
+      reportCost("relay-2", otherCount, 10_000L * otherCount);
+
+      assertEquals(10_000L * otherCount, monitor.combineTimings().keyCostNs());
+      assertEquals(10_000L * otherCount, monitor.combineTimings().roundCostNs());
+    }
+  }
+
+  @Test
+  void ignoresCostOfRelayThatIsSlowForEachParticipant() {
+    reportCost("relay-1", 400, 2_000_000);
+    reportCost("relay-2", 600, 12_000_000);
+
+    assertEquals(2_000_000, monitor.combineTimings().keyCostNs());
+  }
+
+  private void reportCost(String relay, int participantCount, long costNs) {
+    RelayReportEncoder report =
+        new FeedCodec()
+            .startMessage(new RelayReportEncoder())
+            .timeNs(++nowNs)
+            .participantCount(participantCount)
+            .participantCapacity(4096);
+    new TreeTiming(0, 0, 0, costNs, costNs, costNs, 0).encode(report);
+    monitor.recordReport(
+        relay,
+        "",
+        new RelayReportDecoder().wrapAndApplyHeader(report.buffer(), 0, new MessageHeaderDecoder()),
+        nowNs);
   }
 
   /** Each relay has half of the participants, until relay-2 takes all while relay-1 is down. */
