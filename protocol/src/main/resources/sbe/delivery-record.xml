@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of feed.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.delivery" id="3" version="1" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.delivery" id="3" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="ReleaseEntry" id="30">
@@ -30,5 +30,12 @@
     <field name="firstBatchNumber" id="2" type="int64"/>
     <field name="batchCount" id="3" type="int64"/>
     <field name="firmId" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="FirmEntry" id="33" sinceVersion="2" description="Names the firmId of the later entries in this file. A restore can free an id for another firm">
+    <field name="firmId" id="1" type="int32"/>
+    <data name="firmName" id="2" type="text"/>
+  </sbe:message>
+  <sbe:message name="ChecksumEntry" id="34" sinceVersion="2" description="Ends each write">
+    <field name="checksum" id="1" type="uint32" description="CRC-32C of the entries since the previous ChecksumEntry, with their lengths"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -5,9 +5,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
@@ -25,6 +26,7 @@ public final class DeliverySummary {
   /**
    * The deliveries of one firm.
    *
+   * @param firmName empty if unknown
    * @param firstShare the share of its on-time batches that no other firm was sent earlier
    * @param fairShare the value of {@code firstShare} that a random order of the firms would give
    * @param meanLeadNs how much earlier its on-time deliveries were than their batches' mean
@@ -32,11 +34,15 @@ public final class DeliverySummary {
    */
   public record FirmRow(
       int firmId,
+      String firmName,
       long deliveryCount,
       double firstShare,
       double fairShare,
       double meanLeadNs,
       double lateShare) {}
+
+  /** Identifies a firm. Its id alone does not, since a restore can free that for another firm. */
+  private record FirmKey(int id, String name) {}
 
   /** The on-time deliveries of consecutive batches. */
   private static final class BatchPage {
@@ -45,7 +51,7 @@ public final class DeliverySummary {
     final long[] lagSumsNs = new long[PAGE_LENGTH];
     final long[] releaseTimesNs = new long[PAGE_LENGTH];
     final int[] firmCounts = new int[PAGE_LENGTH];
-    final Int2ObjectHashMap<FirmBatches> batchesByFirm = new Int2ObjectHashMap<>();
+    final Map<FirmKey, FirmBatches> batchesByFirm = new HashMap<>();
 
     /** The batches that have the same numbers but other release times, as after a restore. */
     @Nullable BatchPage next;
@@ -54,8 +60,8 @@ public final class DeliverySummary {
       Arrays.fill(minLagsNs, Integer.MAX_VALUE);
     }
 
-    FirmBatches getFirmBatches(int firmId) {
-      return batchesByFirm.computeIfAbsent(firmId, _ -> new FirmBatches());
+    FirmBatches getFirmBatches(FirmKey firm) {
+      return batchesByFirm.computeIfAbsent(firm, _ -> new FirmBatches());
     }
   }
 
@@ -73,11 +79,12 @@ public final class DeliverySummary {
     double fairFirstCount;
     double leadSumNs;
 
-    FirmRow createRow(int firmId) {
+    FirmRow createRow(FirmKey firm) {
       double divisor = Math.max(1, onTimeBatchCount);
       long deliveryCount = onTimeCount + lateCount;
       return new FirmRow(
-          firmId,
+          firm.id(),
+          firm.name(),
           deliveryCount,
           firstCount / divisor,
           fairFirstCount / divisor,
@@ -87,10 +94,12 @@ public final class DeliverySummary {
   }
 
   private final Long2ObjectHashMap<BatchPage> pages = new Long2ObjectHashMap<>();
-  private final Int2ObjectHashMap<FirmTotals> totalsByFirm = new Int2ObjectHashMap<>();
+  private final Map<FirmKey, FirmTotals> totalsByFirm = new HashMap<>();
   private final boolean isSingleBatch;
+  private final List<String> defaultNames;
 
-  private DeliverySummary(boolean isSingleBatch) {
+  private DeliverySummary(boolean isSingleBatch, List<String> defaultNames) {
+    this.defaultNames = defaultNames;
     this.isSingleBatch = isSingleBatch;
   }
 
@@ -98,10 +107,12 @@ public final class DeliverySummary {
    * Summarizes the relays' {@code dataDirectories}, in order of firm id.
    *
    * @param batchNumber the only batch to count, or null for all
+   * @param defaultNames by firm id, for the records that name no firms
    */
   public static List<FirmRow> summarizeDeliveries(
-      List<Path> dataDirectories, @Nullable Long batchNumber) throws IOException {
-    var summary = new DeliverySummary(batchNumber != null);
+      List<Path> dataDirectories, @Nullable Long batchNumber, List<String> defaultNames)
+      throws IOException {
+    var summary = new DeliverySummary(batchNumber != null, defaultNames);
     for (Consumer<Event> pass : List.<Consumer<Event>>of(summary::addToBatch, summary::addToFirm)) {
       for (Path directory : dataDirectories) {
         DeliveryRecordReader.readEvents(
@@ -116,7 +127,7 @@ public final class DeliverySummary {
     }
     return summary.totalsByFirm.entrySet().stream()
         .map(entry -> entry.getValue().createRow(entry.getKey()))
-        .sorted(Comparator.comparingInt(FirmRow::firmId))
+        .sorted(Comparator.comparingInt(FirmRow::firmId).thenComparing(FirmRow::firmName))
         .toList();
   }
 
@@ -128,14 +139,14 @@ public final class DeliverySummary {
       page.lagSumsNs[index] += event.lagNs();
       page.deliveryCounts[index]++;
       page.releaseTimesNs[index] = event.releaseTimeNs();
-      BitSet uncounted = page.getFirmBatches(event.firmId()).uncounted;
+      BitSet uncounted = page.getFirmBatches(getFirmKey(event)).uncounted;
       page.firmCounts[index] += uncounted.get(index) ? 0 : 1;
       uncounted.set(index);
     }
   }
 
   private void addToFirm(Event event) {
-    FirmTotals totals = totalsByFirm.computeIfAbsent(event.firmId(), _ -> new FirmTotals());
+    FirmTotals totals = totalsByFirm.computeIfAbsent(getFirmKey(event), _ -> new FirmTotals());
     if (event.kind() != Kind.ON_TIME) {
       totals.lateCount +=
           isSingleBatch ? 1 : event.lastBatchNumber() - event.firstBatchNumber() + 1;
@@ -147,7 +158,7 @@ public final class DeliverySummary {
     // A running relay appends batches between the two passes.
     if (audienceSize > 0) {
       totals.onTimeCount++;
-      FirmBatches batches = page.getFirmBatches(event.firmId());
+      FirmBatches batches = page.getFirmBatches(getFirmKey(event));
       if (batches.uncounted.get(index)) {
         batches.uncounted.clear(index);
         totals.onTimeBatchCount++;
@@ -159,6 +170,12 @@ public final class DeliverySummary {
       }
       totals.leadSumNs += page.lagSumsNs[index] / audienceSize - event.lagNs();
     }
+  }
+
+  private FirmKey getFirmKey(Event event) {
+    int id = event.firmId();
+    boolean hasDefault = event.firmName().isEmpty() && id >= 0 && id < defaultNames.size();
+    return new FirmKey(id, hasDefault ? defaultNames.get(id) : event.firmName());
   }
 
   private BatchPage getPage(Event event) {

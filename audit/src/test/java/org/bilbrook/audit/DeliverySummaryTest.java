@@ -25,8 +25,8 @@ class DeliverySummaryTest {
     }
 
     assertEquals(
-        List.of(new FirmRow(0, 4, 0, 0.5, -200, 0.25), new FirmRow(1, 4, 1, 0.625, 150, 0)),
-        DeliverySummary.summarizeDeliveries(relays, null));
+        List.of(new FirmRow(0, "", 4, 0, 0.5, -200, 0.25), new FirmRow(1, "", 4, 1, 0.625, 150, 0)),
+        DeliverySummary.summarizeDeliveries(relays, null, List.of()));
   }
 
   @Test
@@ -39,8 +39,8 @@ class DeliverySummaryTest {
     }
 
     assertEquals(
-        List.of(new FirmRow(0, 6, 0.5, 0.5, 0, 0), new FirmRow(1, 2, 0.5, 0.5, 0, 0)),
-        DeliverySummary.summarizeDeliveries(List.of(relay), null));
+        List.of(new FirmRow(0, "", 6, 0.5, 0.5, 0, 0), new FirmRow(1, "", 2, 0.5, 0.5, 0, 0)),
+        DeliverySummary.summarizeDeliveries(List.of(relay), null, List.of()));
   }
 
   @Test
@@ -49,8 +49,8 @@ class DeliverySummaryTest {
     appendDelivery(relay, 7, 9_000_000, 1, 100, false);
 
     assertEquals(
-        List.of(new FirmRow(0, 1, 1, 1, 0, 0), new FirmRow(1, 1, 1, 1, 0, 0)),
-        DeliverySummary.summarizeDeliveries(List.of(relay), null));
+        List.of(new FirmRow(0, "", 1, 1, 1, 0, 0), new FirmRow(1, "", 1, 1, 1, 0, 0)),
+        DeliverySummary.summarizeDeliveries(List.of(relay), null, List.of()));
   }
 
   private static void appendDelivery(

@@ -111,13 +111,21 @@ class StoredFormatsTest {
     List<Event> events = new ArrayList<>();
     DeliveryRecordReader.readEvents(record, events::add);
     assertEquals(
-        new Event(Kind.REPORT, 0, -1, -1, 1799244507135298134L, 0, 0, 0), events.getFirst());
+        new Event(Kind.REPORT, 0, "", -1, -1, 1799244507135298134L, 0, 0, 0), events.getFirst());
     assertEquals(174, events.size());
     assertEquals(
         List.of(
             new Event(
-                Kind.LATE, 0, 1, 1, 1799244508645152674L, 1799244508630423338L, 15168228, 438892),
-            new Event(Kind.REPLAY, 0, 1, 1, 1799244524849588248L, 0, 0, 0)),
+                Kind.LATE,
+                0,
+                "",
+                1,
+                1,
+                1799244508645152674L,
+                1799244508630423338L,
+                15168228,
+                438892),
+            new Event(Kind.REPLAY, 0, "", 1, 1, 1799244524849588248L, 0, 0, 0)),
         events.stream().filter(event -> event.kind() != Kind.REPORT).toList());
 
     writeFutureVersion(record.resolve("000000000001.deliveries"), 10);

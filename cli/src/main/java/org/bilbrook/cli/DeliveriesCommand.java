@@ -39,7 +39,7 @@ final class DeliveriesCommand implements Callable<Integer> {
   @Option(
       names = "--names",
       paramLabel = "SOURCE",
-      description = "A log, backup or export from which the summary takes the firms' names.")
+      description = "A log, backup or export that names the firms in records of 0.2.0 and earlier.")
   private @Nullable Path nameSource;
 
   @Override
@@ -57,22 +57,20 @@ final class DeliveriesCommand implements Callable<Integer> {
   }
 
   private void printSummary(PrintWriter output) throws IOException {
-    List<Firm> firms = List.of();
+    List<String> names = List.of();
     if (nameSource != null) {
       try (var history = new HistorySearch(nameSource)) {
-        firms = history.readFirms();
+        names = history.readFirms().stream().map(Firm::name).toList();
       }
     }
     output.println("firm_id,firm,deliveries,first_share,fair_share,mean_lead_ns,late_share");
-    for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, batchNumber)) {
+    for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, batchNumber, names)) {
       if (isFirmSelected(row.firmId())) {
-        String name =
-            row.firmId() < firms.size() ? CsvText.quoteText(firms.get(row.firmId()).name()) : "";
         output.printf(
             Locale.ROOT,
             "%d,%s,%d,%.5f,%.5f,%.0f,%.5f%n",
             row.firmId(),
-            name,
+            formatName(row.firmName()),
             row.deliveryCount(),
             row.firstShare(),
             row.fairShare(),
@@ -84,7 +82,7 @@ final class DeliveriesCommand implements Callable<Integer> {
 
   private void printEvents(PrintWriter output) throws IOException {
     output.println(
-        "relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns,compensation_ns");
+        "relay,kind,firm_id,first_batch,last_batch,time_ns,release_ns,lag_ns,compensation_ns,firm");
     for (Path dataDirectory : dataDirectories) {
       Path relay = dataDirectory.toAbsolutePath().normalize().getFileName();
       DeliveryRecordReader.readEvents(
@@ -115,6 +113,11 @@ final class DeliveriesCommand implements Callable<Integer> {
         String.valueOf(event.timeNs()),
         event.releaseTimeNs() == 0 ? "" : String.valueOf(event.releaseTimeNs()),
         event.kind() == DeliveryRecordReader.Kind.REPLAY ? "" : String.valueOf(event.lagNs()),
-        event.releaseTimeNs() == 0 ? "" : String.valueOf(event.pathCompensationNs()));
+        event.releaseTimeNs() == 0 ? "" : String.valueOf(event.pathCompensationNs()),
+        formatName(event.firmName()));
+  }
+
+  private static String formatName(String name) {
+    return name.isEmpty() ? "" : CsvText.quoteText(name);
   }
 }

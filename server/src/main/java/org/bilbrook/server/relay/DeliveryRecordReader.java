@@ -10,9 +10,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.delivery.ChecksumEntryDecoder;
+import org.bilbrook.protocol.sbe.delivery.FirmEntryDecoder;
 import org.bilbrook.protocol.sbe.delivery.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.delivery.ProgressEntryDecoder;
 import org.bilbrook.protocol.sbe.delivery.ReleaseEntryDecoder;
@@ -37,6 +41,7 @@ public final class DeliveryRecordReader {
   /**
    * One fact about one firm.
    *
+   * @param firmName empty in a record of format version 1
    * @param timeNs market time of the send or of the report's arrival
    * @param releaseTimeNs the batch's release time; 0 unless a key was sent
    * @param lagNs for a key, its expected arrival minus the release time; for a report, the
@@ -46,6 +51,7 @@ public final class DeliveryRecordReader {
   public record Event(
       Kind kind,
       int firmId,
+      String firmName,
       long firstBatchNumber,
       long lastBatchNumber,
       long timeNs,
@@ -57,6 +63,7 @@ public final class DeliveryRecordReader {
     }
   }
 
+  private static final int MAX_ENTRY_LENGTH = 1 << 20;
   private static final String SUFFIX = ".deliveries";
 
   private DeliveryRecordReader() {}
@@ -66,15 +73,19 @@ public final class DeliveryRecordReader {
     return dataDirectory.resolve("deliveries");
   }
 
-  /** Passes every event to {@code consumer}, oldest segment first. A torn last entry is skipped. */
+  /**
+   * Passes every event to {@code consumer}, oldest segment first. A torn last entry is skipped.
+   *
+   * @throws FormatException if a segment is damaged, possibly after some of its wrong events
+   */
   public static void readEvents(Path directory, Consumer<Event> consumer) throws IOException {
     for (Path segment : listSegments(directory)) {
       try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
-        for (byte[] entry = readEntry(input); entry.length > 0; entry = readEntry(input)) {
-          decodeEntry(new UnsafeBuffer(entry), consumer);
-        }
-      } catch (IndexOutOfBoundsException e) {
-        throw new FormatException("an entry of " + segment + " is truncated: " + e.getMessage());
+        readSegment(input, consumer);
+      } catch (IndexOutOfBoundsException | FormatException e) {
+        throw new FormatException(
+            "cannot read %s: %s. Move it aside to read the other files"
+                .formatted(segment, e.getMessage()));
       }
     }
   }
@@ -101,21 +112,65 @@ public final class DeliveryRecordReader {
     return String.valueOf(file.getFileName());
   }
 
-  /** Returns an empty array at the end of the segment. */
-  private static byte[] readEntry(InputStream input) throws IOException {
-    byte[] prefix = input.readNBytes(Integer.BYTES);
-    if (prefix.length < Integer.BYTES) {
-      return new byte[0];
+  private static void readSegment(InputStream input, Consumer<Event> consumer) throws IOException {
+    var namesById = new Int2ObjectHashMap<String>();
+    var checksum = new CRC32C();
+    for (byte[] prefix = input.readNBytes(Integer.BYTES);
+        prefix.length == Integer.BYTES;
+        prefix = input.readNBytes(Integer.BYTES)) {
+      int length = new UnsafeBuffer(prefix).getInt(0, ByteOrder.LITTLE_ENDIAN);
+      if (length < 0 || length > MAX_ENTRY_LENGTH) {
+        throw new FormatException("an entry has length " + length);
+      }
+      byte[] bytes = input.readNBytes(length);
+      var entry = new UnsafeBuffer(bytes);
+      if (length == 0 ? hasOnlyZeros(input) : bytes.length < length && isTorn(entry)) {
+        return;
+      }
+      int templateId = MessageSchema.DELIVERY_RECORD.readTemplateId(entry, 0, bytes.length);
+      int decodedLength = decodeEntry(entry, namesById, consumer);
+      if (decodedLength != length) {
+        throw new FormatException("an entry of " + decodedLength + " bytes has length " + length);
+      }
+      if (templateId != ChecksumEntryDecoder.TEMPLATE_ID) {
+        checksum.update(prefix);
+        checksum.update(bytes);
+      } else if (decodeChecksum(entry).checksum() == checksum.getValue()) {
+        checksum.reset();
+      } else {
+        throw new FormatException("the entries do not match their checksum");
+      }
     }
-    int length = new UnsafeBuffer(prefix).getInt(0, ByteOrder.LITTLE_ENDIAN);
-    byte[] entry = input.readNBytes(Math.max(0, length));
-    return entry.length == length ? entry : new byte[0];
   }
 
-  private static void decodeEntry(UnsafeBuffer entry, Consumer<Event> consumer) {
+  /** A power loss can leave zeros in place of the last write. */
+  private static boolean hasOnlyZeros(InputStream input) throws IOException {
+    int value = input.read();
+    while (value == 0) {
+      value = input.read();
+    }
+    return value < 0;
+  }
+
+  /** Returns false if the file's last bytes hold a whole entry, whose length must be wrong. */
+  private static boolean isTorn(UnsafeBuffer entry) {
+    try {
+      return decodeEntry(entry, new Int2ObjectHashMap<>(), _ -> {}) > entry.capacity();
+    } catch (IndexOutOfBoundsException | FormatException e) {
+      return true;
+    }
+  }
+
+  private static ChecksumEntryDecoder decodeChecksum(UnsafeBuffer entry) {
+    return new ChecksumEntryDecoder().wrapAndApplyHeader(entry, 0, new MessageHeaderDecoder());
+  }
+
+  /** Returns the length of the entry according to its content. */
+  private static int decodeEntry(
+      UnsafeBuffer entry, Int2ObjectHashMap<String> namesById, Consumer<Event> consumer) {
     var header = new MessageHeaderDecoder();
     int templateId = MessageSchema.DELIVERY_RECORD.readTemplateId(entry, 0, entry.capacity());
-    switch (templateId) {
+    return switch (templateId) {
       case ReleaseEntryDecoder.TEMPLATE_ID -> {
         var release = new ReleaseEntryDecoder().wrapAndApplyHeader(entry, 0, header);
         for (ReleaseEntryDecoder.DeliveriesDecoder delivery : release.deliveries()) {
@@ -123,6 +178,7 @@ public final class DeliveryRecordReader {
               new Event(
                   delivery.isLate() == 0 ? Kind.ON_TIME : Kind.LATE,
                   delivery.firmId(),
+                  namesById.getOrDefault(delivery.firmId(), ""),
                   release.batchNumber(),
                   release.batchNumber(),
                   release.releaseTimeNs() + delivery.sendOffsetNs(),
@@ -130,6 +186,7 @@ public final class DeliveryRecordReader {
                   (long) delivery.sendOffsetNs() + delivery.pathCompensationNs(),
                   delivery.pathCompensationNs()));
         }
+        yield release.limit();
       }
       case ProgressEntryDecoder.TEMPLATE_ID -> {
         var report = new ProgressEntryDecoder().wrapAndApplyHeader(entry, 0, header);
@@ -138,21 +195,39 @@ public final class DeliveryRecordReader {
             new Event(
                 Kind.REPORT,
                 report.firmId(),
+                namesById.getOrDefault(report.firmId(), ""),
                 last,
                 last,
                 report.timeNs(),
                 0,
                 report.maxLagNs(),
                 0));
+        yield report.limit();
       }
       case ReplayEntryDecoder.TEMPLATE_ID -> {
         var replay = new ReplayEntryDecoder().wrapAndApplyHeader(entry, 0, header);
         long first = replay.firstBatchNumber();
         long last = first + replay.batchCount() - 1;
         consumer.accept(
-            new Event(Kind.REPLAY, replay.firmId(), first, last, replay.timeNs(), 0, 0, 0));
+            new Event(
+                Kind.REPLAY,
+                replay.firmId(),
+                namesById.getOrDefault(replay.firmId(), ""),
+                first,
+                last,
+                replay.timeNs(),
+                0,
+                0,
+                0));
+        yield replay.limit();
       }
+      case FirmEntryDecoder.TEMPLATE_ID -> {
+        var firm = new FirmEntryDecoder().wrapAndApplyHeader(entry, 0, header);
+        namesById.put(firm.firmId(), firm.firmName());
+        yield firm.limit();
+      }
+      case ChecksumEntryDecoder.TEMPLATE_ID -> decodeChecksum(entry).limit();
       default -> throw new FormatException("unknown delivery record entry " + templateId);
-    }
+    };
   }
 }

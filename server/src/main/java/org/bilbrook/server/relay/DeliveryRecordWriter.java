@@ -9,13 +9,23 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.protocol.sbe.delivery.ChecksumEntryEncoder;
+import org.bilbrook.protocol.sbe.delivery.FirmEntryEncoder;
+import org.bilbrook.protocol.sbe.delivery.MessageHeaderEncoder;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +44,11 @@ final class DeliveryRecordWriter implements Agent {
   private final long maxTotalLength;
   private final long segmentLength;
   private final List<DeliveryRecorder> recorders;
+  private final Supplier<FirmRegistry> registry;
   private final NanoClock clock;
   private final ExpandableArrayBuffer pending = new ExpandableArrayBuffer();
+  private final Map<Integer, String> segmentNamesById = new HashMap<>();
+  private List<Firm> previousFirms = List.of();
   private int pendingLength;
   private long nextWriteTimeNs;
   private @Nullable FileChannel segment;
@@ -43,10 +56,15 @@ final class DeliveryRecordWriter implements Agent {
 
   /** Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries. */
   DeliveryRecordWriter(
-      Path directory, long maxTotalLength, List<DeliveryRecorder> recorders, NanoClock clock) {
+      Path directory,
+      long maxTotalLength,
+      List<DeliveryRecorder> recorders,
+      Supplier<FirmRegistry> registry,
+      NanoClock clock) {
     this.directory = directory;
     this.maxTotalLength = maxTotalLength;
     this.recorders = List.copyOf(recorders);
+    this.registry = registry;
     this.clock = clock;
     segmentLength = Math.min(MAX_SEGMENT_LENGTH, maxTotalLength / MIN_SEGMENT_COUNT);
     nextWriteTimeNs = clock.nanoTime();
@@ -92,6 +110,7 @@ final class DeliveryRecordWriter implements Agent {
       recorder.drainTo(this::appendEntry);
       recorder.drainTo(this::appendEntry);
     }
+    List<Firm> firms = takeFirms();
     if (pendingLength == 0 || maxTotalLength == 0) {
       return;
     }
@@ -103,14 +122,55 @@ final class DeliveryRecordWriter implements Agent {
           names.force(true);
         }
       }
-      ByteBuffer bytes = ByteBuffer.wrap(pending.byteArray(), 0, pendingLength);
-      while (bytes.hasRemaining()) {
-        segment.write(bytes);
-      }
+      int entriesLength = pendingLength;
+      appendNewNames(firms);
+      int namesLength = pendingLength - entriesLength;
+      var checksum = new CRC32C();
+      checksum.update(pending.byteArray(), entriesLength, namesLength);
+      checksum.update(pending.byteArray(), 0, entriesLength);
+      ChecksumEntryEncoder entry =
+          new ChecksumEntryEncoder()
+              .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+              .checksum(checksum.getValue());
+      appendEntry(entry.sbeTemplateId(), entry.buffer(), 0, entry.limit());
+      writeRange(segment, entriesLength, entriesLength + namesLength);
+      writeRange(segment, 0, entriesLength);
+      writeRange(segment, entriesLength + namesLength, pendingLength);
       segment.force(false);
       isFailing = false;
     } catch (IOException e) {
       reportFailure(e);
+    }
+  }
+
+  /**
+   * Returns the firms of the entries since the previous call. An id that has just passed to another
+   * firm still stands for the previous one, whose sessions have ended meanwhile.
+   */
+  private List<Firm> takeFirms() {
+    List<Firm> firms = new ArrayList<>(previousFirms);
+    previousFirms = registry.get().getFirms();
+    previousFirms.stream().skip(firms.size()).forEach(firms::add);
+    return firms;
+  }
+
+  private void appendNewNames(List<Firm> firms) {
+    for (Firm firm : firms) {
+      if (!firm.name().equals(segmentNamesById.put(firm.id(), firm.name()))) {
+        FirmEntryEncoder entry =
+            new FirmEntryEncoder()
+                .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder())
+                .firmId(firm.id())
+                .firmName(firm.name());
+        appendEntry(entry.sbeTemplateId(), entry.buffer(), 0, entry.limit());
+      }
+    }
+  }
+
+  private void writeRange(FileChannel file, int startOffset, int endOffset) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(pending.byteArray(), startOffset, endOffset - startOffset);
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
     }
   }
 
@@ -146,5 +206,6 @@ final class DeliveryRecordWriter implements Agent {
   private void closeSegment() {
     CloseHelper.quietClose(segment);
     segment = null;
+    segmentNamesById.clear();
   }
 }

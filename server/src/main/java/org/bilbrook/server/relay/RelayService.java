@@ -69,6 +69,7 @@ public final class RelayService {
             DeliveryRecordReader.getDirectory(context.getNode().dataDirectory()),
             maxLength,
             recorders,
+            context.getFirmRegistry(),
             network.getClock());
     context.startEventLoop(writer.roleName(), network, IdlePolicy.BLOCKING, List.of(writer));
     context

@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -10,12 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
@@ -32,6 +37,8 @@ class DeliveryRecordTest {
     return events;
   }
 
+  private FirmRegistry registry = FirmRegistry.NOT_LOADED;
+
   @Test
   void recordsWhoGotWhatWhen() throws IOException {
     var tree =
@@ -42,7 +49,8 @@ class DeliveryRecordTest {
     tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
     tree.simulation.runFor(200 * SimulatedTree.MILLISECOND_NS);
 
-    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> 0)
+    new DeliveryRecordWriter(
+            directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> registry, () -> 0)
         .onClose();
 
     List<Event> events = readEvents();
@@ -98,7 +106,7 @@ class DeliveryRecordTest {
   @Test
   void readsEmptyRecordOfRelayWithoutParticipants() throws IOException {
     directory = DeliveryRecordReader.getDirectory(directory.resolve("relay"));
-    new DeliveryRecordWriter(directory, 4000, List.of(), () -> 0).onStart();
+    new DeliveryRecordWriter(directory, 4000, List.of(), () -> registry, () -> 0).onStart();
 
     assertEquals(List.of(), readEvents());
   }
@@ -106,7 +114,8 @@ class DeliveryRecordTest {
   @Test
   void syncsEachWriteAndNewSegmentName(@TempDir Path temporaryDirectory) throws IOException {
     var recorder = new DeliveryRecorder();
-    var writer = new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> 0);
+    var writer =
+        new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> registry, () -> 0);
     recorder.recordReplay(7, 1, 1, 0);
     Path eventFile = temporaryDirectory.resolve("events.jfr");
     try (var recording = new Recording()) {
@@ -130,7 +139,9 @@ class DeliveryRecordTest {
   void deletesOldestSegmentsAndSkipsTornEntry() throws IOException {
     var recorder = new DeliveryRecorder();
     long[] nowNs = {0};
-    var writer = new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> nowNs[0]);
+    var writer =
+        new DeliveryRecordWriter(
+            directory, 4000, List.of(recorder), () -> registry, () -> nowNs[0]);
     for (int i = 1; i <= 500; i++) {
       recorder.recordReplay(7, i, 1, 0);
       nowNs[0] += SimulatedTree.SECOND_NS;
@@ -144,12 +155,72 @@ class DeliveryRecordTest {
 
     List<Event> events = readEvents();
 
-    assertEquals(100, events.size());
+    // Two segments of 18 writes, each 56 bytes with its checksum, and the last 14 writes.
+    assertEquals(50, events.size());
     assertEquals(500, events.getLast().firstBatchNumber());
   }
 
   @Test
+  void everySegmentNamesFirmThatHeldEachIdAtTheTime() throws IOException {
+    var recorder = new DeliveryRecorder();
+    long[] nowNs = {0};
+    var writer =
+        new DeliveryRecordWriter(
+            directory, 4000, List.of(recorder), () -> registry, () -> nowNs[0]);
+    for (int batchNumber = 1; batchNumber <= 500; batchNumber++) {
+      registry = createRegistry(batchNumber < 470 ? "beta" : "gamma");
+      recorder.recordReplay(0, batchNumber, 1, 0);
+      nowNs[0] += SimulatedTree.SECOND_NS;
+      writer.doWork();
+    }
+    writer.onClose();
+
+    List<Event> events = readEvents();
+
+    assertTrue(
+        events.getFirst().firstBatchNumber() > 1 && events.getFirst().firstBatchNumber() < 470);
+    for (Event event : events) {
+      // The previous firm's sessions end, and are recorded, as the registry changes.
+      assertEquals(event.firstBatchNumber() <= 470 ? "beta" : "gamma", event.firmName());
+    }
+  }
+
+  @Test
+  void reportsEveryFlippedBitAndAcceptsEveryTornEnd() throws IOException {
+    registry = createRegistry("beta");
+    var recorder = new DeliveryRecorder();
+    var writer =
+        new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> registry, () -> 0);
+    recorder.startBatch(1, 1000);
+    recorder.addDelivery(0, 5, 6, false);
+    recorder.finishBatch();
+    writer.doWork();
+    recorder.recordProgress(0, 2, 7, 2000);
+    recorder.recordReplay(0, 1, 1, 3000);
+    writer.onClose();
+    Path segment = DeliveryRecordReader.getSegment(directory, 1);
+    byte[] content = Files.readAllBytes(segment);
+    List<Event> expected = readEvents();
+    assertEquals(3, expected.size());
+
+    for (int bitIndex = 0; bitIndex < content.length * Byte.SIZE; bitIndex++) {
+      byte[] damaged = content.clone();
+      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      Files.write(segment, damaged);
+      assertThrows(FormatException.class, this::readEvents, "bit " + bitIndex);
+    }
+    for (int length = 0; length < content.length; length++) {
+      Files.write(segment, Arrays.copyOf(content, length));
+      List<Event> events = readEvents();
+      assertEquals(expected.subList(0, events.size()), events);
+    }
+    Files.write(segment, Arrays.copyOf(content, 4096));
+    assertEquals(expected, readEvents());
+  }
+
+  @Test
   void readsMutatedSegment() throws IOException {
+    registry = createRegistry("beta");
     var tree =
         new SimulatedTree(
             1, directory.resolve("cluster"), LocalTopology.createDefault().withRelays(1, 1));
@@ -157,7 +228,8 @@ class DeliveryRecordTest {
     tree.runBatches(3);
     tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(1));
     tree.awaitLive();
-    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> 0)
+    new DeliveryRecordWriter(
+            directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> registry, () -> 0)
         .onClose();
     Path segment = DeliveryRecordReader.listSegments(directory).getFirst();
 
@@ -168,5 +240,9 @@ class DeliveryRecordTest {
           readEvents();
         },
         FormatException.class);
+  }
+
+  private static FirmRegistry createRegistry(String firmName) {
+    return new FirmRegistry(1, List.of(new Firm(0, firmName, "", Set.of(), List.of())));
   }
 }
