@@ -2,13 +2,11 @@ package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.storage.Suspensions;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -183,24 +181,6 @@ class ElectionLivenessTest {
         List.of(peerName),
         followers.getFirst().getLog().getConsensus().getSummary().unreachableNames());
     assertEquals(List.of(), leader.getLog().getConsensus().getSummary().unreachableNames());
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-old-epoch-leader-is-followed.md")
-  void leaderOfPreviousEpochResignsAsItsPauseEnds() {
-    startReplicas(3);
-    leader.setPaused(true);
-    cluster.wipeDisk(followers.getFirst());
-    followers.forEach(cluster::restartReplica);
-    cluster.runForMs(5000);
-    cluster.history.discardFromIndex(cluster.getStatus(followers.getLast()).lastIndex());
-    followers.forEach(replica -> replica.getLog().getConsensus().forceRecovery(77));
-    cluster.awaitCommits(10);
-
-    leader.setPaused(false);
-
-    cluster.runForMs(2);
-    assertFalse(cluster.getApplication(leader).isLeader());
   }
 
   private void stopLoad() {

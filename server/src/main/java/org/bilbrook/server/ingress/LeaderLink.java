@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -34,6 +35,7 @@ import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceStatusDecoder;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -101,6 +103,7 @@ final class LeaderLink {
   private final MarketClock marketClock;
   private final Listener listener;
   private final CommitStore commitStore;
+  private final Supplier<FirmRegistry> registry;
 
   private @Nullable Replica leader;
   private long leaderTerm;
@@ -125,6 +128,7 @@ final class LeaderLink {
     clock = network.getClock();
     marketClock = config.marketClock();
     commitStore = config.commitStore();
+    registry = config.firmRegistry();
     requiredFrameIntervalNs = config.settings().frameIntervalNs();
     random = config.random();
     incarnation = random.nextLong();
@@ -302,7 +306,7 @@ final class LeaderLink {
     long bestTerm = 0;
     for (int index = 0; index < replicas.size(); index++) {
       Replica replica = replicas.get(index);
-      if (replica.term > bestTerm) {
+      if (replica.term > bestTerm && registry.get().permitsEpoch(replica.leaderEpoch)) {
         best = replica;
         bestTerm = replica.term;
       }

@@ -2,26 +2,32 @@ package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.bilbrook.server.node.admin.FirmRegistry;
 
 /** Decides which leader a relay follows. Terms are comparable only within an epoch. */
 final class LeaderTracker {
   /** Another epoch is adopted only after this long without the current one's leader. */
   static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final Supplier<FirmRegistry> registry;
   private final LongConsumer onEpochChanged;
   private long epoch;
   private long term;
   private long heartbeatIndex;
   private long contactTimeNs;
 
-  LeaderTracker(LongConsumer onEpochChanged, long nowNs) {
+  LeaderTracker(Supplier<FirmRegistry> registry, LongConsumer onEpochChanged, long nowNs) {
+    this.registry = registry;
     this.onEpochChanged = onEpochChanged;
     contactTimeNs = nowNs - LEADER_TIMEOUT_NS;
   }
 
   /** Returns whether a message is from the current leader, which it may have just made so. */
   boolean acceptLeader(long messageEpoch, long messageTerm, long nowNs) {
-    if (messageEpoch != epoch && getSilenceNs(nowNs) >= LEADER_TIMEOUT_NS) {
+    if (messageEpoch != epoch
+        && getSilenceNs(nowNs) >= LEADER_TIMEOUT_NS
+        && registry.get().permitsEpoch(messageEpoch)) {
       epoch = messageEpoch;
       term = 0;
       onEpochChanged.accept(epoch);

@@ -55,7 +55,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
             "relay-" + index, node.network(), IdlePolicy.LOW_LATENCY, List.of(workers.getLast()));
       }
     }
-    var tree = new TreeAgent(treeNode, state, workers, spoolAllocator);
+    var tree = new TreeAgent(treeNode, registry, state, workers, spoolAllocator);
     starter.startThread(
         tree.roleName(), treeNode.network(), IdlePolicy.EVENT_DRIVEN, List.of(tree));
     return new Relay(tree, List.copyOf(workers));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -17,6 +18,7 @@ import org.bilbrook.protocol.sbe.feed.StripeDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.ZoneDelaysDecoder;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
@@ -88,6 +90,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** {@code workers} is empty unless the relay is an edge. */
   TreeAgent(
       TreeNode node,
+      Supplier<FirmRegistry> registry,
       RelayState state,
       List<RelayWorker> workers,
       IntFunction<ByteBuffer> spoolAllocator) {
@@ -112,7 +115,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     assembler = new StripeAssembler(layout, node.marketClock(), this::onCiphertext);
     nextLinkTimerTimeNs = node.getMonotonicTimeNs();
     nextReportTimeNs = nextLinkTimerTimeNs;
-    leader = new LeaderTracker(this::onEpochChanged, nextReportTimeNs);
+    leader = new LeaderTracker(registry, this::onEpochChanged, nextReportTimeNs);
     arrivals = new ArrivalMeasurements(node.settings());
     reports = new ReportWriter(node, arrivals, workers);
   }

@@ -2,9 +2,11 @@ package org.bilbrook.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.RegistryCodec;
@@ -30,6 +32,7 @@ class RegistryEpochTest {
 
   private final Simulation simulation = new Simulation(1);
   private final RegistryHolder holder = new RegistryHolder();
+  private final List<SimulatedNetwork> replicaNetworks = new ArrayList<>();
   private List<NodeConfig> replicas;
   private long utcTimeMs = 1;
 
@@ -56,6 +59,19 @@ class RegistryEpochTest {
       simulation.runStep();
       assertEquals(CURRENT_VERSION, holder.get().getVersion());
     }
+  }
+
+  @Test
+  void keepsEpochWhileOnlyLeaderOfPreviousEpochRuns() {
+    startCurrentEpoch();
+    replicaNetworks.forEach(SimulatedNetwork::close);
+    startReplica(0, 1, STALE_VERSION, true);
+
+    simulation.runFor(DURATION_NS);
+
+    assertEquals(CURRENT_VERSION, holder.get().getVersion());
+    assertFalse(holder.get().permitsEpoch(1));
+    assertTrue(holder.get().permitsEpoch(2));
   }
 
   @Test
@@ -95,5 +111,6 @@ class RegistryEpochTest {
     network.listen(
         replica.getAddress(replica.ports().getAdminPort()), Security.PLAIN, _ -> publisher);
     network.addAgent(publisher);
+    replicaNetworks.add(network);
   }
 }

@@ -40,7 +40,7 @@ final class SimulatedCluster {
   final IngressSettings ingressSettings;
   final SequencerSettings sequencerSettings;
   final ReleaseSettings releaseSettings;
-  final FirmRegistry registry;
+  FirmRegistry registry;
   final FeedChecker checker;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<ServiceHost> services = new ArrayList<>();

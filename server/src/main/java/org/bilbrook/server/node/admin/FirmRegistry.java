@@ -25,6 +25,7 @@ public final class FirmRegistry {
       "the operator has not confirmed the list of firms since a restore";
 
   private final long version;
+  private final long epoch;
   private final boolean isConfirmed;
   private final boolean isStale;
   private final List<Firm> firms;
@@ -41,10 +42,11 @@ public final class FirmRegistry {
   }
 
   FirmRegistry(long version, List<Firm> firms, boolean isConfirmed) {
-    this(version, firms, isConfirmed, false);
+    this(version, firms, isConfirmed, false, 0);
   }
 
-  FirmRegistry(long version, List<Firm> firms, boolean isConfirmed, boolean isStale) {
+  FirmRegistry(long version, List<Firm> firms, boolean isConfirmed, boolean isStale, long epoch) {
+    this.epoch = epoch;
     this.isStale = isStale;
     this.version = version;
     this.isConfirmed = isConfirmed;
@@ -79,6 +81,14 @@ public final class FirmRegistry {
   /** Returns whether the node reaches no majority of the replicas, and so may lack an update. */
   public boolean isStale() {
     return isStale;
+  }
+
+  /**
+   * Returns whether a leader of {@code leaderEpoch} may be followed. Epochs have no order, so a
+   * node keeps to that of its registry, which changes only with a majority of the replicas.
+   */
+  public boolean permitsEpoch(long leaderEpoch) {
+    return epoch == 0 || epoch == leaderEpoch;
   }
 
   public long getVersion() {

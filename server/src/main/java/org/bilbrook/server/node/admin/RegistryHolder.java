@@ -30,7 +30,11 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
       this.isStale = isStale;
       registry =
           new FirmRegistry(
-              registry.getVersion(), registry.getFirms(), registry.isConfirmed(), isStale);
+              registry.getVersion(),
+              registry.getFirms(),
+              registry.isConfirmed(),
+              isStale,
+              history.epoch());
     }
   }
 
@@ -98,6 +102,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
       }
     }
     registry =
-        new FirmRegistry(committedRegistry.getVersion(), firms, history.isConfirmed(), isStale);
+        new FirmRegistry(
+            committedRegistry.getVersion(), firms, history.isConfirmed(), isStale, history.epoch());
   }
 }

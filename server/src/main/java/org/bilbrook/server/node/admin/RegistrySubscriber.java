@@ -137,16 +137,15 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   }
 
   /**
-   * Returns whether more replicas have {@code epoch} than that of the held registry. Epochs have no
-   * order, and a leader that was paused during a forced recovery still pushes the previous one.
+   * Returns whether to change to {@code epoch}, which takes a majority of the replicas unless it is
+   * the first. Epochs have no order, and a leader that was paused during a forced recovery still
+   * pushes the previous one.
    */
   private boolean isEpochPreferred(long epoch) {
-    return countReplicas(epoch) > countReplicas(holder.getEpoch());
-  }
-
-  private int countReplicas(long epoch) {
-    return epoch == ConfigurationStore.History.UNKNOWN.epoch()
-        ? 0
-        : Collections.frequency(epochsByConnection.values(), epoch);
+    long unknownEpoch = ConfigurationStore.History.UNKNOWN.epoch();
+    return epoch != unknownEpoch
+        && epoch != holder.getEpoch()
+        && (holder.getEpoch() == unknownEpoch
+            || 2 * Collections.frequency(epochsByConnection.values(), epoch) > links.size());
   }
 }
