@@ -11,6 +11,7 @@ import org.bilbrook.server.node.admin.AdminClient.Reply;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.server.setup.ClusterValues;
 
 /** Finds the faults that no node can see alone, by comparing the replies of all nodes. */
@@ -20,8 +21,9 @@ final class ClusterComparison {
   private ClusterComparison() {}
 
   /**
-   * Adds an unmet condition to the status of each node that cannot reach a running replica. Such a
-   * node works only until that replica leads.
+   * Adds an unmet condition to the status of each node that cannot reach a running replica, and of
+   * each replica that a running node has not connected to. Such a node works only until that
+   * replica leads.
    */
   static void addReachabilityConditions(Map<NodeConfig, Reply> statuses) {
     List<String> runningNames =
@@ -36,13 +38,20 @@ final class ClusterComparison {
       }
       for (var replica : status.path(RegistrySubscriber.STATUS_SECTION).properties()) {
         if (runningNames.contains(replica.getKey())) {
-          status
-              .withObjectProperty("health")
-              .withArrayProperty("unmet_conditions")
-              .add("it reaches " + replica.getKey() + " (" + replica.getValue().asText() + ")");
+          addCondition(
+              status, "it reaches " + replica.getKey() + " (" + replica.getValue().asText() + ")");
+        }
+      }
+      for (JsonNode name : status.path(LeaderMonitor.DISCONNECTED_SECTION)) {
+        if (runningNames.contains(name.asText())) {
+          addCondition(status, name.asText() + " reaches all of its ports");
         }
       }
     }
+  }
+
+  private static void addCondition(JsonNode status, String condition) {
+    status.withObjectProperty("health").withArrayProperty("unmet_conditions").add(condition);
   }
 
   /** Describes each difference between {@code cluster} and the nodes' {@link ClusterValues}. */

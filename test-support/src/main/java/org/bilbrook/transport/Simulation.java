@@ -4,9 +4,11 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import org.agrona.concurrent.Agent;
@@ -53,6 +55,7 @@ public final class Simulation {
   }
 
   private final long seed;
+  private final Set<Integer> blockedPorts = new HashSet<>();
   private final Random random;
   private final NanoClock clock = this::getTimeNs;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
@@ -212,6 +215,11 @@ public final class Simulation {
     blockedRoutes.clear();
   }
 
+  /** Refuses all later connections to {@code port}. */
+  public void blockPort(int port) {
+    blockedPorts.add(port);
+  }
+
   /** Resets every connection of {@code host}, and loses the data in flight. */
   public void resetConnections(String host) {
     resetConnections(host, "*");
@@ -311,6 +319,9 @@ public final class Simulation {
   }
 
   @Nullable SimulatedListener findListener(InetSocketAddress address) {
+    if (blockedPorts.contains(address.getPort())) {
+      return null;
+    }
     for (SimulatedNetwork network : networks) {
       SimulatedListener listener = network.findListener(address);
       if (listener != null) {

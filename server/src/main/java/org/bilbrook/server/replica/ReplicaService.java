@@ -69,6 +69,7 @@ public final class ReplicaService {
                 orderingExecutor,
                 context.createRandom()));
     listenForSources(context, network, sequencer);
+    context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
     registerMonitoring(context, sequencer);
     return sequencer;

@@ -78,6 +78,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final RollbackDetector rollbacks = new RollbackDetector();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
+
+  /** Holds the name of an ingress once for each of its connections. */
+  private final Queue<String> ingressNames = new ConcurrentLinkedQueue<>();
+
   private final Queue<Runnable> operatorRequests = new ConcurrentLinkedQueue<>();
   private ReplicatedState state = new ReplicatedState();
   private @Nullable Leadership leadership;
@@ -247,6 +251,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     return future;
   }
 
+  /** Returns whether a worker of the ingress {@code name} is connected. Thread-safe. */
+  boolean isIngressConnected(String name) {
+    return ingressNames.contains(name);
+  }
+
   SequencerCounters getCounters() {
     return counters;
   }
@@ -315,6 +324,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     public void onConnected(Connection connection) {
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
+      ingressNames.add(String.valueOf(connection.getPeerName()));
       link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
     }
 
@@ -339,7 +349,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
     @Override
     public void onClosed(Connection connection, String reason) {
-      handlers.remove(this);
+      if (handlers.remove(this)) {
+        ingressNames.remove(String.valueOf(connection.getPeerName()));
+      }
       LOG.info("Ingress worker {} disconnected: {}", link.getSourceId(), reason);
     }
 

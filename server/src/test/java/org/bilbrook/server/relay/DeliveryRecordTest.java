@@ -92,7 +92,8 @@ class DeliveryRecordTest {
     tree.simulation.runFor(100 * SimulatedTree.MILLISECOND_NS);
     tree.addLiveParticipants(1);
 
-    new DeliveryRecordWriter(directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> registry, () -> 0)
+    new DeliveryRecordWriter(
+            directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> registry, () -> 0)
         .onClose();
 
     assertEquals(

@@ -3,6 +3,7 @@ package org.bilbrook.server.simulation;
 import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leadership moves once, to a replica that has bandwidth, space and connections. */
 class LeaderSelectionTest {
@@ -56,6 +59,24 @@ class LeaderSelectionTest {
     run.runForMs(2000);
     assertEquals(expected, run.findLeader());
     assertEquals(initialTerm + 1, run.getTerm());
+  }
+
+  /** The offsets are those of the ports for fragments, keys and stripes. Probes still pass. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 7})
+  void replacesLeaderWithBlockedPort(int portOffset) {
+    ReplicaHost blocked =
+        run.cluster.replicas.stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow();
+    run.simulation.blockPort(blocked.config.ports().basePort() + portOffset);
+    run.simulation.resetConnections(blocked.name);
+    run.runForMs(1000);
+    assertTrue(leader.transferLeadership(blocked));
+
+    run.runForMs(3000);
+
+    assertNotEquals(blocked, run.findLeader());
+    assertEquals(initialTerm + 2, run.getTerm());
+    run.assertTrading();
   }
 
   private void limitReplicationRate(ReplicaHost replica) {

@@ -2,8 +2,10 @@ package org.bilbrook.server.node.release;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
@@ -37,6 +39,7 @@ public final class ChildRelays {
   private final RelayReportDecoder reportDecoder = new RelayReportDecoder();
   private final List<Child> children = new ArrayList<>();
   private boolean hasBacklog;
+  private volatile Set<String> subscriberNames = Set.of();
 
   /** {@code onReport} gets the reports of the whole subtree, each in a buffer of its own length. */
   public ChildRelays(
@@ -110,11 +113,21 @@ public final class ChildRelays {
   public void runTimers(long nowNs) {
     broadcastMessage(codec.getSendBuffer(), codec.startMessage(new TreeKeepaliveEncoder()).limit());
     tickets.closeExpired(nowNs);
+    subscriberNames =
+        children.stream()
+            .filter(child -> child.hasReported && child.subscribers.size() >= child.ticketCount)
+            .map(child -> String.valueOf(child.connection.getPeerName()))
+            .collect(Collectors.toSet());
     for (Child child : children) {
       if (nowNs - child.lastMessageTimeNs > IDLE_TIMEOUT_NS) {
         child.connection.close("the relay sends no report");
       }
     }
+  }
+
+  /** Returns whether the relay {@code name} is connected for keys and its stripes. Thread-safe. */
+  public boolean hasSubscriber(String name) {
+    return subscriberNames.contains(name);
   }
 
   public int getChildCount() {
@@ -124,6 +137,11 @@ public final class ChildRelays {
   private final class Child implements ConnectionHandler {
     private final Connection connection;
     private final List<StripeSubscriber> subscribers = new ArrayList<>();
+    private int ticketCount;
+
+    /** A relay requests all of its stripes before its first report. */
+    private boolean hasReported;
+
     private long firstNeededBatchNumber;
     private long lastMessageTimeNs = node.getMonotonicTimeNs();
 
@@ -142,7 +160,10 @@ public final class ChildRelays {
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       lastMessageTimeNs = receiveTimeNs;
       switch (codec.readHeader(buffer, offset, length)) {
-        case RelayReportDecoder.TEMPLATE_ID -> onReport.accept(codec.wrapDecoder(reportDecoder));
+        case RelayReportDecoder.TEMPLATE_ID -> {
+          hasReported = true;
+          onReport.accept(codec.wrapDecoder(reportDecoder));
+        }
         case StripePositionDecoder.TEMPLATE_ID ->
             firstNeededBatchNumber =
                 codec.wrapDecoder(new StripePositionDecoder()).firstNeededBatchNumber();
@@ -151,6 +172,7 @@ public final class ChildRelays {
     }
 
     private void sendTicket(int stripeIndex) {
+      ticketCount++;
       byte[] ticket =
           tickets.issueTicket(
               connection, data -> subscribers.add(new StripeSubscriber(stripeIndex, data)));

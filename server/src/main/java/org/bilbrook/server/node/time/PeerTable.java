@@ -7,6 +7,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -37,6 +39,7 @@ public final class PeerTable {
   /** Belongs to the time thread. */
   private final Map<String, Queue<Exchange>> recentExchangesByName = new HashMap<>();
 
+  private final List<Predicate<String>> connectionChecks = new CopyOnWriteArrayList<>();
   private volatile Report ownReport = Report.NONE;
   private volatile boolean isMarketTimeLost;
 
@@ -50,6 +53,19 @@ public final class PeerTable {
   /** Returns the latest round trip to a peer, or its silence if that is more. */
   public long getDelayNs(String peerName, long nowNs) {
     return computeDelayNs(peerName, nowNs, Peer::roundTripNs);
+  }
+
+  /** Adds a service's thread-safe test of whether the peer of a given name is connected to it. */
+  public void addConnectionCheck(Predicate<String> isConnected) {
+    connectionChecks.add(isConnected);
+  }
+
+  /**
+   * Returns whether an ingress or a root relay has the connections that this replica needs to lead.
+   * The probes use another port, so they cannot show that.
+   */
+  public boolean isConnected(String peerName) {
+    return connectionChecks.stream().anyMatch(check -> check.test(peerName));
   }
 
   /** Returns the last value that a peer passed to {@link #publishReport}, or {@code NONE}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -64,10 +65,28 @@ final class HealthSampler {
         .toList();
   }
 
+  /**
+   * Returns the ingresses and root relays that could not use this replica as leader. Thread-safe.
+   */
+  List<String> listDisconnectedNames() {
+    return Stream.concat(ingresses.stream(), rootRelays.stream())
+        .filter(this::isDisconnected)
+        .map(NodeConfig::name)
+        .toList();
+  }
+
+  private boolean isDisconnected(NodeConfig node) {
+    return node.role() != NodeRole.REPLICA && !peers.isConnected(node.name());
+  }
+
   /** Returns the delay of the link that has {@code rank} faster ones. */
   private long selectLinkDelayNs(List<NodeConfig> nodes, int rank, long nowNs) {
     return nodes.stream()
-        .mapToLong(node -> peers.getSteadyDelayNs(node.name(), nowNs))
+        .mapToLong(
+            node ->
+                isDisconnected(node)
+                    ? PeerTable.MAX_DELAY_NS
+                    : peers.getSteadyDelayNs(node.name(), nowNs))
         .sorted()
         .skip(Math.max(0, rank))
         .findFirst()

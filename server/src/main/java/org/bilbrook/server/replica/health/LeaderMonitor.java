@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * time, so a new leader knows which ones to avoid. See journal/leader-health.md.
  */
 public final class LeaderMonitor implements ScheduledAgent {
+  /** The status section that names the ingresses and root relays without a connection. */
+  public static final String DISCONNECTED_SECTION = "disconnected_nodes";
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderMonitor.class);
   private static final long LAG_WINDOW_NS = MILLISECONDS.toNanos(500);
   private static final long HOLD_DOWN_NS = SECONDS.toNanos(5);
@@ -87,6 +90,7 @@ public final class LeaderMonitor implements ScheduledAgent {
     Network network = context.createNetwork();
     var monitor = new LeaderMonitor(context, log, network.getClock());
     context.startEventLoop(monitor.roleName(), network, IdlePolicy.BLOCKING, List.of(monitor));
+    context.addStatus(DISCONNECTED_SECTION, monitor.sampler::listDisconnectedNames);
     context.addStatus("slow_measures", () -> monitor.slowMeasures);
     context
         .getMetrics()

@@ -117,6 +117,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     return coordinator.getStatus();
   }
 
+  /** Thread-safe. */
+  boolean hasSubscriber(String relayName) {
+    return coordinator.hasSubscriber(relayName);
+  }
+
   @Override
   public void onLeadershipGained(long term, long lastCommittedBatchNumber) {
     Event event = claimEvent(EventType.LEADERSHIP_GAINED, lastCommittedBatchNumber);

@@ -183,6 +183,11 @@ final class ReleaseCoordinator {
     return status;
   }
 
+  /** See {@link ChildRelays#hasSubscriber}. */
+  boolean hasSubscriber(String relayName) {
+    return children.hasSubscriber(relayName);
+  }
+
   private void runTimers(long nowNs) {
     children.runTimers(nowNs);
     edges.updateHealth(nowNs);

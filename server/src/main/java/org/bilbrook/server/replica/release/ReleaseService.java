@@ -32,6 +32,7 @@ public final class ReleaseService {
         IdlePolicy.LOW_LATENCY,
         List.of(distributor.createReleaseAgent()));
 
+    context.getPeerTable().addConnectionCheck(distributor::hasSubscriber);
     context.addStatus("release", distributor::getStatus);
     NodeMetrics metrics = context.getMetrics();
     metrics.addGauge(
