@@ -57,5 +57,6 @@ public record LogStatus(
    *
    * @param matchIndex the position up to which the log is known to be durable there
    */
-  public record Follower(String name, boolean connected, long matchIndex, boolean restored) {}
+  public record Follower(
+      String name, boolean connected, long matchIndex, boolean restored, boolean spaceLow) {}
 }

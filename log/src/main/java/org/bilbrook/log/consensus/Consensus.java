@@ -2,6 +2,7 @@ package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,6 +77,7 @@ public final class Consensus implements Agent {
   private final AtomicReference<String> requestedTargetName = new AtomicReference<>("");
 
   private volatile Summary summary;
+  private volatile Set<String> unfitNames = Set.of();
   private volatile long lostCommitEpochId;
   private long observedEpochId;
   private long nextStatusNs;
@@ -175,7 +177,20 @@ public final class Consensus implements Agent {
     if (!leader.isActive()) {
       throw new IllegalArgumentException(context.membership().localName() + " is not the leader");
     }
+    if (!summary.isSpaceExhausted()
+        && context.peers().stream()
+            .anyMatch(peer -> peer.name.equals(targetName) && peer.isSpaceLow())) {
+      throw new IllegalArgumentException(
+          targetName
+              + " has less free space than reserved_space_bytes, so it would hand the leadership"
+              + " on");
+    }
     leader.startTransfer(targetName);
+  }
+
+  /** Names the replicas that are too slow to take over from a leader without space. Thread-safe. */
+  public void setUnfitNames(Set<String> names) {
+    unfitNames = names;
   }
 
   /**
@@ -303,7 +318,7 @@ public final class Consensus implements Agent {
       leader.sealSegment(report.storage().damagedSegmentNumber());
     }
     if (health.isSpaceLow() && !summary.isSpaceExhausted()) {
-      leader.transferToFollowerWithSpace();
+      leader.transferToFollowerWithSpace(unfitNames);
     }
     leader.superviseTerm(stalls);
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
@@ -34,6 +35,9 @@ final class Leader {
 
   /** The end of the term's first record; 0 until it is appended. */
   private long termStartPosition;
+
+  /** The commit position a heartbeat interval ago; a follower that has it can catch up at once. */
+  private long previousCommitPosition;
 
   private long idleEndPosition;
   private long idleMarkerEndPosition;
@@ -74,6 +78,7 @@ final class Leader {
         tail.getVersion());
     isActive = true;
     termStartPosition = 0;
+    previousCommitPosition = tail.getCommitPosition();
     tail.setWritableTerm(context.state().getTerm());
     for (Replicator replicator : replicators) {
       replicator.startTerm();
@@ -103,7 +108,7 @@ final class Leader {
    * Blocks appends until a follower has the whole log, then lets it start an election. Appends
    * resume if that takes longer than the election timeout.
    *
-   * @param targetName empty for the most complete follower
+   * @param targetName empty for the most complete follower, preferably one with free space
    * @throws IllegalArgumentException if no such follower is connected and may vote
    */
   void startTransfer(String targetName) {
@@ -111,7 +116,9 @@ final class Leader {
         Arrays.stream(replicators)
             .filter(r -> targetName.isEmpty() || r.getPeer().name.equals(targetName))
             .filter(this::canLead)
-            .max(Comparator.comparingLong(Replicator::getMatchPosition))
+            .max(
+                Comparator.comparing((Replicator r) -> !r.getPeer().isSpaceLow())
+                    .thenComparingLong(Replicator::getMatchPosition))
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
@@ -138,6 +145,7 @@ final class Leader {
 
   /** Resigns if others can do better, and otherwise appends what is due. */
   void superviseTerm(StallMonitor stalls) {
+    previousCommitPosition = tail.getCommitPosition();
     long durablePosition = tail.getDurablePosition();
     long bestMatchPosition =
         Arrays.stream(replicators)
@@ -168,15 +176,14 @@ final class Leader {
     }
   }
 
-  /** Starts a transfer to a follower that has free space and every commit, if there is one. */
-  void transferToFollowerWithSpace() {
+  /** Starts a transfer to a follower that has free space and can lead well, if there is one. */
+  void transferToFollowerWithSpace(Set<String> unfitNames) {
     for (Replicator replicator : replicators) {
-      ReplicaReport report = replicator.getPeer().report;
       if (transferTarget == null
           && canLead(replicator)
-          && report != null
-          && !report.storage().isSpaceLow()
-          && replicator.getMatchPosition() >= tail.getCommitPosition()) {
+          && !replicator.getPeer().isSpaceLow()
+          && !unfitNames.contains(replicator.getPeer().name)
+          && replicator.getMatchPosition() >= previousCommitPosition) {
         LOGGER.warn(
             "Free space is below the reserve; handing the leadership to {}",
             replicator.getPeer().name);
@@ -263,7 +270,8 @@ final class Leader {
               peer.name,
               peer.outbound != null,
               replicator.getMatchPosition(),
-              peer.report != null && peer.report.isRestored()));
+              peer.report != null && peer.report.isRestored(),
+              peer.isSpaceLow()));
     }
     return followers;
   }

@@ -39,4 +39,8 @@ final class Peer {
     this.index = index;
     this.bit = bit;
   }
+
+  boolean isSpaceLow() {
+    return report != null && report.storage().isSpaceLow();
+  }
 }

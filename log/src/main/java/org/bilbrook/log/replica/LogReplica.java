@@ -1,6 +1,7 @@
 package org.bilbrook.log.replica;
 
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -154,6 +155,11 @@ public final class LogReplica implements ReplicatedLog {
   /** See {@link Consensus#requestTransfer}. */
   public void requestTransfer(String targetName) {
     consensus.requestTransfer(targetName);
+  }
+
+  /** See {@link Consensus#setUnfitNames}. */
+  public void setUnfitNames(Set<String> names) {
+    consensus.setUnfitNames(names);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.bilbrook.server.simulation;
 
 import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,7 +46,6 @@ class LeaderSelectionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-alternating-leaders.md")
   void prefersLaggingReplicaToOneWithoutSpaceOrIngresses() {
     List<ReplicaHost> followers =
         run.cluster.replicas.stream().filter(replica -> !replica.equals(leader)).toList();
@@ -58,6 +58,22 @@ class LeaderSelectionTest {
 
     run.runForMs(2000);
     assertEquals(expected, run.findLeader());
+    assertEquals(initialTerm + 1, run.getTerm());
+  }
+
+  @Test
+  void replicaWithoutSpaceLeadsOnlyIfOthersAreCutOff() {
+    List<ReplicaHost> followers =
+        run.cluster.replicas.stream().filter(replica -> !replica.equals(leader)).toList();
+    followers.getFirst().fillDisk();
+    GreyFault.PARTITION.injectFault(followers.getLast(), NodeRole.INGRESS);
+    run.runForMs(1500);
+    assertFalse(leader.transferLeadership(followers.getFirst()));
+    GreyFault.PARTITION.injectFault(leader, NodeRole.INGRESS);
+
+    run.runForMs(3000);
+
+    assertEquals(followers.getFirst(), run.findLeader());
     assertEquals(initialTerm + 1, run.getTerm());
   }
 

@@ -113,6 +113,11 @@ public final class LeaderMonitor implements ScheduledAgent {
     comparisons.values().forEach(it -> it.updateNodes(Math.min(elapsedNs, LAG_WINDOW_NS / 4)));
     slowMeasures = ownHealth.describeExclusions();
     exchangeReports(sampler.sampleDelaysNs(status, nowNs, elapsedNs), nowNs);
+    log.setUnfitNames(
+        healthByPeerName.entrySet().stream()
+            .filter(entry -> !entry.getValue().isFit())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet()));
 
     boolean isLeader = status.role() == LogStatus.Role.LEADER;
     boolean isReplacementDue = checkLeader(status, nowNs, elapsedNs);
@@ -124,7 +129,9 @@ public final class LeaderMonitor implements ScheduledAgent {
           .filter(
               it ->
                   isFitToLead(it) && it.matchIndex() >= status.commitIndex() - MAX_TARGET_LAG_BYTES)
-          .max(Comparator.comparingLong(LogStatus.Follower::matchIndex))
+          .max(
+              Comparator.comparing((LogStatus.Follower it) -> !it.spaceLow())
+                  .thenComparingLong(LogStatus.Follower::matchIndex))
           .ifPresent(follower -> transferLeadership(follower.name(), status.term()));
     }
     return 0;
