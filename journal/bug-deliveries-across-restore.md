@@ -9,7 +9,6 @@ Found by an independent model tester of the operator's tools.
 **Fix.** A batch is identified by its number and release time. Unlike an epoch in the record, that also separates the batches
 of records that are already stored. It costs 8 bytes of memory for each batch.
 
-**Not covered.** `--batch` selects every batch of that number. The record identifies a firm only by its id, so by our
-reading, a firm that a restore removed shares a row with the next firm that is added.
+**Not covered.** `--batch` selects every batch of that number.
 
 **Test.** `DeliverySummaryTest.separatesBatchesThatShareNumberAfterRestore`.
