@@ -72,9 +72,14 @@ final class DatagramPath {
     return state == State.ACTIVE;
   }
 
-  /** Returns whether a copy of a frame on the stream is likely to arrive. Its loss does no harm. */
+  /**
+   * Returns whether a copy of a frame on the stream is likely to arrive. Its loss does no harm. A
+   * copy that overtakes queued frames would be discarded for the gap.
+   */
   boolean canSendCopy(Connection connection) {
-    return hasDatagrams(connection) && lastNumber - confirmedNumber < SAMPLE_COUNT;
+    return hasDatagrams(connection)
+        && connection.getQueuedBytes() == 0
+        && lastNumber - confirmedNumber < SAMPLE_COUNT;
   }
 
   /**
