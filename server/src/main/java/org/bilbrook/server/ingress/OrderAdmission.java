@@ -292,8 +292,12 @@ final class OrderAdmission {
   private long copyRaisedRecords(
       DirectBuffer records, int offset, int length, long floorNs, long jitterExtentNs) {
     flooredRecords.putBytes(0, records, offset, length);
-    // The floor is this far below the previous frame's clock reading.
-    long latestNs = jitterExtentNs / 2 + FrameProcessor.WATERMARK_MARGIN_NS;
+    // The floor is this far below the previous frame's clock reading, unless the jitter has grown.
+    long latestNs =
+        Math.clamp(
+            latestTimeNs - baseTimeNs - floorNs,
+            0,
+            jitterExtentNs / 2 + FrameProcessor.WATERMARK_MARGIN_NS);
     long minTimeNs = 0;
     long maxDistanceNs = 0;
     for (int position = 0;

@@ -102,6 +102,29 @@ class WindowTest {
   }
 
   @Test
+  void raisesNoOrderBeyondMaxWindowAfterJitterHasGrown() {
+    int baseTimeOffset = 24;
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    for (int count = 0; count < 200; count++) {
+      fixture.runMilliseconds(1);
+      gateway.sendMessage(gateway.createFrame());
+    }
+    long nowNs = fixture.marketClock.getTimeNs();
+    for (int count = 0; count < 200; count++) {
+      gateway.clockErrorNs = (count % 2 == 0 ? -100 : 100) * MILLISECOND_NS + count;
+      gateway.sendMessage(gateway.createFrame());
+    }
+    gateway.clockErrorNs = 0;
+    gateway.sendMessage(gateway.createFrame());
+    gateway.sendMessage(gateway.createFrame(8).putLong(baseTimeOffset, nowNs - 400_000));
+    fixture.runUntil(() -> gateway.outcomesMessageCount > 0);
+
+    Committed order = fixture.leader.readFeed().getFirst();
+    long movementNs = order.correctedTimeNs() - order.penaltyNs() - nowNs;
+    assertTrue(movementNs < 6 * MILLISECOND_NS, "moved by " + movementNs);
+  }
+
+  @Test
   void earlyStampDoesNotMoveOrderBeforeItInSameFrame() {
     SimulatedGateway gateway = fixture.logOn(0);
     fixture.runMilliseconds(200);
