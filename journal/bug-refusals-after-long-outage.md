@@ -1,6 +1,6 @@
 # Punctual orders were refused after an outage of seconds
 
-Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md), and the last case in the project's own fault runs.
+Found by an independent model tester of [the handover's fix](bug-punctual-orders-refused-in-handover.md), and the last two cases in the project's own fault runs and by a model tester of the clients' record.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@ Found by an independent model tester of [the handover's fix](bug-punctual-orders
 | After a pause of 3 s of the only ingress, the backlog was refused as `WINDOW_CLOSED` | The leader forgot a stall one `eviction_timeout` after its end, and the client logged on later | It remembers the stall for each gateway, until that one logs on or sends frames again. This corrects only the reason, since the market has passed those orders |
 | After an outage of 3 s, a firm at half its rate limit got `RATE_LIMITED` | The expired part of its backlog took the tokens first | The expired orders at the start of a frame take no token |
 | After an outage of 12 s in `faults.toml`, all 240,209 orders since its start were refused as `WINDOW_CLOSED`, although 9 s refused none | After 10 s without a leader a worker closes its sessions. The gateways' next logons overtook the retained fragments, and a logon discards the previous session's pending orders | A reconnection waits while the previous worker delivers its backlog. The orders since the disconnection are refused as `OVERLOADED` |
+| Catching up after 6.4 s at 130,000 orders a second refused 181,235 as `OVERLOADED` | A backlog beyond 3 s of the leader's peak rate is shed, but at the leader's return that rate was only the earlier load | After a gap of over 1 s, that rule waits 500 ms, in which the rate is measured |
 
 **Limit.** An ingress that is [excluded](peer-health.md) while it resends its backlog still loses the part that is older than 800 ms.
 

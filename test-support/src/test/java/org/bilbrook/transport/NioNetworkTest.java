@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -283,6 +284,40 @@ class NioNetworkTest {
 
     assertTrue(node.isConnected());
     assertFalse(firm.isConnected());
+  }
+
+  @Test
+  @ExpectedFailure("journal/misbehaving-firms.md")
+  void floodFromOneAddressDoesNotPrecedeHandshakeOfAnother() throws IOException {
+    int floodCount = 64;
+    var steps = new ArrayDeque<Runnable>();
+    replaceNetwork(
+        new NetworkExecutors(Runnable::run, steps::add, NetworkExecutors.SHARED.resolver()));
+    InetSocketAddress address = listen(SERVER);
+    var engine = CLIENT.createEngine();
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int index = 0; index <= floodCount; index++) {
+        InetAddress source = InetAddress.getByName(index < floodCount ? "127.0.0.2" : "127.0.0.1");
+        sockets.add(new Socket(address.getAddress(), address.getPort(), source, 0));
+        sockets.get(index).getOutputStream().write(hello.array(), 0, hello.position());
+        network.poll();
+      }
+      int stepCount = 0;
+      while (sockets.get(floodCount).getInputStream().available() == 0) {
+        if (!steps.isEmpty()) {
+          steps.remove().run();
+          stepCount++;
+        }
+        network.poll();
+      }
+
+      assertTrue(stepCount < floodCount / 2, "stepCount is " + stepCount);
+    } finally {
+      CloseHelper.quietCloseAll(sockets);
+    }
   }
 
   @Test

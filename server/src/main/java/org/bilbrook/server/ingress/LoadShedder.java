@@ -26,6 +26,12 @@ final class LoadShedder {
   private static final long MAX_DRAIN_TIME_NS = MILLISECONDS.toNanos(3000);
   private static final double MIN_OUTAGE_LENGTH = 16 << 20;
 
+  /** Two time constants of the resolved rate. */
+  private static final long CAPACITY_MEASUREMENT_NS = 2 * MIN_TARGET_DELAY_NS;
+
+  /** A shorter gap in progress can be a symptom of overload. */
+  private static final long MIN_OUTAGE_NS = MILLISECONDS.toNanos(1000);
+
   /** A younger backlog is orders in flight, however large it is. */
   private static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
@@ -59,6 +65,7 @@ final class LoadShedder {
   private double excessLength;
   private long periodStartNs;
   private long progressTimeNs;
+  private long outageEndNs;
   private long previousResolvedLength;
   private long previousBacklogLength;
 
@@ -71,6 +78,7 @@ final class LoadShedder {
     this.maxRetainedBytes = maxRetainedBytes;
     periodStartNs = nowNs;
     progressTimeNs = nowNs;
+    outageEndNs = nowNs;
   }
 
   /** Returns whether nothing more may be retained, not even refusals. */
@@ -167,6 +175,7 @@ final class LoadShedder {
     progressTimeNs = resolvedLength > 0 ? nowNs : progressTimeNs;
     if (nowNs - progressTimeNs > MIN_TARGET_DELAY_NS / 2) {
       // No leader is committing, so the rates say nothing about its capacity.
+      outageEndNs = nowNs - progressTimeNs > MIN_OUTAGE_NS ? nowNs : outageEndNs;
       return;
     }
     resolvedBytesPerNs =
@@ -179,12 +188,16 @@ final class LoadShedder {
     excessLength =
         Math.clamp(
             excessLength + admittedLength - peakBytesPerNs * elapsedNs, 0, (double) backlogLength);
+    // Until the leader has worked on the backlog, the peak rate is only the earlier load.
+    boolean isCapacityKnown = nowNs - outageEndNs > CAPACITY_MEASUREMENT_NS;
     boolean isAboveTarget =
         isOverloaded
             ? backlogLength
                 > Math.max((double) BURST_LENGTH, resolvedBytesPerNs * targetDelayNs / 2)
             : excessLength > BURST_LENGTH + peakBytesPerNs * targetDelayNs
-                || backlogLength > Math.max(MIN_OUTAGE_LENGTH, peakBytesPerNs * MAX_DRAIN_TIME_NS);
+                || (isCapacityKnown
+                    && backlogLength
+                        > Math.max(MIN_OUTAGE_LENGTH, peakBytesPerNs * MAX_DRAIN_TIME_NS));
     isOverloaded = isAboveTarget && fragments.getBacklogAgeNs(nowNs) > IN_FLIGHT_AGE_NS;
   }
 

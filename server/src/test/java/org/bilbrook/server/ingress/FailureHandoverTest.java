@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
 import org.bilbrook.server.replica.SequencerSettings;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Gateways leave a failed ingress without a refusal, and stay on a healthy one. */
 class FailureHandoverTest {
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
+
+  @Test
+  @ExpectedFailure("journal/bug-ingress-cut-off-from-gateways.md")
+  void refusesNothingWhenIngressLosesOnlyItsGateways() {
+    var cluster = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(cluster, 8);
+    for (int gatewayId = 0; gatewayId < 8; gatewayId += 2) {
+      cluster.simulation.partitionHosts("gateway" + gatewayId, "ingress0");
+    }
+    cluster.runMilliseconds(500);
+    cluster.drainAndVerify();
+
+    assertEquals(0, cluster.countRefusals());
+  }
 
   @Test
   void refusesNothingWhenIngressIsKilled() {

@@ -99,6 +99,16 @@ class LongOutageTest {
   }
 
   @Test
+  void refusesNothingWhileBacklogDrainsQuickly() {
+    assertRefusalReasons(Set.of(), runCatchUp(20_000_000));
+  }
+
+  @Test
+  void shedsLoadIfBacklogDoesNotDrain() {
+    assertRefusalReasons(Set.of(RefusalReason.OVERLOADED), runCatchUp(5_300_000));
+  }
+
+  @Test
   void resumesTradingWhenOneIngressNeverReconnects() {
     var fixture = new OrderEntryFixture(2);
     HandoverSupport.startTrading(fixture, 2);
@@ -142,6 +152,21 @@ class LongOutageTest {
     fixture.simulation.healPartitions();
 
     assertRefusalReasons(Set.of(RefusalReason.WINDOW_CLOSED), fixture);
+  }
+
+  /** The load is 5 MB/s, and the outage leaves a backlog of 20 MB. */
+  private static OrderEntryFixture runCatchUp(long linkBytesPerSecond) {
+    var fixture = new OrderEntryFixture(1);
+    SimulatedGateway gateway = fixture.logOn(0);
+    gateway.payloadLength = 1000;
+    gateway.setOrderRate(5000);
+    fixture.runMilliseconds(1000);
+    fixture.leader.crash();
+    fixture.runMilliseconds(4000);
+    fixture.simulation.impairLinks("ingress0", List.of("replica1"), 0, linkBytesPerSecond);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(4000);
+    return fixture;
   }
 
   private static void assertRefusalReasons(Set<RefusalReason> expected, OrderEntryFixture fixture) {

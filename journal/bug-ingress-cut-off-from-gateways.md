@@ -1,0 +1,11 @@
+# Orders are refused when an ingress loses only its gateways
+
+**Open.** Found by an independent model tester who checked a record of the clients' requests. A cut of 1 s between one ingress and its gateways refused 1,829 orders.
+
+**Cause.** The worker still reaches the leader. It waits `max_shared_stall` for its silent gateways and then closes their slots. The gateways
+leave after `silence_timeout`, which is longer, and the leader grants no handover from a healthy worker.
+
+**No fix was built.** The worker sees the same as when those firms stall on purpose. Holding their slots until they have moved would let
+any four firms stop the market for that long and [backdate](bug-unflagged-backdating.md) by as much, at will.
+
+**Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` is expected to fail.
