@@ -10,9 +10,12 @@ Found by an independent model tester of [the handover's fix](bug-punctual-orders
 | After an outage of 12 s in `faults.toml`, all 240,209 orders since its start were refused as `WINDOW_CLOSED`, although 9 s refused none | After 10 s without a leader a worker closes its sessions. The gateways' next logons overtook the retained fragments, and a logon discards the previous session's pending orders | A reconnection waits while the previous worker delivers its backlog. The orders since the disconnection are refused as `OVERLOADED` |
 | Catching up after 6.4 s at 130,000 orders a second refused 181,235 as `OVERLOADED` | A backlog beyond 3 s of the leader's peak rate is shed, but at the leader's return that rate was only the earlier load | After a gap of over 1 s, that rule waits 500 ms, in which the rate is measured |
 
+**A regression.** An independent model tester of that deferral found that it could outlast the 1 s of cancel on disconnect, which ended a
+live client's session. That timer now stops while the gateway's logon is deferred.
+
 **Limit.** An ingress that is [excluded](peer-health.md) while it resends its backlog still loses the part that is older than 800 ms.
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
 A gateway that reconnects during a catch-up waits for it.
 
-**Test.** `LongOutageTest`.
+**Test.** `LongOutageTest` and `SessionEndTest.publishesNoEndWhileReconnectionIsDeferred`.

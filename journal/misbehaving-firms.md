@@ -34,6 +34,9 @@ against 4.1 and 6.8 ms in the runs that followed each without them; the window's
 A lower priority for handshakes was not built. Workers busy-poll, so it would starve the handshakes of a failover on
 exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.
 
+Firms' handshakes also share one queue, so a flood from one address precedes every other firm's logon.
+`NioNetworkTest.floodFromOneAddressDoesNotPrecedeHandshakeOfAnother` shows that, and is expected to fail.
+
 ## The reconnect loop
 
 A slot waits for a late gateway as long as its firm has credit, which is 0.5% of the time at each worker. That

@@ -2,6 +2,7 @@ package org.bilbrook.server.replica;
 
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.bilbrook.protocol.Limits;
 
 /** Times the disconnected gateways whose session end the feed has yet to get. */
@@ -20,12 +21,15 @@ final class SessionEnds {
     }
   }
 
-  /** Adds {@code waitedNs}, during which the leader could accept logons, to every timer. */
-  void recordWait(long waitedNs) {
+  /**
+   * Adds {@code waitedNs}, during which the leader could accept logons, to the timer of every
+   * gateway that has no deferred logon.
+   */
+  void recordWait(long waitedNs, IntPredicate hasDeferredLogon) {
     for (int gatewayId = disconnectedGatewayIds.nextSetBit(0);
         gatewayId >= 0;
         gatewayId = disconnectedGatewayIds.nextSetBit(gatewayId + 1)) {
-      waitTimesNs[gatewayId] += waitedNs;
+      waitTimesNs[gatewayId] += hasDeferredLogon.test(gatewayId) ? 0 : waitedNs;
     }
   }
 

@@ -479,7 +479,7 @@ final class SourceManager {
     for (Source source : sessions.getSources()) {
       isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
     }
-    sessions.getEnds().recordWait(waitedNs);
+    sessions.getEnds().recordWait(waitedNs, deferredLogonsByGateway::containsKey);
     isAnySourceSuspected = false;
     boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {

@@ -51,6 +51,23 @@ class SessionEndTest {
     assertEquals(0, fixture.countRefusals());
   }
 
+  /** The next leader waits over 1 s for the other ingress, and defers the logon as long. */
+  @Test
+  void publishesNoEndWhileReconnectionIsDeferred() {
+    fixture.gateways.getFirst().setOrderRate(0);
+    fixture.runMilliseconds(50);
+    fixture.leader.crash();
+    fixture.workerNetworks[1].close();
+    fixture.gateways.getLast().network.close();
+    fixture.runMilliseconds(1000);
+    fixture.simulation.resetConnections("gateway0", "ingress0");
+    fixture.runMilliseconds(1000);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
   @Test
   void publishesEndOfGatewayThatFailsWithItsIngress() {
     fixture.workerNetworks[0].close();
