@@ -1,39 +1,43 @@
-# Open: a relay's failure and return disturb 1,000 participants for too long
+# A relay's failure and return disturb 1,000 participants (partly open)
 
 ## Symptom
 
 Found by a model that ran the benchmark with 60,000 orders a second, 1,000 participants and two edge relays, of which
-one was killed for 3 s. Its participants needed 6 s instead of 1 s, up to 320 lost the feed for 3 s three more times
-after it was back, and 34 to 84% of the healthy deliveries were late.
+one was killed for 3 s. Its participants needed up to 6 s to move. About 11 s after the kill, 440 to 680 participants fell behind again, by up to 4.8 s.
 
-## Cause
+## Fixed: falling behind at the return
 
-Not established. Two defects of the client fit the repeated losses: it [closed a working session to undo a
-move](bug-return-to-cut-off-relay.md), and it [returned to a relay that was behind](bug-return-to-lagging-relay.md). The
-first 6 s and the late deliveries may be a lack of CPU for 500 handshakes and for twice the audience.
+**Cause.** When the first participants returned, the restarted relay became the median one, with a tiny cost for each batch. The leader left
+the loaded relay out as an outlier, and shortened the batch interval far below what that could send. Its participants stalled until enough had left.
 
-## Fix
+**Fix.** A relay is no outlier for having more participants than the median one, at up to twice its cost for each.
 
-Both defects are fixed, as is a third: [overloaded relays were excluded in turn](bug-relays-excluded-in-turn.md). That is not enough.
-In three runs on an idle host with 32 cores, the participants needed 3.4 to 6.4 s to move. About 11 s after the kill, when they
-start to return to their preferred relay, 540 to 730 of them fell behind once more, by up to 4.6 s, and 74 to 79% of the deliveries were
-late. Three runs without the third fix showed the same, with up to 5.8 s.
+These defects were fixed first, and did not end the second episode. Nor did eight participant threads in the benchmark instead of three.
 
-Two more defects of logic fit those episodes, and are fixed:
+| Defect | Fix |
+|---|---|
+| A logon that took over 1 s was abandoned, and the next waited behind all others. In simulation, 20 logons of 100 ms took 30 handshakes and 3.0 s | The attempt continues for up to 5 s while other relays are tried: 20 handshakes and 2.05 s |
+| The restarted relay had no participants and so no lag, and the relay with all of them could be excluded | For 30 s, its capacity counts as the participants that it had |
+| [A working session was closed to undo a move](bug-return-to-cut-off-relay.md), [clients returned to a relay that was behind](bug-return-to-lagging-relay.md), and [relays were excluded in turn](bug-relays-excluded-in-turn.md) | See those files |
 
-| Defect | In simulation | Fix |
-|---|---|---|
-| A logon that took over 1 s was abandoned, and the next one waited behind all others, abandoned ones included | 20 logons of 100 ms took 30 handshakes and 3.0 s; now 20 and 2.05 s | The attempt continues for up to 5 s while other relays are tried, and the first reply counts |
-| The returned relay had no participants and so no lag. The relay with all of them was excluded, and they all moved at once | One exclusion; now none | For 30 s, a returned relay's capacity counts as the participants that it had |
+Three runs each on an otherwise idle virtual machine with 32 cores:
 
-## What remains
+| | Until all were live after the kill | Fewest live afterwards | Largest lag afterwards | Late deliveries |
+|---|---|---|---|---|
+| Before the logon, exclusion and interval fixes | 2.4 to 5.6 s (two runs) | 320 to 556 | 3.3 to 4.8 s | 73 to 76% (two runs) |
+| With the first two | 2.2 to 2.5 s | 210 to 395 | 3.5 to 6.0 s | 69 to 77% |
+| With all, on another host | 3.2 to 4.5 s | 1,000 | 54 ms | 50 to 54% |
 
-A move cannot be faster than its TLS handshakes, and until its participants have returned, one relay carries twice its load.
+## Open: the duration of the move, and late deliveries
+
+The move still takes over 1 s, and half of the deliveries are late. It cannot be faster than 500 TLS handshakes, and one relay has twice its
+load until they return. No profile has shown that these explain all of it. With 200 participants and three relays, the move took about 1 s.
 
 ## Cost
 
-A client can have two logons in progress. For 30 s after a relay's return, another one that sends slowly keeps its participants, unless further relays can take them.
+A client can have two logons in progress. For 30 s after a relay's return, another one that sends slowly keeps its participants, unless further
+relays can take them. A relay with most of the participants sets the batch interval for all, up to `max_batch_interval`.
 
 ## Test
 
-`SlowLogonTest`, whose `movesWithinOneSecond` is expected to fail, and `EdgeExclusionTest`.
+`EdgeExclusionTest`, and `SlowLogonTest`, whose `movesWithinOneSecond` is expected to fail.

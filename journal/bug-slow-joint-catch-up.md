@@ -11,6 +11,9 @@ In [the profile](peak-regression.md), the benchmark's four participant threads w
 for eight feeds. `replay_rate_bytes` is over ten times the feed, so it is not the cause. Whether the relays are fast
 enough for 32 participants with a thread each has not been measured.
 
+That capacity explains the figure: 100 MB/s for each feed of 88 MB/s leaves 0.136 s a second. In simulation, 32 participants whose links
+carry 1.125 and 2 times the feed read 1.129 and 2.007 times its batches, so no timeout, priority or rate limit holds them back.
+
 ## Fix
 
 None. It needs more capacity or faster code, not a change of logic.
@@ -22,4 +25,4 @@ None.
 ## Test
 
 None: virtual time does not pass while a thread computes, and a test in real time would depend on the host.
-`CatchUpTest` covers the logic.
+`CatchUpTest.catchesUpTogetherWithAllSpareCapacity` covers the logic.
