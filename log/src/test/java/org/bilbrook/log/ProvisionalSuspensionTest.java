@@ -77,6 +77,22 @@ class ProvisionalSuspensionTest {
     restartWithoutOthers(List.of(leader, followers.get(2), followers.get(3)));
   }
 
+  /**
+   * Among five, such a quorum can omit a voter; see journal/bug-declare-lost-beside-suspension.md.
+   */
+  @Test
+  void suspendedReplicaOfFiveDoesNotSubstituteForLostOne() {
+    stopOneAtATime(5);
+    List<SimulatedReplica> remaining = List.of(followers.get(0), followers.get(3), leader);
+
+    remaining.forEach(cluster::startReplica);
+    for (SimulatedReplica lost : followers.subList(1, 3)) {
+      remaining.forEach(replica -> replica.getLog().getConsensus().declareLost(lost.getName()));
+    }
+
+    cluster.assertNoLeader();
+  }
+
   @Test
   void secondOfFiveIsSuspendedOnceTradingResumes() {
     startHaltedReplicas(5);
