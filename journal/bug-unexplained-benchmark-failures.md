@@ -7,7 +7,7 @@ Each was seen once, on real processes of 0.2.0 or earlier. None has been reprodu
 | `PlantedBugTest` had every order refused as `CLOCK_OUT_OF_RANGE` | market-offset.md | See below |
 | Ten minutes at the peak rate ended seconds behind | slow-readers.md | None. Replay could starve (bug-replay-starves-under-compensation.md), but that is not shown to be the cause |
 | One path collapsed with datagrams, and did not recover | datagram-frames.md | See below |
-| The load generator's warm-up hung for 115 s, and a load process ended with "closed by peer" | distributed-load.md | None |
+| The load generator's warm-up hung for 115 s, and a load process ended with "closed by peer" | distributed-load.md | 40 warm-ups of `peak.toml` on an overloaded host all passed. Two races that can end a load process were fixed earlier |
 
 We ran the first one's market on the estimator of 0.2.0, in virtual time. Every order was refused in 0 of 100 seeds with first echoes
 up to 3 s late, in 0 of 100 with market time up to 500 ppm off, and in 14 of 100 with the leader's UTC offset wrong by up to 20 ms.

@@ -237,7 +237,8 @@ public final class IngressWorker implements Agent {
     acceptor.setUnavailableReason(unavailableReason);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
-    sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
+    sessions.closeExpiredSessions(
+        drainTimeNs, MAINTENANCE_INTERVAL_NS, fragments.getBacklogAgeNs(nowNs));
     sessions.limitQueuedBytes();
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);

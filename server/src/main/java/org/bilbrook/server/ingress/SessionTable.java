@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a worker's sessions: pending, established through the log, and closed. */
 final class SessionTable {
+  /** An older backlog suspends the timeout for confirmations. */
+  private static final long MIN_OUTAGE_NS = SECONDS.toNanos(1);
+
   /** For a frame, and for the confirmation of an outcome. */
   private static final long GATEWAY_TIMEOUT_NS = SECONDS.toNanos(5);
 
@@ -301,8 +304,9 @@ final class SessionTable {
    *
    * @param drainTimeNs every message that arrived before this time has been processed
    * @param checkIntervalNs the shortest time between two calls
+   * @param backlogAgeNs how long this worker's oldest order has waited for its outcome
    */
-  void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
+  void closeExpiredSessions(long drainTimeNs, long checkIntervalNs, long backlogAgeNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
       if (session.handover.checkExpiry(checkIntervalNs)) {
@@ -324,6 +328,9 @@ final class SessionTable {
         }
       } else if (silenceNs > GATEWAY_TIMEOUT_NS) {
         disconnectAfterTimeout(session, "sent no frame", drainTimeNs);
+      } else if (backlogAgeNs > MIN_OUTAGE_NS) {
+        // A client may confirm a basket only once it has all of its outcomes.
+        session.confirmationDueTimeNs = drainTimeNs + GATEWAY_TIMEOUT_NS;
       } else if (drainTimeNs - session.confirmationDueTimeNs >= 0) {
         checkConfirmation(session, drainTimeNs);
       }
