@@ -11,6 +11,7 @@
       <choice name="historyComplete">3</choice>
       <choice name="spaceLow">4</choice>
       <choice name="stalled" description="The disk or the application makes no progress">5</choice>
+      <choice name="lostCommit" description="The log of this epoch is known to have lost a commit">6</choice>
     </set>
     <composite name="EpochState">
       <type name="id" primitiveType="int64"/>

@@ -44,9 +44,9 @@
     <field name="isDraining" id="3" type="Flag" description="The source is about to stop, and asks its gateways to move"/>
     <field name="epoch" id="4" type="int64" description="Of the history that observedCommitIndex refers to"/>
     <field name="observedHorizonNs" id="5" type="int64" description="The highest horizonNs of any Outcomes received, or 0"/>
-    <field name="storedEpoch" id="6" type="int64" description="The epoch that an earlier process of this ingress stored, or 0"/>
-    <field name="storedCommitIndex" id="7" type="int64" description="Its observedCommitIndex, or 0"/>
-    <field name="storedHorizonNs" id="8" type="int64" description="Its observedHorizonNs, or 0"/>
+    <field name="storedEpoch" id="6" type="int64" description="The replica's epoch if this ingress has stored a commit of it, or 0"/>
+    <field name="storedCommitIndex" id="7" type="int64" description="The stored observedCommitIndex, or 0"/>
+    <field name="storedHorizonNs" id="8" type="int64" description="The stored observedHorizonNs, or 0"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>

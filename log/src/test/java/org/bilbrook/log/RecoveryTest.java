@@ -341,6 +341,21 @@ class RecoveryTest {
   }
 
   @Test
+  void lossThatOneReplicaDetectsStopsAllUntilForcedRecovery() {
+    first.getLog().reportLostCommit(first.getLog().getEpoch());
+    cluster.runForMs(500);
+    cluster.restartReplica(first);
+
+    cluster.assertNoLeader();
+    for (SimulatedReplica replica : cluster.replicas) {
+      assertTrue(cluster.getStatus(replica).detail().contains("has seen a commit"));
+    }
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(1));
+    cluster.awaitCommits(10);
+  }
+
+  @Test
   void replicaRestoredFromBackupJoinsRunningCluster() {
     MemoryDisk backup = cluster.createBackup(leader);
     cluster.awaitCommits(20);

@@ -395,6 +395,7 @@ public final class Consensus implements Agent {
         leader.isActive(),
         context.gate().isOpen(),
         !stalls.describeStall().isEmpty(),
+        hasLostCommit(),
         storage.health().get());
   }
 
@@ -499,6 +500,10 @@ public final class Consensus implements Agent {
 
     @Override
     public void onStatusReport(Peer peer, long round, ReplicaReport report) {
+      // A replica that has started from a later snapshot cannot detect the loss by itself.
+      if (report.hasLostCommit() && report.epoch().id() == context.state().getEpoch().id()) {
+        reportLostCommit(report.epoch().id());
+      }
       peer.report = report;
       peer.lastReportNs = clock.getNowNs();
       recovery.onReport(peer, round, report);

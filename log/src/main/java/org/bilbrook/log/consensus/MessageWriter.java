@@ -74,6 +74,7 @@ final class MessageWriter {
         .leader(report.isLeader())
         .voter(report.isVoter())
         .stalled(report.isStalled())
+        .lostCommit(report.hasLostCommit())
         .historyComplete(report.storage().isHistoryComplete())
         .spaceLow(report.storage().isSpaceLow());
     encodeEpoch(statusReport.epoch(), report.epoch());

@@ -211,6 +211,7 @@ final class PeerNetwork {
         flags.leader(),
         flags.voter(),
         flags.stalled(),
+        flags.lostCommit(),
         new StorageHealth(
             flags.historyComplete(),
             flags.spaceLow(),

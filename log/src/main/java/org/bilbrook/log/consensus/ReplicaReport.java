@@ -15,6 +15,7 @@ import org.bilbrook.log.storage.Suspensions;
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open
  * @param isStalled whether the disk or the application has made no progress for the disk timeout
+ * @param hasLostCommit whether the log of this epoch is known to have lost a commit
  */
 record ReplicaReport(
     int replicaBit,
@@ -29,6 +30,7 @@ record ReplicaReport(
     boolean isLeader,
     boolean isVoter,
     boolean isStalled,
+    boolean hasLostCommit,
     StorageHealth storage) {
 
   /** Returns whether the replica's own log suspends it. */

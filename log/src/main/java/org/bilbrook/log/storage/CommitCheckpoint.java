@@ -1,6 +1,8 @@
 package org.bilbrook.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.bilbrook.transport.Disk;
 
 /**
@@ -14,19 +16,23 @@ public record CommitCheckpoint(long epoch, long index, long horizonNs) {
 
   private static final String FILE_NAME = "commit";
 
-  /** Returns {@link #NONE} if the file is missing or damaged. */
-  public static CommitCheckpoint loadCheckpoint(Disk disk) {
+  private static final int LENGTH = 3 * Long.BYTES;
+
+  /** Returns one checkpoint for each recent epoch, or none if the file is missing or damaged. */
+  public static List<CommitCheckpoint> loadCheckpoints(Disk disk) {
     byte[] content = disk.readAll(FILE_NAME);
     ByteBuffer body =
         content == null ? null : LogFiles.openContent(FILE_NAME + " in " + disk, content);
-    return body == null
-        ? NONE
-        : new CommitCheckpoint(body.getLong(), body.getLong(), body.getLong());
+    List<CommitCheckpoint> checkpoints = new ArrayList<>();
+    while (body != null && body.remaining() >= LENGTH) {
+      checkpoints.add(new CommitCheckpoint(body.getLong(), body.getLong(), body.getLong()));
+    }
+    return checkpoints;
   }
 
-  public void storeCheckpoint(Disk disk) {
-    ByteBuffer content =
-        LogFiles.allocateContent(3 * Long.BYTES).putLong(epoch).putLong(index).putLong(horizonNs);
+  public static void storeCheckpoints(Disk disk, List<CommitCheckpoint> checkpoints) {
+    ByteBuffer content = LogFiles.allocateContent(checkpoints.size() * LENGTH);
+    checkpoints.forEach(it -> content.putLong(it.epoch).putLong(it.index).putLong(it.horizonNs));
     disk.replaceFile(FILE_NAME, LogFiles.finishContent(content));
   }
 

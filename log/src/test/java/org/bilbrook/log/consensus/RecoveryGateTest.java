@@ -82,6 +82,7 @@ class RecoveryGateTest {
         false,
         false,
         false,
+        false,
         new StorageHealth(true, false, -1, 0));
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.ingress;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,16 +17,21 @@ import org.jspecify.annotations.Nullable;
 public final class CommitStore {
   static final long SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A copy of the replicas' disks can precede a restore or a forced recovery. */
+  private static final int MAX_EPOCH_COUNT = 16;
+
   private final AtomicReference<CommitCheckpoint> latest =
       new AtomicReference<>(CommitCheckpoint.NONE);
-  private volatile CommitCheckpoint loaded = CommitCheckpoint.NONE;
-  private CommitCheckpoint stored = CommitCheckpoint.NONE;
+  private volatile List<CommitCheckpoint> earlierCommits = List.of();
+  private List<CommitCheckpoint> stored = List.of();
   private @Nullable Disk disk;
   private boolean isFailing;
 
-  /** Returns the commit that an earlier process stored, once it is loaded. Thread-safe. */
-  CommitCheckpoint getLoadedCommit() {
-    return loaded;
+  /**
+   * Returns the last commit of {@code epoch} before the last start or change of epoch. Thread-safe.
+   */
+  CommitCheckpoint findEarlierCommit(long epoch) {
+    return findCommit(earlierCommits, epoch);
   }
 
   /** Thread-safe. */
@@ -33,22 +40,20 @@ public final class CommitStore {
         commit, (previous, next) -> next.supersedesCheckpoint(previous) ? next : previous);
   }
 
-  /** Loads the earlier process's commit if that is still due, and stores the latest one. */
+  /** Loads the earlier processes' commits if that is still due, and stores the latest one. */
   void syncDisk(Supplier<Disk> diskFactory) {
     try {
       if (disk == null) {
         Disk opened = diskFactory.get();
-        CommitCheckpoint commit = CommitCheckpoint.loadCheckpoint(opened);
-        stored = commit;
-        if (loaded.equals(CommitCheckpoint.NONE)) {
-          loaded = commit;
+        stored = CommitCheckpoint.loadCheckpoints(opened);
+        if (earlierCommits.isEmpty()) {
+          earlierCommits = stored;
         }
         disk = opened;
       }
       CommitCheckpoint commit = Objects.requireNonNull(latest.get());
-      if (commit.supersedesCheckpoint(stored)) {
-        commit.storeCheckpoint(disk);
-        stored = commit;
+      if (commit.supersedesCheckpoint(findCommit(stored, commit.epoch()))) {
+        storeCommit(disk, commit);
         isFailing = false;
       }
     } catch (RuntimeException e) {
@@ -61,5 +66,28 @@ public final class CommitStore {
       isFailing = true;
       disk = null;
     }
+  }
+
+  private void storeCommit(Disk target, CommitCheckpoint commit) {
+    if (!stored.isEmpty() && stored.getLast().epoch() != commit.epoch()) {
+      earlierCommits = stored;
+    }
+    List<CommitCheckpoint> commits = new ArrayList<>(stored);
+    commits.removeIf(other -> other.epoch() == commit.epoch());
+    commits.add(commit);
+    if (commits.size() > MAX_EPOCH_COUNT) {
+      commits.removeFirst();
+    }
+    CommitCheckpoint.storeCheckpoints(target, commits);
+    stored = commits;
+  }
+
+  private static CommitCheckpoint findCommit(List<CommitCheckpoint> commits, long epoch) {
+    for (int index = 0; index < commits.size(); index++) {
+      if (commits.get(index).epoch() == epoch) {
+        return commits.get(index);
+      }
+    }
+    return CommitCheckpoint.NONE;
   }
 }

@@ -213,7 +213,7 @@ final class LeaderLink {
       ReconnectingLink link = replicas.get(index).link;
       workCount += link.doWork();
       if (isHeartbeatDue) {
-        link.send(encodeHeartbeat(), 0, heartbeat.limit());
+        link.send(encodeHeartbeat(replicas.get(index).leaderEpoch), 0, heartbeat.limit());
       }
     }
     return workCount;
@@ -280,8 +280,8 @@ final class LeaderLink {
     }
   }
 
-  private DirectBuffer encodeHeartbeat() {
-    CommitCheckpoint stored = commitStore.getLoadedCommit();
+  private DirectBuffer encodeHeartbeat(long replicaEpoch) {
+    CommitCheckpoint stored = commitStore.findEarlierCommit(replicaEpoch);
     return heartbeat
         .epoch(epoch)
         .observedCommitIndex(observedCommitIndex)
@@ -421,7 +421,7 @@ final class LeaderLink {
     @Override
     public void onConnected(Connection connection) {
       lastMessageTimeNs = clock.nanoTime();
-      connection.send(encodeHeartbeat(), 0, heartbeat.limit());
+      connection.send(encodeHeartbeat(leaderEpoch), 0, heartbeat.limit());
     }
 
     @Override
@@ -433,7 +433,11 @@ final class LeaderLink {
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
-        leaderEpoch = heartbeatDecoder.epoch();
+        if (leaderEpoch != heartbeatDecoder.epoch()) {
+          leaderEpoch = heartbeatDecoder.epoch();
+          // The stored commit of that epoch must precede a SourceResume.
+          connection.send(encodeHeartbeat(leaderEpoch), 0, heartbeat.limit());
+        }
         if (heartbeatDecoder.nextSequence() > maxNextSequence) {
           maxNextSequence = heartbeatDecoder.nextSequence();
           unacceptedTradingNs +=

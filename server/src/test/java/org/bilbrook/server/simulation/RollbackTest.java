@@ -46,14 +46,19 @@ class RollbackTest {
   void rolledBackReplicasLeadOnlyAfterForcedRecovery() {
     rollBackReplicas();
     cluster.services.forEach(SimulatedHost::start);
-
     assertOnlyForcedRecoveryElectsLeader();
+
+    // The ingresses have since stored a commit of the new epoch.
+    cluster.hosts.forEach(SimulatedHost::crash);
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+    assertNoLeader();
   }
 
   @Test
   void lateIngressStopsLogThatHasGrownPastItsCommit() {
     ServiceHost lateIngress = ingresses.getLast();
-    long lostIndex = CommitCheckpoint.loadCheckpoint(lateIngress.dataDisk).index();
+    long lostIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
     ingresses.getFirst().dataDisk.deleteFile("commit");
     rollBackReplicas();
     cluster.services.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
@@ -64,7 +69,8 @@ class RollbackTest {
     lateIngress.start();
 
     run.runForMs(500);
-    assertEquals(lostIndex, CommitCheckpoint.loadCheckpoint(lateIngress.dataDisk).index());
+    assertEquals(
+        lostIndex, CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index());
     assertOnlyForcedRecoveryElectsLeader();
   }
 
@@ -103,11 +109,11 @@ class RollbackTest {
 
   private void rollBackReplicas() {
     for (int index = 0; index < oldDisks.size(); index++) {
-      cluster.replicas.get(index).log.setDisk(oldDisks.get(index));
+      cluster.replicas.get(index).log.setDisk(oldDisks.get(index).createCopy());
     }
   }
 
-  private void assertOnlyForcedRecoveryElectsLeader() {
+  private void assertNoLeader() {
     for (int step = 0; step < 100; step++) {
       run.runForMs(20);
       assertFalse(cluster.replicas.stream().anyMatch(ReplicaHost::isLeader));
@@ -117,6 +123,10 @@ class RollbackTest {
       assertTrue(status.detail().contains("bilbrook log recover"), status.detail());
       assertTrue(status.observedIndex() > status.lastIndex(), status::toString);
     }
+  }
+
+  private void assertOnlyForcedRecoveryElectsLeader() {
+    assertNoLeader();
     cluster.replicas.forEach(it -> it.log.getLog().getConsensus().forceRecovery(77));
     assertNewEpochIsStored();
   }
@@ -126,6 +136,7 @@ class RollbackTest {
     run.runForMs(3000);
     long epoch = run.findLeader().log.getLog().getEpoch();
     assertNotEquals(initialEpoch, epoch);
-    assertEquals(epoch, CommitCheckpoint.loadCheckpoint(ingresses.getLast().dataDisk).epoch());
+    assertEquals(
+        epoch, CommitCheckpoint.loadCheckpoints(ingresses.getLast().dataDisk).getLast().epoch());
   }
 }
