@@ -15,6 +15,10 @@ sequence numbers are assigned again in the same epoch. On real processes, 51 to 
   index with a later horizon proves the loss. A replica remembers one such entry for each term that it has applied.
 - The file has a thread of its own, outside the liveness check. With a missing, damaged, full or hung disk the ingress trades as before.
 
+An independent model tester of the log found two gaps in the first version. A follower that had restarted from a later snapshot could
+not detect the loss, and was elected; the replicas now pass the finding on in their reports. And a copy from before the last forced
+recovery started in its old epoch; the file now keeps the last commit of 16 epochs.
+
 **Cost.** While the market trades, each ingress replaces one small file every 100 ms. `SourceHeartbeat` is 32 bytes longer.
 
 **What stays open.**
@@ -24,8 +28,9 @@ sequence numbers are assigned again in the same epoch. On real processes, 51 to 
   epoch. A participant ends with `HISTORY_CHANGED`, but the nodes cannot act on a firm's claim, or one firm could stop the market.
 - The rollback loses only the last 150 ms before a crash. Storing a commit before its acknowledgement would put the ingress's
   disk on the order path.
+- The copy holds all of an earlier epoch. It starts in that epoch, which differs from the lost one.
 - The only ingress with the evidence starts after the log has grown past it, and after every replica has restarted from a later snapshot.
 
 To go back deliberately, use `log restore`, which starts a new epoch.
 
-**Tests.** `RollbackTest`. `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`, an expected failure, has no surviving disk.
+**Tests.** `RollbackTest`, `RecoveryTest.lossThatOneReplicaDetectsStopsAllUntilForcedRecovery`. `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`, an expected failure, has no surviving disk.

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,6 +65,7 @@ public final class DeliveryRecordReader {
   }
 
   private static final int MAX_ENTRY_LENGTH = 1 << 20;
+  private static final int SECTOR_LENGTH = 512;
   private static final String SUFFIX = ".deliveries";
 
   private DeliveryRecordReader() {}
@@ -74,14 +76,14 @@ public final class DeliveryRecordReader {
   }
 
   /**
-   * Passes every event to {@code consumer}, oldest segment first. A torn last entry is skipped.
+   * Passes every event to {@code consumer}, oldest segment first. A torn last write is skipped.
    *
-   * @throws FormatException if a segment is damaged, possibly after some of its wrong events
+   * @throws FormatException if a segment is damaged
    */
   public static void readEvents(Path directory, Consumer<Event> consumer) throws IOException {
     for (Path segment : listSegments(directory)) {
       try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
-        readSegment(input, consumer);
+        readSegment(segment, input, consumer);
       } catch (IndexOutOfBoundsException | FormatException e) {
         throw new FormatException(
             "cannot read %s: %s. Move it aside to read the other files"
@@ -112,7 +114,32 @@ public final class DeliveryRecordReader {
     return String.valueOf(file.getFileName());
   }
 
-  private static void readSegment(InputStream input, Consumer<Event> consumer) throws IOException {
+  private static void readSegment(Path segment, InputStream input, Consumer<Event> consumer)
+      throws IOException {
+    List<Event> unverified = new ArrayList<>();
+    try {
+      readEntries(input, unverified, consumer);
+    } catch (IndexOutOfBoundsException | FormatException e) {
+      if (!hasOnlyZeros(input) || !isLastSectorZero(segment)) {
+        throw e;
+      }
+    }
+    if (!isLastSectorZero(segment)) {
+      unverified.forEach(consumer);
+    }
+  }
+
+  /** A power loss can zero the last write from any sector on, also within an entry. */
+  private static boolean isLastSectorZero(Path segment) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
+      input.skipNBytes(Math.max(0, Files.size(segment) - 1) / SECTOR_LENGTH * SECTOR_LENGTH);
+      return hasOnlyZeros(input);
+    }
+  }
+
+  /** Holds the events of each write in {@code unverified} until its checksum has matched. */
+  private static void readEntries(
+      InputStream input, List<Event> unverified, Consumer<Event> consumer) throws IOException {
     var namesById = new Int2ObjectHashMap<String>();
     var checksum = new CRC32C();
     for (byte[] prefix = input.readNBytes(Integer.BYTES);
@@ -128,7 +155,8 @@ public final class DeliveryRecordReader {
         return;
       }
       int templateId = MessageSchema.DELIVERY_RECORD.readTemplateId(entry, 0, bytes.length);
-      int decodedLength = decodeEntry(entry, namesById, consumer);
+      boolean hasChecksums = MessageSchema.readVersion(entry, 0) > 1;
+      int decodedLength = decodeEntry(entry, namesById, hasChecksums ? unverified::add : consumer);
       if (decodedLength != length) {
         throw new FormatException("an entry of " + decodedLength + " bytes has length " + length);
       }
@@ -137,13 +165,14 @@ public final class DeliveryRecordReader {
         checksum.update(bytes);
       } else if (decodeChecksum(entry).checksum() == checksum.getValue()) {
         checksum.reset();
+        unverified.forEach(consumer);
+        unverified.clear();
       } else {
         throw new FormatException("the entries do not match their checksum");
       }
     }
   }
 
-  /** A power loss can leave zeros in place of the last write. */
   private static boolean hasOnlyZeros(InputStream input) throws IOException {
     int value = input.read();
     while (value == 0) {

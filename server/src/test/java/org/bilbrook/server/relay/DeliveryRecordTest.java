@@ -220,6 +220,31 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void skipsLastWriteThatEndsInZeroSectors() throws IOException {
+    var recorder = new DeliveryRecorder();
+    var writer =
+        new DeliveryRecordWriter(directory, 1 << 20, List.of(recorder), () -> registry, () -> 0);
+    recorder.recordReplay(7, 1, 1, 3000);
+    writer.doWork();
+    List<Event> expected = readEvents();
+    for (int batchNumber = 2; batchNumber < 300; batchNumber++) {
+      recorder.startBatch(batchNumber, 1000);
+      for (int index = 0; index < batchNumber % 9; index++) {
+        recorder.addDelivery(7, 5, 6, true);
+      }
+      recorder.finishBatch();
+    }
+    writer.onClose();
+    Path segment = DeliveryRecordReader.getSegment(directory, 1);
+    byte[] content = Files.readAllBytes(segment);
+
+    for (int offset = 512; offset < content.length; offset += 512) {
+      Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, offset), content.length));
+      assertEquals(expected, readEvents(), "offset " + offset);
+    }
+  }
+
+  @Test
   void readsMutatedSegment() throws IOException {
     registry = createRegistry("beta");
     var tree =

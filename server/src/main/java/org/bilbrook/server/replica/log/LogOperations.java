@@ -258,7 +258,11 @@ public final class LogOperations {
                       "\n%s: %s"
                           .formatted(
                               otherName, status.restored() ? "ready to vote" : status.detail())));
-      message.append("\nIf one is suspended, start " + name + " on an empty data directory");
+      message.append(
+          "\nIf one is suspended, start "
+              + name
+              + " on an empty data directory, and then repeat this command for every other lost"
+              + " replica");
       throw new IOException(message.toString(), e);
     }
   }
