@@ -86,7 +86,9 @@ final class OrderAdmission {
     frameFloorNs = 0;
     timelyCount = 0;
     if (session.handover.isResending()) {
-      long oldestTimeNs = marketTimeNs - BoundLimits.MAX_RESENT_AGE_NS;
+      // The age and the clock's bound, which a delayed first probe widens, share one limit.
+      long maxAgeNs = BoundLimits.MAX_INGRESS_BOUND_NS - session.estimator.getBoundNs();
+      long oldestTimeNs = marketTimeNs - Math.clamp(maxAgeNs, 0, BoundLimits.MAX_RESENT_AGE_NS);
       long openTimeNs = Math.max(session.closedThroughNs, session.backlogStartNs);
       earliestTimeNs = Math.min(earliestTimeNs, Math.max(openTimeNs, oldestTimeNs));
       // An order that was waiting at the leader can be a little below the horizon, and the leader
@@ -250,7 +252,12 @@ final class OrderAdmission {
       boundNs += copyRaisedRecords(frame.buffer, offset, length, baseOffsetNs, jitterExtentNs);
     }
     if (boundNs > BoundLimits.MAX_INGRESS_BOUND_NS) {
-      refuseOrders(session, count, RefusalReason.CLOCK_OUT_OF_RANGE);
+      refuseOrders(
+          session,
+          count,
+          session.handover.isResending()
+              ? RefusalReason.OVERLOADED
+              : RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
     long minTimeNs = baseTimeNs + (isRaised ? Math.max(minOffsetNs, baseOffsetNs) : minOffsetNs);

@@ -11,7 +11,7 @@ final class Source {
   private static final int NEVER_CONNECTED_TIMEOUT_FACTOR = 5;
 
   /** After a long outage, a source gets this long to reconnect before its gateways must move. */
-  private static final long RECONNECT_GRACE_NS = 1_000_000_000;
+  static final long RECONNECT_GRACE_NS = 1_000_000_000;
 
   final int sourceId;
 

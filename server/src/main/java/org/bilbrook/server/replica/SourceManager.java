@@ -551,12 +551,15 @@ final class SourceManager {
 
   /**
    * A logon discards the previous session's pending orders, and a handover accepts only the latest
-   * again. A reconnection therefore waits while the previous source delivers its backlog.
+   * again. A reconnection therefore waits while the previous source delivers its backlog. It waits
+   * for a disconnected source only if the gateway stayed there so long that the orders saved
+   * outweigh the grace period, whose orders are refused if that source has crashed.
    */
   private boolean isBacklogPending(LogonRequest request, Session previous, Source previousSource) {
     return request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
         && request.sessionId() != previous.sessionId()
-        && previousSource.getOpenLink() != null
+        && (previousSource.getOpenLink() != null
+            || isBacklogExpired(request.connectTimeNs() - Source.RECONNECT_GRACE_NS))
         && !previousSource.isDisplacingGateways()
         && !handovers.contains(request.gatewayId())
         && request.receiveTimeNs() - merger.getMinOpenTimeNs() > MAX_HORIZON_LAG_NS;

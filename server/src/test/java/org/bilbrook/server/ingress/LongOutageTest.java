@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Punctual orders after an outage of seconds. Durations are virtual. */
@@ -96,6 +98,82 @@ class LongOutageTest {
 
     assertEquals(0, gateway.refusals.keySet().stream().filter(it -> it < retainedSequence).count());
     assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRetainedOrdersWhenLogonPrecedesReconnectionOfWorker(boolean isLeaderReplaced) {
+    var fixture = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(fixture, 2);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+
+    Runnable startOutage = isLeaderReplaced ? fixture.leader::crash : fixture.leader::pause;
+    Runnable endOutage = isLeaderReplaced ? fixture::startNextLeader : fixture.leader::resume;
+    startOutage.run();
+    fixture.runMilliseconds(2500);
+    long retainedSequence = gateway.client.getNextGatewaySequence();
+    fixture.runMilliseconds(10);
+    fixture.simulation.partitionHosts("gateway0", "ingress0");
+    fixture.simulation.resetConnections("gateway0", "ingress0");
+    fixture.runMilliseconds(500);
+    fixture.workerNetworks[0].setPaused(true);
+    endOutage.run();
+    fixture.runMilliseconds(500);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.drainAndVerify();
+
+    assertEquals(0, gateway.refusals.keySet().stream().filter(it -> it < retainedSequence).count());
+    assertFalse(gateway.getRefusalReasons().contains(RefusalReason.WINDOW_CLOSED));
+  }
+
+  /**
+   * The logon waits for the worker only if the gateway stayed there for over 1.8 s of the outage.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 300", "1500, 300", "2500, 1300"})
+  void handsOverGatewayOfWorkerThatCrashedInOutage(int crashDelayMs, int recoveryMs) {
+    var fixture = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(fixture, 2);
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(crashDelayMs);
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(3000 - crashDelayMs);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(recoveryMs);
+
+    fixture.gateways.forEach(it -> assertTrue(it.client.getOutstandingCount() < 100));
+    assertRefusalReasons(Set.of(RefusalReason.OVERLOADED), fixture);
+    assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
+  void refusesNothingAfterOutageOfElevenSeconds() {
+    var fixture = new OrderEntryFixture(1);
+    HandoverSupport.startTrading(fixture, 1);
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(11_000);
+    fixture.startNextLeader();
+
+    assertRefusalReasons(Set.of(), fixture);
+  }
+
+  /** One worker resends its fragments at 300 kB/s, so it lags behind the other. */
+  @Test
+  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
+  void refusesNothingWhenOneIngressCatchesUpSlowly() {
+    var fixture = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(fixture, 2);
+
+    fixture.leader.crash();
+    fixture.runMilliseconds(4000);
+    fixture.simulation.impairLinks("ingress0", List.of("replica1"), 0, 300_000);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(2000);
+
+    assertRefusalReasons(Set.of(), fixture);
   }
 
   @Test

@@ -72,12 +72,62 @@ class ResentOrderTest {
     fixture.startNextLeader();
     fixture.runMilliseconds(150);
     fixture.simulation.healPartitions();
+    // The load continues while the logon waits for the first worker's reconnection.
+    fixture.runMilliseconds(1000);
     fixture.drainAndVerify();
 
     int maxBoundNs =
         fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
     assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
     assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
+  }
+
+  /** The stall delays the session's first probe, which widens the clock's own bound. */
+  @Test
+  void acceptsRecentResentOrdersWhenFirstFrameIsDelayed() {
+    SimulatedGateway gateway = runHandoverWithDelayedFirstFrame(300);
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+    int maxBoundNs =
+        fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
+    assertEquals(1000 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
+  }
+
+  @Test
+  void refusesResentOrdersAsOverloadedWhenDelayOfFirstFrameExceedsBoundLimit() {
+    SimulatedGateway gateway = runHandoverWithDelayedFirstFrame(1100);
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+  }
+
+  /** The worker's stalls do not count toward its timeout, so the leader's hold expires first. */
+  @Test
+  void refusesOrdersThatAreResentAfterLeaderHasEndedItsHold() {
+    startTrading(fixture, 2);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    fixture.workerNetworks[0].setPaused(true);
+    long firstResentSequence = gateway.client.getNextGatewaySequence();
+    fixture.simulation.setDelay("ingress1", "gateway0", 20 * MILLISECOND_NS, 0);
+    fixture.runUntil(() -> gateway.client.getIngressName().equals("ingress1"));
+    long endSequence = gateway.client.getNextGatewaySequence();
+    fixture.runMilliseconds(10);
+    gateway.network.setPaused(true);
+    fixture.simulation.setDelay("ingress1", "gateway0", MILLISECOND_NS / 10, 0);
+    for (int count = 0; count < 8; count++) {
+      fixture.workerNetworks[1].setPaused(true);
+      fixture.runMilliseconds(49);
+      fixture.workerNetworks[1].setPaused(false);
+      fixture.runMilliseconds(1);
+    }
+    gateway.network.setPaused(false);
+    fixture.runMilliseconds(300);
+    fixture.drainAndVerify();
+
+    assertTrue(endSequence > firstResentSequence + 100);
+    for (long sequence = firstResentSequence; sequence < endSequence; sequence++) {
+      assertEquals(RefusalReason.OVERLOADED, gateway.refusals.get(sequence), "order " + sequence);
+    }
+    assertNoClampedOrder(0);
   }
 
   @Test
@@ -162,6 +212,23 @@ class ResentOrderTest {
 
     assertNoRefusal(fixture, 500, "ingress1", "ingress1");
     assertNoClampedOrder(0);
+  }
+
+  private SimulatedGateway runHandoverWithDelayedFirstFrame(int delayMs) {
+    startTrading(fixture, 2);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    fixture.leader.crash();
+    fixture.workerNetworks[0].close();
+    fixture.runMilliseconds(1000);
+    fixture.startNextLeader();
+    fixture.runUntil(gateway::isLoggedOn);
+    gateway.network.setPaused(true);
+    fixture.workerNetworks[1].setPaused(true);
+    fixture.runMilliseconds(delayMs);
+    gateway.network.setPaused(false);
+    fixture.workerNetworks[1].setPaused(false);
+    fixture.drainAndVerify();
+    return gateway;
   }
 
   private void assertNoClampedOrder(int gatewayId) {

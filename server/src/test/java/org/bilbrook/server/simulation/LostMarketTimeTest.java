@@ -50,6 +50,17 @@ class LostMarketTimeTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-good-clocks-refused-as-out-of-range.md")
+  void refusesNoClockBeforeIngressDetectsLargeJump() {
+    stepIngressClock(-50);
+    run.runForMs(200);
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertFalse(gateway.wasClockFaulted(), gateway.describeState());
+    }
+  }
+
+  @Test
   void leaderWhoseClockMustStandStillTransfersLeadership() {
     run.findLeader().stepMonotonicClock(60_000 * MILLISECOND_NS);
     run.runForMs(3000);
