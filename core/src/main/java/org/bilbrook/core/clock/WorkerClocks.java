@@ -34,6 +34,12 @@ public final class WorkerClocks {
   private static final double MIN_COMMON_JUMP_NS = 100_000;
   private static final double MAX_COMMON_JUMP_NS = 1_500_000;
 
+  /** A node has corrected its own jump within this time. */
+  private static final long COMMON_JUMP_DURATION_NS = 3_000_000_000L;
+
+  /** A shared movement that follows another one within this time is the firms' own. */
+  private static final long MIN_COMMON_JUMP_INTERVAL_NS = 60_000_000_000L;
+
   final int workerId;
   final ClockSettings settings;
   final CommonShift common = new CommonShift();
@@ -61,6 +67,8 @@ public final class WorkerClocks {
   private final SampleWindow recentProvenShiftsNs = new SampleWindow(60);
 
   private double commonJumpNs;
+  private long commonJumpEndNs;
+  private long nextCommonJumpTimeNs = Long.MIN_VALUE;
 
   /** The median of {@link ShiftTracker#getImpliedCommonOffsetNs()}, if enough firms voted. */
   private double impliedOffsetNs;
@@ -211,7 +219,10 @@ public final class WorkerClocks {
    * that rests on a report need not cover market time.
    */
   boolean areReportsComparable() {
-    return fit.isUncertaintyProven() && !isFitOverdue && blockStartNs >= unprovenFitEndNs;
+    return fit.isUncertaintyProven()
+        && !isFitOverdue
+        && commonJumpNs == 0
+        && blockStartNs >= unprovenFitEndNs;
   }
 
   /** Returns what a bound that rests on the causal bracket adds for the market offset's error. */
@@ -284,9 +295,20 @@ public final class WorkerClocks {
       }
     }
     commonProvenShiftNs += provenShiftVotes.takeMedian(0);
+    updateCommonJump();
+  }
+
+  private void updateCommonJump() {
     recentProvenShiftsNs.addValue(commonProvenShiftNs);
     double rangeNs = recentProvenShiftsNs.getMax() - recentProvenShiftsNs.getQuantile(0);
-    commonJumpNs = rangeNs > MIN_COMMON_JUMP_NS ? Math.min(rangeNs, MAX_COMMON_JUMP_NS) : 0;
+    commonJumpNs = 0;
+    if (rangeNs > MIN_COMMON_JUMP_NS) {
+      if (blockStartNs >= nextCommonJumpTimeNs) {
+        commonJumpEndNs = blockStartNs + COMMON_JUMP_DURATION_NS;
+      }
+      nextCommonJumpTimeNs = blockStartNs + MIN_COMMON_JUMP_INTERVAL_NS;
+      commonJumpNs = blockStartNs < commonJumpEndNs ? Math.min(rangeNs, MAX_COMMON_JUMP_NS) : 0;
+    }
   }
 
   private void compareBaselines() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +124,41 @@ class GoodClockTest {
     market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
     assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
     assertTrue(gateway.estimator.getBoundNs() < 40_000, "bound " + gateway.estimator.getBoundNs());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-small-ingress-jump-flags-good-clocks.md")
+  void smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker() {
+    market.logOn(gateway, 1);
+    runWarmUp();
+
+    gateway.nodeErrorNs = 500_000;
+    market.runFor(1);
+    gateway.nodeErrorNs = 0;
+    market.runFor(2);
+
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  @Test
+  void sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds() {
+    List<SimulatedGateway> slewingGateways =
+        List.of(market.addGateway(1, 0, 30, 30), market.addGateway(1, 0, 30, 30));
+    runWarmUp();
+    for (SimulatedGateway each : slewingGateways) {
+      each.offsetUs = timeS -> Math.abs((timeS - 6) * 500 % 1_200 - 600) - 600;
+    }
+    market.runFor(0.5);
+    slewingGateways.forEach(SimulatedGateway::clearStatistics);
+    market.runFor(3.5);
+    slewingGateways.forEach(each -> assertEquals(0, each.violationCount));
+    slewingGateways.forEach(SimulatedGateway::clearStatistics);
+    market.runFor(70);
+
+    for (SimulatedGateway each : slewingGateways) {
+      assertEquals(Set.of(ClockStatus.BOUND_REFUTED), each.statuses);
+      assertEquals(0, each.violationCount);
+    }
   }
 
   @ParameterizedTest
