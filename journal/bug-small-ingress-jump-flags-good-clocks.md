@@ -10,8 +10,14 @@ causality refuted every report, and moved the orders by almost the whole jump.
 **Fix.** A movement of over 100 µs that the worker's firms have proven together in the last 3 s counts as uncertainty of market time, up to 1.5 ms. A gateway with peers waits up to 250 ms for that
 proof, instead of 100 ms, before a jump counts as its own. Another firm's steady probe still ends the wait at once.
 
-**Failed attempt.** An allowance that decayed within 2 s ended before the node had corrected a jump of 900 µs.
+The allowance lasts 3 s, and needs 60 s without a shared movement before it. While it lasts, reporters' bounds cover their causal brackets.
 
-**Cost.** If most firms of a worker step together, causality flags them up to 3 s later. Causal bounds are wider by the movement for that time. A worker's only firm is still flagged, since nothing at the worker shows which clock jumped.
+**Failed attempts.** An allowance that decayed within 2 s ended before the node had corrected a jump of 900 µs. One that every movement renewed let two firms that
+slewed together between 0 and 600 µs stay unflagged, and leave their declared bounds. An independent model tester of the clocks found that.
 
-**Test.** `GoodClockTest.smallJumpOfMarketTimeFlagsNoClock`.
+**Cost.** If most firms of a worker step together, causality flags them up to 3 s later. Causal bounds are wider by the movement for that time.
+
+**Still open.** A second jump within 60 s flags good clocks. So does any such jump for a worker's only firm, since nothing at the worker shows which clock jumped.
+
+**Tests.** In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds`, and
+`smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker`, an expected failure.
