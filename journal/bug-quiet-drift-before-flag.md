@@ -31,8 +31,6 @@ queueing raised it to 1.49 and 2.50.
 
 **Still open.** A drift is not covered while it is within the queue's noise, or in the first 1.6 s of a queue that the peers do not share. Only the last row covers those, and it widens every bound.
 
-A step is lost for good if it falls into a new baseline, which congestion can restart. A clock that was wrong and has been set right gives the same probes and reports. A step of
-500 µs on a path of 1.5 ms stayed unflagged in 0, 1 and 12 of 100 simulated markets with queues of up to 1, 3 and 8 ms. Making every step of over 200 µs significant, whatever the noise, left 0, 1
-and 5, and was not kept. One run on real processes of an overloaded host also left such a step unflagged; its cause is not established.
+Steps have [their own entry](bug-step-lost-in-new-baseline.md).
 
 **Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, and `driftBehindOwnStandingQueueStaysWithinDeclaredBounds`, an expected failure.

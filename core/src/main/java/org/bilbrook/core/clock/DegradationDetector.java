@@ -121,7 +121,8 @@ final class DegradationDetector {
     double harmlessNs = HARMLESS_DEVIATION_COUNT * maxDeviationNs;
     double errorNs = estimator.getErrorNs();
     boolean isShifted =
-        estimator.shift.isShiftConfirmed() && (isMarketTimeUsed || estimator.hasPeers());
+        estimator.shift.getDeferredStepNs() != 0
+            || (estimator.shift.isShiftConfirmed() && (isMarketTimeUsed || estimator.hasPeers()));
     if (Double.isInfinite(boundNs)) {
       // A clock that reports no bound is held to its own baseline.
       isShifted &= Math.abs(estimator.shift.getClockShiftNs()) > harmlessNs;

@@ -25,6 +25,10 @@ final class OffsetEstimator {
 
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
+
+  /** An unsignalled step is detected a few probes after the report has changed. */
+  private final SampleWindow recentBoundsNs = new SampleWindow(8);
+
   private final int gatewayId;
   private final WorkerClocks worker;
 
@@ -113,11 +117,12 @@ final class OffsetEstimator {
     }
     differenceNs = (double) (probe.getReadingNs() - probe.getMonotonicNs() - originOffsetNs);
     readings.addReading((double) (probe.getMonotonicNs() - originMonotonicNs), differenceNs);
-    shift.setLocalOffset(nowNs, readings.getOffsetNs() - oscillatorErrorNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
     boundNs = reportedNs > 0 ? (double) reportedNs : Double.POSITIVE_INFINITY;
+    recentBoundsNs.addValue(boundNs);
+    updateLocalOffset();
     if (!shift.isSettled() || (boundNs < baselineBoundNs && !shift.isShifted())) {
       baselineBoundNs = boundNs;
     }
@@ -167,7 +172,9 @@ final class OffsetEstimator {
     // Beside an unresolved offset, following wander would only exchange one error for another.
     double unresolvedOdds =
         Numbers.square(Numbers.square(baselineDeviationNs / RESOLVED_DEVIATION_NS));
-    return baselineErrorNs + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
+    return baselineErrorNs
+        + shift.getDeferredStepNs()
+        + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
   }
 
   /** Returns the standard deviation of the estimated error's own error. */
@@ -220,7 +227,8 @@ final class OffsetEstimator {
     }
     double errorNs = getErrorNs();
     // A fit finds a small steady error again, but not the sum of small shifts.
-    boolean hasMoved = shift.isShiftConfirmed() || inheritedErrorNs != 0;
+    boolean hasMoved =
+        shift.isShiftConfirmed() || shift.getDeferredStepNs() != 0 || inheritedErrorNs != 0;
     double minErrorNs =
         hasMoved ? ErrorModel.TYPICAL_ERROR_NS : (double) worker.settings.maxClockDeviationNs();
     if (!shift.isSettled() || !(Math.abs(errorNs) > minErrorNs)) {
@@ -259,9 +267,28 @@ final class OffsetEstimator {
         limitNs,
         worker.getCommonOffsetNs(),
         marketBoundNs,
-        shift.isShifted() ? shift.getClockShiftNs() : 0,
+        shift.getDeferredStepNs() + (shift.isShifted() ? shift.getClockShiftNs() : 0),
         inheritedErrorNs,
         getErrorNs());
+  }
+
+  private void updateLocalOffset() {
+    double stepNs = shift.getDeferredStepNs();
+    if (stepNs != 0) {
+      double errorNs = getErrorNs();
+      double excessNs = errorNs - Numbers.clamp(errorNs, getMinErrorNs(), getMaxErrorNs());
+      if (excessNs / stepNs > 0.5) {
+        // Causality shows that the step was a repair, or that the market offset has followed it.
+        shift.releaseDeferredStep();
+      }
+    }
+    double maxReportedStepNs =
+        recentBoundsNs.isFull()
+            ? 2 * (recentBoundsNs.getMax() + jitter.getExtentNs())
+                + DegradationDetector.HARMLESS_DEVIATION_COUNT
+                    * worker.settings.maxClockDeviationNs()
+            : Double.POSITIVE_INFINITY;
+    shift.setLocalOffset(nowNs, readings.getOffsetNs() - oscillatorErrorNs, maxReportedStepNs);
   }
 
   /** Compares the baseline with the previous session's, since the clock may have been set since. */
@@ -274,7 +301,8 @@ final class OffsetEstimator {
         DegradationDetector.HARMLESS_DEVIATION_COUNT * worker.settings.maxClockDeviationNs();
     double offsetNs = shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs;
     double toleranceNs = harmlessNs + Math.min(2 * marketBoundNs, harmlessNs);
-    if (hasUncorrectedError && shift.getClockShiftNs() < -inherited.errorNs() / 2) {
+    if (hasUncorrectedError
+        && shift.getDeferredStepNs() + shift.getClockShiftNs() < -inherited.errorNs() / 2) {
       // The clock is being repaired, which confirms that it had the error at this baseline.
       inherited =
           new KnownError(inherited.errorNs(), offsetNs - inherited.errorNs(), getBaselineDelayNs());
@@ -332,6 +360,11 @@ final class OffsetEstimator {
     }
     if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
       inferredBaselineId = PathEvidence.NO_BASELINE;
+    }
+    if (shift.getDeferredStepNs() != 0
+        && (newFit.getMarketOffsetNs() - fit.getMarketOffsetNs()) / shift.getDeferredStepNs()
+            > 0.5) {
+      shift.releaseDeferredStep();
     }
     fit = newFit;
     MarketFit.Estimate estimate = fit.findEstimate(gatewayId);

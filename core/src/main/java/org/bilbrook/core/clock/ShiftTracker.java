@@ -68,6 +68,12 @@ final class ShiftTracker {
   /** The least distance between the baseline and one that is comparable with the peers'. */
   private double baselineMismatchNs;
 
+  /**
+   * The sum of the steps that {@link #localOffsetNs} omits, since the baseline would absorb them.
+   */
+  private double deferredStepNs;
+
+  private boolean isDeferredStepContradicted;
   private double lastDelayNs;
   private double delayChangeNs;
   private double meanDelayChangeNs;
@@ -106,8 +112,27 @@ final class ShiftTracker {
     standby.reset();
   }
 
-  /** Sets the stamping clock's offset from the clock on which the block's transits are measured. */
-  void setLocalOffset(long timeNs, double offsetNs) {
+  /**
+   * Sets the stamping clock's offset from the clock on which the block's transits are measured. A
+   * step beyond {@code maxReportedStepNs} is deferred until the baseline is precise enough for it.
+   */
+  void setLocalOffset(long timeNs, double totalOffsetNs, double maxReportedStepNs) {
+    double stepNs = totalOffsetNs - deferredStepNs - localOffsetNs;
+    if (Math.abs(stepNs) > (deferredStepNs == 0 ? maxReportedStepNs : MIN_SHIFT_NS)) {
+      deferredStepNs += stepNs;
+    }
+    boolean isResolvable =
+        baseline.getBlockCount() >= MATURE_BLOCK_COUNT
+            && (isSignificant
+                || Math.abs(deferredStepNs)
+                    > Math.max(thresholdNs, 2 * (noiseNs + delayChangeNs))
+                        + MIN_SHIFT_NS
+                        + Math.abs(getShiftNs()));
+    if (isResolvable || isDeferredStepContradicted || Math.abs(deferredStepNs) < 2 * MIN_SHIFT_NS) {
+      deferredStepNs = 0;
+      isDeferredStepContradicted = false;
+    }
+    double offsetNs = totalOffsetNs - deferredStepNs;
     boolean isStep = Math.abs(offsetNs - localOffsetNs) > MIN_SHIFT_NS;
     if (isStep && !isSettled()) {
       // The two baselines weight their blocks differently, and so would disagree about a mixture.
@@ -128,6 +153,16 @@ final class ShiftTracker {
     }
   }
 
+  /** Returns the steps that the shift does not include yet, or 0. */
+  double getDeferredStepNs() {
+    return deferredStepNs;
+  }
+
+  /** Makes the deferred steps part of the next local offset. */
+  void releaseDeferredStep() {
+    isDeferredStepContradicted = true;
+  }
+
   /** Sets the error bound of the worker's market time. */
   void setMarketBound(double boundNs) {
     marketBoundNs = boundNs;
@@ -135,10 +170,11 @@ final class ShiftTracker {
 
   /** Keeps the shift when transits are measured from a new origin, at a local offset of 0. */
   void moveOrigin() {
-    offsetFilter.moveValue(localOffsetNs);
-    envelope.moveOffset(localOffsetNs);
-    proven.moveOffset(localOffsetNs);
-    localOffsetNs = 0;
+    double distanceNs = localOffsetNs + deferredStepNs;
+    offsetFilter.moveValue(distanceNs);
+    envelope.moveOffset(distanceNs);
+    proven.moveOffset(distanceNs);
+    localOffsetNs -= distanceNs;
     block.clear();
   }
 
