@@ -6,8 +6,9 @@ Found by a model that read the relay, and reproduced in simulation.
 
 **Cause.** Any data restarts a link's idle timeout, and only a gap was requested from a second source.
 
-**Fix.** After 1 s, old history is also requested from the next replica. The first complete reply counts.
+**Fix.** After 1 s, old history is also requested from the next replica. The first complete reply counts. This needs two idle
+replica links, so that [one remains for gaps](bug-history-fetch-delays-gap.md).
 
-**Cost.** A relay that gets under 2 MiB a second from every replica, also because of `history_rate_bytes`, fetches the same batches from each, the leader included.
+**Cost.** A relay that gets under 2 MiB a second from every replica, also because of `history_rate_bytes`, fetches the same batches from several. While only one other replica is connected, a slow link still holds up the replay.
 
 **Test.** `CatchUpTest.servesOldHistoryFromAnotherReplicaWhileOneLinkIsSlow`.

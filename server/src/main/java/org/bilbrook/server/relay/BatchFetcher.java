@@ -195,9 +195,23 @@ final class BatchFetcher implements Agent {
             .anyMatch(link -> fetch.equals(link.getFetch()) && !isStalled(link, fetch, nowNs));
   }
 
-  private static boolean isStalled(FetchLink link, Fetch fetch, long nowNs) {
-    return link.getBusyDurationNs(nowNs)
-        >= (fetch.isGap ? PARALLEL_FETCH_DELAY_NS : PARALLEL_HISTORY_DELAY_NS);
+  /**
+   * Returns whether {@code fetch} should bypass {@code link}. Old history does not bypass to the
+   * last idle replica link, since a link has one request at a time and a gap would wait for the
+   * reply.
+   */
+  private boolean isStalled(FetchLink link, Fetch fetch, long nowNs) {
+    long busyDurationNs = link.getBusyDurationNs(nowNs);
+    return fetch.isGap
+        ? busyDurationNs >= PARALLEL_FETCH_DELAY_NS
+        : busyDurationNs >= PARALLEL_HISTORY_DELAY_NS && countIdleReplicaLinks() > 1;
+  }
+
+  private long countIdleReplicaLinks() {
+    return links.stream()
+        .filter(link -> link.getSource().role() == NodeRole.REPLICA)
+        .filter(link -> link.isConnected() && link.getFetch() == null)
+        .count();
   }
 
   private boolean isRequested(long batchNumber, long nowNs) {

@@ -121,6 +121,33 @@ class CatchUpTest {
     tree.assertPromisesHold();
   }
 
+  /** At this rate a reply takes 2 s, so both followers' links count as stalled after 1 s. */
+  @Test
+  void fillsLiveGapDuringSlowReplayOfOldHistory() throws IOException {
+    LocalTopology topology =
+        LocalTopology.createDefault()
+            .withRelays(1, 1)
+            .withSetting("release.history_rate_bytes", "\"1MiB\"");
+    tree = new SimulatedTree(1, directory, topology);
+    tree.addLiveParticipants(1);
+    tree.payloadLength = 20_000;
+    tree.runBatches(400);
+    tree.payloadLength = 32;
+    startReader(1);
+    startReader(31);
+    tree.runBatches(1200);
+    tree.leader.onLeadershipLost();
+    for (int count = 0; count < 10; count++) {
+      tree.log.appendBatch(tree.proposeBatch());
+    }
+    tree.electLeader(0);
+
+    tree.runBatches(300);
+
+    long lag = tree.log.getLastBatchNumber() - tree.participants.getFirst().getLastBatchNumber();
+    assertTrue(lag <= 2, "the live reader lags by " + lag + " batches");
+  }
+
   /** The link carries 1.125 or 2 times the feed, so the lag must fall by the surplus. */
   @ParameterizedTest
   @ValueSource(doubles = {0.125, 1})
