@@ -24,5 +24,7 @@ None.
 
 ## Test
 
-None: virtual time does not pass while a thread computes, and a test in real time would depend on the host.
+No expected-failure test, because the simulation shows no broken promise. A participant is promised an exact replay, and to become
+live again if it reads faster than the feed, but no rate. A lag that falls by 0.13 s a second meets that. The limit is CPU time:
+virtual time does not pass while a thread computes, and a test in real time would depend on the host.
 `CatchUpTest.catchesUpTogetherWithAllSpareCapacity` covers the logic.

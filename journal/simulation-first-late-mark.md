@@ -1,0 +1,15 @@
+# Some simulation seeds report a late mark before the first fault
+
+Found by a model, whose additional simulated thread shifted the random sequence of `SystemSimulationTest`.
+
+**Symptom.** `keepsPromisesWithDefaultSettings` fails with "a refusal or a late delivery before the first fault" for 14 of the first
+270 seeds: 38, 41, 44, 56, 142, 164, 167, 188, 197, 205, 220, 224, 232 and 269. All have steps of 250 µs, and the last mark comes within
+60 ms of the first trade. The 30 seeds that run by default pass, but a change that shifts the random sequence selects others.
+
+**Cause.** Traced in seeds 38, 41 and 44. Until the relays report the delay of the cluster's first keys, about 70 ms after the first
+batch, the release time allows nothing for it. The keys' hops, of up to a step each, then follow the release time, and the client's lower bound
+on the lag reaches 1.0 to 1.25 ms. Its bounds on market time are 0.78 ms apart, and a relay's clock may lead by 0.25 ms, so it cannot prove a lag
+below the `spread_target` of 2 ms.
+
+**Decision.** No change. The mark is correct, since a client marks a delivery on time only if it can prove that. The test's period without
+faults starts before the tree is measured. Starting it later, or assuming an initial key delay in `ReleaseSchedule`, was not tried.
