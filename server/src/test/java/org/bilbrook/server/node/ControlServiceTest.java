@@ -200,7 +200,13 @@ class ControlServiceTest {
 
     store.document = backup;
     store.history = new ConfigurationStore.History(2, false);
+    // A node changes its epoch only with a majority of the replicas.
+    var followerStore = new InMemoryConfigurationStore();
+    followerStore.document = backup;
+    followerStore.history = store.history;
+    ControlService.start(createRuntime("replica-1"), followerStore);
     assertTrue(Poller.waitUntil(() -> !ingress.getFirmRegistry().get().isConfirmed(), TIMEOUT));
+    runtimes.removeLast().close();
     firms.revokeFirm("acme");
 
     assertNull(awaitIngressRegistry().authenticateFirm("acme", credentials.token()));
