@@ -6,6 +6,7 @@ Found by an independent model tester of the operator's tools.
 
 **Cause.** The rule took the range of the term, which a restore or forced recovery raises by 1,000 or more.
 
-**Fix.** It sums the term's increments below 1,000, and takes the median of the replicas. There is no cost.
+**Fix.** It sums the highest term's increments below 1,000. A first version took the median of the replicas' sums, and
+[missed crashed leaders](bug-elections-alert-misses-crashes.md). There is no cost.
 
 **Test.** `MonitoringTest.noAlertFiresNearItsCondition`

@@ -43,10 +43,11 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookreplicalagging
 
       - alert: BilbrookFrequentElections
-        # A restore or forced recovery raises the term by 1,000 or more. The median ignores a wiped replica.
+        # A restore or forced recovery raises the term by 1,000 or more. The highest recent term
+        # is unaffected by a replica that is down or wiped.
         expr: >
-          quantile(0.5, sum_over_time(
-            (bilbrook_log_term - bilbrook_log_term offset 15s >= 0 < 1000)[10m:15s])) > 3
+          sum_over_time((max(max_over_time(bilbrook_log_term[10m]))
+            - max(max_over_time(bilbrook_log_term[10m] offset 15s)) >= 0 < 1000)[10m:15s]) > 3
         labels: {severity: warning}
         annotations:
           summary: More than three elections in ten minutes
