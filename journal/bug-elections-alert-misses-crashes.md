@@ -10,4 +10,4 @@ increments of the term. A crashed leader has no sample during the election that 
 **Fix.** The rule sums the increments of the highest term that any replica had in the last ten minutes. That series has no
 gap while replicas are down, and does not fall when one is wiped. The cost is a range query in each step of the subquery.
 
-**Test.** The case of four crashed leaders in `alert-tests.yml`, which `MonitoringTest` runs with `promtool`.
+**Test.** `MonitoringTest.countsElectionsAfterLeaderCrashes`

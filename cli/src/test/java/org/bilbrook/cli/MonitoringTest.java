@@ -86,6 +86,12 @@ class MonitoringTest {
     assertRuleTestsPass(Files.readString(Path.of("src/test/resources/false-alert-tests.yml")));
   }
 
+  @Test
+  void countsElectionsAfterLeaderCrashes() throws Exception {
+    assertRuleTestsPass(
+        Files.readString(Path.of("src/test/resources/leader-crash-alert-tests.yml")));
+  }
+
   private void assertRuleTestsPass(String tests) throws Exception {
     String text = "rule_files: ['" + AlertRules.FILE.toAbsolutePath() + "']\n" + tests;
     Path file = Files.writeString(directory.resolve("tests.yml"), text);
