@@ -5,7 +5,6 @@ import java.util.Arrays;
 /** A binary min-heap of primitive values. */
 final class LongMinHeap {
   private static final int MIN_CAPACITY = 16;
-  private static final int MAX_RETAINED_CAPACITY = 256;
 
   private long[] values = new long[0];
   private int count;
@@ -49,11 +48,7 @@ final class LongMinHeap {
     return minimum;
   }
 
-  /** Empties the heap, and frees its array if that is large. */
   void removeAllValues() {
     count = 0;
-    if (values.length > MAX_RETAINED_CAPACITY) {
-      values = new long[MAX_RETAINED_CAPACITY];
-    }
   }
 }

@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
@@ -15,7 +16,8 @@ import org.bilbrook.protocol.Limits;
  * distance.
  *
  * <p>The times are normally unsorted, and a few passes select a batch. If they are too many, or the
- * passes cannot fill a batch, they move to {@link SortedTimes} until few remain.
+ * passes cannot fill a batch, they move to {@link SortedTimes} until few remain. Its merge costs
+ * several times as much for each key, so it selects only a batch that no estimated span fills.
  */
 final class PendingTimes {
   /**
@@ -38,6 +40,7 @@ final class PendingTimes {
   private final SortedTimes sorted = new SortedTimes(shiftsNs);
   private final long[] selectedTimesNs = new long[MAX_SELECTED_COUNT];
   private final PayloadLengthReader payloadLengths;
+  private final IntUnaryOperator maxPayloadLengths;
   private final RandomGenerator seedSource;
   private long[] timesNs = new long[1024];
   private short[] gatewayIds = new short[1024];
@@ -53,6 +56,7 @@ final class PendingTimes {
 
   PendingTimes(long horizonNs, PayloadLengthReader payloadLengths, RandomGenerator seedSource) {
     this.payloadLengths = payloadLengths;
+    maxPayloadLengths = payloadLengths::getMaxLength;
     this.seedSource = seedSource;
     this.baseTimeNs = horizonNs;
     this.horizonNs = horizonNs;
@@ -82,6 +86,10 @@ final class PendingTimes {
   }
 
   void removeGateway(int gatewayId) {
+    if (count > MAX_SELECTED_COUNT) {
+      // The gateways of a failed ingress are removed together, and each would cost a pass.
+      sortTimes();
+    }
     sorted.removeGateway(gatewayId);
     int keptCount = 0;
     for (int i = 0; i < count; i++) {
@@ -117,23 +125,22 @@ final class PendingTimes {
       return;
     }
     long spanNs = Math.min(targetNs - baseTimeNs, MAX_SPAN_NS);
-    boolean mustSort = sorted.getCount() > 0 || count > MAX_UNSORTED_COUNT || isTieSplit();
-    long estimatedSpanNs = mustSort ? 0 : estimateSpanNs(spanNs, maxPayloadLength);
+    if (sorted.getCount() > 0 || count > MAX_UNSORTED_COUNT) {
+      sortTimes();
+    }
+    long estimatedSpanNs = isTieSplit() ? 0 : estimateSpanNs(spanNs, maxPayloadLength);
     if (estimatedSpanNs > 0) {
       horizonNs = baseTimeNs + estimatedSpanNs;
+      takeSortedTimes(horizonNs);
       selectSpan(estimatedSpanNs);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      sorted.addTime(gatewayIds[i], timesNs[i]);
-    }
-    count = 0;
-    if (isTieSplit() || !trySelectSortedSpan(spanNs)) {
-      selectEqualKeys();
+    } else {
+      sortTimes();
+      if (isTieSplit() || !trySelectSortedSpan(spanNs)) {
+        selectEqualKeys();
+      }
     }
     if (sorted.getCount() <= MAX_SELECTED_COUNT) {
-      ensureCapacity(sorted.getCount());
-      sorted.drainTimes(this::addTime);
+      takeSortedTimes(Long.MAX_VALUE);
     }
   }
 
@@ -177,6 +184,19 @@ final class PendingTimes {
     return horizonNs > baseTimeNs ? horizonNs - shiftsNs[gatewayId] : Long.MIN_VALUE;
   }
 
+  private void sortTimes() {
+    for (int i = 0; i < count; i++) {
+      sorted.addTime(gatewayIds[i], timesNs[i]);
+    }
+    count = 0;
+  }
+
+  /** Moves the sorted times with keys below {@code limitNs}, at most one batch, to the unsorted. */
+  private void takeSortedTimes(long limitNs) {
+    ensureCapacity(Math.min(sorted.getCount(), MAX_SELECTED_COUNT));
+    count = sorted.moveTimes(limitNs, timesNs, gatewayIds, count);
+  }
+
   private long findMinKeyNs() {
     long minKeyNs = sorted.findMinKeyNs();
     for (int i = 0; i < count; i++) {
@@ -194,12 +214,13 @@ final class PendingTimes {
    * certainly fit and are not too few, else 0.
    */
   private long estimateSpanNs(long maxSpanNs, int maxPayloadLength) {
-    if (count <= MAX_SELECTED_COUNT && (long) count * maxPayloadLength <= MAX_SELECTED_BYTES) {
+    if (getCount() <= MAX_SELECTED_COUNT
+        && (long) getCount() * maxPayloadLength <= MAX_SELECTED_BYTES) {
       return maxSpanNs;
     }
     long spanNs = maxSpanNs;
     for (int attempt = 0; attempt < MAX_SPAN_ESTIMATE_COUNT && spanNs > 0; attempt++) {
-      long keyCount = 0;
+      long keyCount = sorted.sumKeyWeights(baseTimeNs + spanNs, _ -> 1);
       for (int i = 0; i < count; i++) {
         keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;
       }
@@ -216,7 +237,7 @@ final class PendingTimes {
   private double measureLoad(long spanNs, long keyCount, int maxPayloadLength) {
     long byteCount = keyCount * maxPayloadLength;
     if (maxPayloadLength > MAX_SELECTED_BYTES / MAX_SELECTED_COUNT) {
-      byteCount = 0;
+      byteCount = sorted.sumKeyWeights(baseTimeNs + spanNs, maxPayloadLengths);
       for (int i = 0; i < count; i++) {
         byteCount += getKeyOffsetNs(i) < spanNs ? payloadLengths.getMaxLength(gatewayIds[i]) : 0;
       }

@@ -2,21 +2,17 @@ package org.bilbrook.server.replica;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.protocol.Limits;
 
 /**
- * Pending times in one heap for each gateway. A <i>merge</i> removes them in the order of their
- * keys, at a cost that follows the number removed and not the number that remain.
+ * Pending times in one sorted queue for each gateway. They are removed by span, or one at a time by
+ * a <i>merge</i> in the order of their keys, at a cost that follows the number removed and not the
+ * number that remain.
  */
 final class SortedTimes {
-  /** Receives a gateway's time. */
-  @FunctionalInterface
-  interface TimeConsumer {
-    void acceptTime(int gatewayId, long timeNs);
-  }
-
-  private final LongMinHeap[] heaps = new LongMinHeap[Limits.MAX_GATEWAY_COUNT];
+  private final SortedLongQueue[] queues = new SortedLongQueue[Limits.MAX_GATEWAY_COUNT];
   private final BitSet gatewayIds = new BitSet();
 
   /** For each gateway in the merge, its next key offset or its tie hash, packed with its id. */
@@ -30,7 +26,7 @@ final class SortedTimes {
   /** {@code shiftsNs} has each gateway's key minus time; it may change between merges. */
   SortedTimes(int[] shiftsNs) {
     this.shiftsNs = shiftsNs;
-    Arrays.setAll(heaps, _ -> new LongMinHeap());
+    Arrays.setAll(queues, _ -> new SortedLongQueue());
   }
 
   int getCount() {
@@ -41,32 +37,50 @@ final class SortedTimes {
   long findMinKeyNs() {
     long minKeyNs = Long.MAX_VALUE;
     for (int id = gatewayIds.nextSetBit(0); id >= 0; id = gatewayIds.nextSetBit(id + 1)) {
-      minKeyNs = Math.min(minKeyNs, heaps[id].getValue(0) + shiftsNs[id]);
+      minKeyNs = Math.min(minKeyNs, queues[id].getMinimum() + shiftsNs[id]);
     }
     return minKeyNs;
   }
 
   /** Adds a time, which invalidates the current merge. */
   void addTime(int gatewayId, long timeNs) {
-    heaps[gatewayId].addValue(timeNs);
+    queues[gatewayId].addValue(timeNs);
     gatewayIds.set(gatewayId);
     count++;
   }
 
   void removeGateway(int gatewayId) {
-    count -= heaps[gatewayId].getCount();
-    heaps[gatewayId].removeAllValues();
+    count -= queues[gatewayId].getCount();
+    queues[gatewayId].removeAllValues();
     gatewayIds.clear(gatewayId);
   }
 
-  /** Moves all times to {@code consumer}, in no order. */
-  void drainTimes(TimeConsumer consumer) {
+  /** Returns the sum of {@code weightsByGateway} over the keys below {@code limitNs}. */
+  long sumKeyWeights(long limitNs, IntUnaryOperator weightsByGateway) {
+    long sum = 0;
     for (int id = gatewayIds.nextSetBit(0); id >= 0; id = gatewayIds.nextSetBit(id + 1)) {
-      for (int index = 0; index < heaps[id].getCount(); index++) {
-        consumer.acceptTime(id, heaps[id].getValue(index));
-      }
-      removeGateway(id);
+      sum += (long) countKeys(id, limitNs) * weightsByGateway.applyAsInt(id);
     }
+    return sum;
+  }
+
+  /**
+   * Moves the times whose keys are below {@code limitNs}, and their gateway ids, to the arrays from
+   * {@code firstIndex} on. Returns the index after the last.
+   */
+  int moveTimes(long limitNs, long[] timesNs, short[] timeGatewayIds, int firstIndex) {
+    int index = firstIndex;
+    for (int id = gatewayIds.nextSetBit(0); id >= 0; id = gatewayIds.nextSetBit(id + 1)) {
+      int keyCount = countKeys(id, limitNs);
+      queues[id].moveLowestValues(keyCount, timesNs, index);
+      Arrays.fill(timeGatewayIds, index, index + keyCount, (short) id);
+      index += keyCount;
+      count -= keyCount;
+      if (queues[id].getCount() == 0) {
+        removeGateway(id);
+      }
+    }
+    return index;
   }
 
   /** Starts a merge of the keys below {@code baseTimeNs + spanNs}. */
@@ -108,7 +122,7 @@ final class SortedTimes {
   long removeNextTime() {
     int gatewayId = BatchOrderer.getGatewayId(mergeEntries.getValue(0));
     long offsetNs = getFirstOffsetNs(gatewayId);
-    long timeNs = heaps[gatewayId].removeMinimum();
+    long timeNs = queues[gatewayId].removeMinimum();
     count--;
     long nextOffsetNs = getFirstOffsetNs(gatewayId);
     if (nextOffsetNs != offsetNs) {
@@ -122,11 +136,18 @@ final class SortedTimes {
     return timeNs;
   }
 
+  /** A {@code limitNs} of {@link Long#MAX_VALUE} counts all keys, without an overflow. */
+  private int countKeys(int gatewayId, long limitNs) {
+    return limitNs == Long.MAX_VALUE
+        ? queues[gatewayId].getCount()
+        : queues[gatewayId].countValuesBelow(limitNs - shiftsNs[gatewayId]);
+  }
+
   /** Returns {@link Long#MAX_VALUE} for a gateway without times. */
   private long getFirstOffsetNs(int gatewayId) {
-    LongMinHeap heap = heaps[gatewayId];
-    return heap.getCount() == 0
+    SortedLongQueue queue = queues[gatewayId];
+    return queue.getCount() == 0
         ? Long.MAX_VALUE
-        : Math.max(0, heap.getValue(0) + shiftsNs[gatewayId] - baseTimeNs);
+        : Math.max(0, queue.getMinimum() + shiftsNs[gatewayId] - baseTimeNs);
   }
 }
