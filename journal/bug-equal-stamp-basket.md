@@ -14,7 +14,7 @@ arrived first.
 ## Fix
 
 The estimate of the span has three attempts, on at most 131,072 times. If it cannot fill a quarter of a batch, the times
-move once into a heap for each gateway, and stay there until one batch's worth remains. A batch then costs in proportion
+move once into a sorted queue for each gateway, and stay there until one batch's worth remains. A batch then costs in proportion
 to its own size.
 
 A batch ends between two keys if it can. A tie that alone exceeds a batch is taken in the order of the tie hash, and all
@@ -23,7 +23,8 @@ published seed decides nothing that is still open.
 
 ## Cost
 
-A backlog of long payloads or of more than 131,072 orders uses the heaps, which allocate as they grow.
+A backlog of long payloads or of more than 131,072 orders uses the queues, which allocate as they grow.
+The first version used heaps, which [slowed every recovery](bug-slow-backlog-selection.md).
 
 ## Test
 

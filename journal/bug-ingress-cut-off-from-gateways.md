@@ -5,7 +5,11 @@
 **Cause.** The worker still reaches the leader. It waits `max_shared_stall` for its silent gateways and then closes their slots. The gateways
 leave after `silence_timeout`, which is longer, and the leader grants no handover from a healthy worker.
 
-**No fix was built.** The worker sees the same as when those firms stall on purpose. Holding their slots until they have moved would let
+**A failed attempt.** A worker whose gateways were all late, and of at least four firms, waited up to twice `silence_timeout`. The leader then
+handed the gateways over, and the test passed. But four firms that only withheld their frames for 230 ms delayed the others by 234 ms in a
+simulation, instead of 79 ms, which exceeds `max_shared_stall`.
+
+The worker sees the same as when those firms stall on purpose. Holding their slots until they have moved would let
 any four firms stop the market for that long and [backdate](bug-unflagged-backdating.md) by as much, at will.
 
 **Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` is expected to fail.

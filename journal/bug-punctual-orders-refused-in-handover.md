@@ -29,6 +29,9 @@ cannot tell a lack of capacity from a firm that resends slowly on purpose, which
 [backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most.
 `SlowHandoverTest.refusesNoPunctualOrderWhenResendingIsSlow` is expected to fail.
 
+**A failed attempt.** Each full frame of resent orders extended the worker's timeout by 50 ms, and the leader waited up to 800 ms. That test passed.
+But one gateway with a link of 5 MB/s then delayed the others by 933 ms in a simulation, instead of 290 ms, and 2,055 orders were still refused.
+
 **Cost.** One field in `LogonAccepted`, between nodes. The market waits for a handover's orders as long as their worker lags.
 
 **Tests.** `SlowHandoverTest`, `EvictionTest` and `ResentOrderTest`.

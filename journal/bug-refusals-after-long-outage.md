@@ -14,13 +14,19 @@ Found by an independent model tester of [the handover's fix](bug-punctual-orders
 **A regression.** An independent model tester of that deferral found that it could outlast the 1 s of cancel on disconnect, which ended a
 live client's session. That timer now stops while the gateway's logon is deferred.
 
-**Still open.** In these cases punctual orders are refused as `OVERLOADED`. No fix was tried.
+**Still open.** In these cases punctual orders are refused as `OVERLOADED`. A fix was tried only for the first.
 
 | Case | Refused | Obstacle |
 |---|---|---|
 | An outage exceeds 10 s | The orders from then on, because the worker closes its sessions | A worker that reaches no replica cannot tell an outage from its own isolation, in which its gateways must move |
 | An ingress is [excluded](peer-health.md) while it resends its backlog | The part that is older than 800 ms | Without the exclusion, the whole market would wait for a slow link |
 | A gateway changes its worker during an outage | Those since the change, or all that are older than 800 ms | A handover's wait is part of the declared bound, which is limited to 1 s |
+
+Without the timeout of 10 s, an outage of 11 s refused nothing. But a gateway that had no standby connection when its worker was isolated
+was still there after 30 s, without any outcome, so the timeout stays.
+
+After that timeout the workers reject logons, and a Java client whose handshakes are slow backs off for up to 2 s. It can then return later
+than the 1 s of cancel on disconnect, and get a session end. A simulation with a client that ran only every 100 ms showed that in two of six outages.
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
 So does one that crashes over 1.8 s into the outage, whose gateways then have 1 s more of their orders refused.
