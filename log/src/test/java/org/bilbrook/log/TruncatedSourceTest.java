@@ -2,6 +2,7 @@ package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -104,6 +105,48 @@ class TruncatedSourceTest {
   }
 
   @Test
+  void returningReplicaCreatesNoGapInPrunedExport() {
+    MemoryDisk export = createExport();
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    long[] heldNumbers = listSegmentNumbers(follower.getDisk());
+    cluster.awaitCommits(1000);
+    String heldName = LogFiles.getSegmentName(heldNumbers[1]);
+    byte[] expectedContent = export.readAll(heldName);
+    long firstNumber = heldNumbers[heldNumbers.length - 1] + 2;
+    pruneExport(export, firstNumber);
+
+    cluster.startReplica(follower);
+    cluster.runUntil(() -> cluster.getStatus(follower).restored());
+    cluster.awaitCommits(300);
+
+    assertEquals(
+        firstNumber * SEGMENT_LENGTH, StoredRange.load(export, SEGMENT_LENGTH).getFirstPosition());
+    assertFalse(follower.getDisk().hasFile(heldName));
+    assertArrayEquals(expectedContent, export.readAll(heldName + ".detached"));
+  }
+
+  @Test
+  void detachedSegmentsJoinExportOnceGapIsClosed() {
+    MemoryDisk export = createExport();
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    long heldNumber = listSegmentNumbers(follower.getDisk())[0];
+    cluster.awaitCommits(1000);
+    pruneExport(export, heldNumber + 4);
+
+    cluster.startReplica(follower);
+    cluster.runUntil(
+        () ->
+            StoredRange.load(export, SEGMENT_LENGTH).getFirstPosition()
+                == heldNumber * SEGMENT_LENGTH);
+
+    export.visitNames(name -> assertFalse(name.endsWith(".detached"), name));
+    export.deleteFile(LogFiles.getSegmentName(heldNumber));
+    assertRefused(export, "lacks the exported files " + LogFiles.getSegmentName(heldNumber));
+  }
+
+  @Test
   void restoresBackupWithExpiredSegmentsBelowGap() {
     MemoryDisk export = createExport();
     MemoryDisk backup = cluster.createBackup(cluster.findLeader());
@@ -111,6 +154,13 @@ class TruncatedSourceTest {
     long expectedPosition = StoredRange.load(backup, SEGMENT_LENGTH).getLastPosition();
 
     assertTrue(cluster.restoreDisk(cluster.findLeader(), backup) > expectedPosition);
+  }
+
+  private void pruneExport(MemoryDisk export, long firstNumber) {
+    for (long number = 0; number < firstNumber; number++) {
+      export.deleteFile(LogFiles.getSegmentName(number));
+    }
+    cluster.replicas.forEach(replica -> export.deleteFile(replica.getName() + ".manifest"));
   }
 
   private MemoryDisk createExport() {

@@ -2,6 +2,7 @@ package org.bilbrook.log.history;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentExporter implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentExporter.class);
+
+  /** Marks a segment that a gap separates from the start of the export. No command reads it. */
+  private static final String DETACHED_SUFFIX = ".detached";
 
   enum Result {
     EXPORTED,
@@ -80,7 +84,6 @@ public final class SegmentExporter implements Agent {
   }
 
   private Result exportSegment(long number, OptionalInt lastChecksum) {
-    String name = LogFiles.getSegmentName(number);
     Disk target = exportDisk.get();
     OptionalInt expected = lastChecksum.isPresent() ? lastChecksum : readLastChecksum(disk, number);
     if (expected.isEmpty()) {
@@ -91,10 +94,12 @@ public final class SegmentExporter implements Agent {
     String temporaryName =
         replicaName + "-" + Integer.toHexString(expected.getAsInt()) + LogFiles.TEMPORARY_SUFFIX;
     target.deleteFile(temporaryName);
+    boolean isDetached = isBelowGap(target, number);
+    String name = isDetached ? getDetachedName(number) : LogFiles.getSegmentName(number);
     if (!target.hasFile(name)) {
       OptionalInt linkedChecksum = buffer.readPreviousChecksum(target, number + 1, segmentLength);
       if (linkedChecksum.isPresent() && !linkedChecksum.equals(expected)) {
-        throw createConflictError(target, number + 1);
+        throw createConflictError(target, LogFiles.getSegmentName(number + 1));
       }
       if (!readLastChecksum(disk, number).equals(expected)) {
         return Result.DAMAGED;
@@ -102,18 +107,57 @@ public final class SegmentExporter implements Agent {
       buffer.writeFile(target, temporaryName);
       publishFile(target, temporaryName, name);
     }
-    if (!readLastChecksum(target, number).equals(expected)) {
-      throw createConflictError(target, number);
+    if (!readLastChecksum(target, name, number).equals(expected)) {
+      // Another replica may have attached the file meanwhile.
+      if (!isDetached || !readLastChecksum(target, number).equals(expected)) {
+        throw createConflictError(target, name);
+      }
     }
-    ExportManifest.addSegment(target, replicaName, number, expected.getAsInt());
+    if (!isDetached) {
+      ExportManifest.addSegment(target, replicaName, number, expected.getAsInt());
+      attachPredecessors(target, number);
+    }
     return Result.EXPORTED;
   }
 
-  private static UncheckedIOException createConflictError(Disk target, long number) {
+  /**
+   * Returns whether a gap would separate segment {@code number} from all of the export, which
+   * follows it. Either the operator has removed the segment, or this replica has the only copy.
+   */
+  private static boolean isBelowGap(Disk target, long number) {
+    // The common cases need no listing of the directory.
+    if (target.hasFile(LogFiles.getSegmentName(number))
+        || (number > 0 && target.hasFile(LogFiles.getSegmentName(number - 1)))) {
+      return false;
+    }
+    LongSummaryStatistics numbers = LogFiles.summarizeSegmentNumbers(target, Long.MAX_VALUE);
+    return numbers.getCount() > 0 && numbers.getMin() > number + 1;
+  }
+
+  /** Adds to the export the detached segments whose checksums link them to {@code firstNumber}. */
+  private void attachPredecessors(Disk target, long firstNumber) {
+    for (long number = firstNumber - 1;
+        number >= 0 && target.hasFile(getDetachedName(number));
+        number--) {
+      OptionalInt checksum = readLastChecksum(target, getDetachedName(number), number);
+      if (checksum.isEmpty()
+          || !checksum.equals(buffer.readPreviousChecksum(target, number + 1, segmentLength))) {
+        return;
+      }
+      publishFile(target, getDetachedName(number), LogFiles.getSegmentName(number));
+      ExportManifest.addSegment(target, replicaName, number, checksum.getAsInt());
+    }
+  }
+
+  private static String getDetachedName(long number) {
+    return LogFiles.getSegmentName(number) + DETACHED_SUFFIX;
+  }
+
+  private static UncheckedIOException createConflictError(Disk target, String name) {
     String message =
         ("%s in %s is damaged or from another history. Move it away if it is damaged; after a"
                 + " restore or forced recovery, or for another cluster, use a new export_directory")
-            .formatted(LogFiles.getSegmentName(number), target);
+            .formatted(name, target);
     return new UncheckedIOException(message, new IOException(message));
   }
 
@@ -131,7 +175,11 @@ public final class SegmentExporter implements Agent {
   }
 
   private OptionalInt readLastChecksum(Disk source, long number) {
-    return buffer.readSegment(source, number, 0, segmentLength)
+    return readLastChecksum(source, LogFiles.getSegmentName(number), number);
+  }
+
+  private OptionalInt readLastChecksum(Disk source, String name, long number) {
+    return buffer.readFile(source, name, 0, segmentLength)
         ? buffer.findLastChecksum(number)
         : OptionalInt.empty();
   }

@@ -79,7 +79,7 @@ public final class LogFiles {
     return numbers.build().sorted().toArray();
   }
 
-  static LongSummaryStatistics summarizeSegmentNumbers(Disk disk, long endNumber) {
+  public static LongSummaryStatistics summarizeSegmentNumbers(Disk disk, long endNumber) {
     var numbers = new LongSummaryStatistics();
     visitSegmentNumbers(disk, endNumber, numbers);
     return numbers;
