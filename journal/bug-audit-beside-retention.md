@@ -7,11 +7,16 @@ Found by an independent model tester of the operator's tools.
 **Cause.** A command fixes its range once and starts at the oldest segment, which retention deletes next. The reader took that for damage.
 
 **Fix.** Retention stores its first segment before it deletes one, so the reader can tell the two apart. `verify`, `explain` and `orders` then
-start again, up to ten times. An open descriptor would not keep the data, because retention recycles the file.
+start again, up to ten times.
 
-**What remains.** Once `orders` has printed rows, the deleted ones would be a gap in its output. It then exits with 2 and names retention.
-In the tester's case on an overloaded host, `verify` now passed 6 of 6 runs, and `orders` without a time range ended that way in 3 of 6.
+`orders` cannot start again once it has printed rows, and still failed in 3 of 6 runs. It now opens the oldest segments first. A descriptor
+alone would not keep the data, because retention recycles the file, so it takes a shared lock, and retention unlinks a locked file instead.
+With its output blocked until retention had deleted its whole range, it printed all 167,429 orders; before, it failed after 95.
+Hard links were rejected because they outlive a killed command, and a temporary CSV file because it is larger than the log.
 
-**Cost.** `verify` prints its range with its result, and no longer before it.
+**Cost.** `verify` prints its range with its result, and no longer before it. Deleted segments take disk space until `orders` ends.
+A blocked reader must not fill a replica's disk, so it keeps at most 16 GiB and a quarter of the free space, and fails as before
+if retention overtakes it beyond that.
 
-**Test.** `IncompleteSourceTest.readsRetainedHistoryIfRetentionDeletesOldestSegmentMeanwhile`
+**Test.** `IncompleteSourceTest.readsRetainedHistoryIfRetentionDeletesOldestSegmentMeanwhile` and
+`searchReturnsEveryOutcomeIfRetentionRecyclesSegmentMeanwhile`

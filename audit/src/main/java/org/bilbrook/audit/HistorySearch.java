@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.PinnedSegments;
 import org.bilbrook.log.storage.StoredRange;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
@@ -47,6 +49,7 @@ public final class HistorySearch implements AutoCloseable {
       long utcOffsetNs,
       long utcVariationNs) {}
 
+  private final PinnedSegments segments;
   private final LogReader reader;
   private final RegistryHistory registries;
   private final EntryView entry = new EntryView();
@@ -61,17 +64,20 @@ public final class HistorySearch implements AutoCloseable {
     Path directory = BatchCursor.findLogDirectory(source);
     StoredRange range = LogDirectory.loadRange(directory);
     lastCommittedIndex = range.getLastPosition();
-    reader = LogDirectory.openReader(directory, range.withEntriesInDoubt());
-    EntryTimes first = readTimes(reader.getFirstIndex());
-    if (first == null) {
-      reader.close();
-      throw new IllegalArgumentException(source + " holds no committed entry");
+    segments = new PinnedSegments(new FileDisk(directory), range.withEntriesInDoubt());
+    reader = segments.openReader();
+    registries = new RegistryHistory(directory, segments.openReader());
+    try {
+      EntryTimes first = readTimes(reader.getFirstIndex());
+      if (first == null) {
+        throw new IllegalArgumentException(source + " holds no committed entry");
+      }
+      firstEntry = first;
+      lastEntry = findLastEntry();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
     }
-    firstEntry = first;
-    lastEntry = findLastEntry();
-    registries =
-        new RegistryHistory(
-            directory, LogDirectory.openReader(directory, range.withEntriesInDoubt()));
   }
 
   public long getFirstUtcNs() {
@@ -125,6 +131,7 @@ public final class HistorySearch implements AutoCloseable {
   public void close() {
     reader.close();
     registries.close();
+    segments.close();
   }
 
   /** Bisects the entries after {@code low} through {@code high}. */

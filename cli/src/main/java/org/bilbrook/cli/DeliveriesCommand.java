@@ -56,13 +56,17 @@ final class DeliveriesCommand implements Callable<Integer> {
     return 0;
   }
 
+  private static List<String> readFirmNames(Path source) throws IOException {
+    return RetainedHistory.readHistory(
+        () -> {
+          try (var history = new HistorySearch(source)) {
+            return history.readFirms().stream().map(Firm::name).toList();
+          }
+        });
+  }
+
   private void printSummary(PrintWriter output) throws IOException {
-    List<String> names = List.of();
-    if (nameSource != null) {
-      try (var history = new HistorySearch(nameSource)) {
-        names = history.readFirms().stream().map(Firm::name).toList();
-      }
-    }
+    List<String> names = nameSource == null ? List.of() : readFirmNames(nameSource);
     output.println("firm_id,firm,deliveries,first_share,fair_share,mean_lead_ns,late_share");
     for (var row : DeliverySummary.summarizeDeliveries(dataDirectories, batchNumber, names)) {
       if (isFirmSelected(row.firmId())) {

@@ -3,6 +3,7 @@ package org.bilbrook.cli;
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,7 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.audit.HistorySource;
+import org.bilbrook.audit.LoggedOutcome;
 import org.bilbrook.audit.SequenceRange;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
@@ -21,6 +24,7 @@ import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.RecordView;
+import org.bilbrook.log.storage.SegmentAllocator;
 import org.bilbrook.server.setup.SettingsTables;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +148,36 @@ class IncompleteSourceTest {
     assertEquals(ranges.getLast(), range);
     assertTrue(range.first() > ranges.getFirst().first(), ranges.toString());
     assertEquals(lastSequence + 1, range.next());
+  }
+
+  @Test
+  void searchReturnsEveryOutcomeIfRetentionRecyclesSegmentMeanwhile() throws IOException {
+    List<Long> expectedTimesNs;
+    try (var search = new HistorySearch(log)) {
+      expectedTimesNs = findOutcomeTimesNs(search);
+    }
+    var disk = new FileDisk(log);
+    Path recycledFile = log.resolve("recycled.tmp");
+
+    try (var search = new HistorySearch(log)) {
+      LogFiles.storeFirstRetainedNumber(disk, 1);
+      SegmentAllocator.recycleSegment(disk, 0);
+
+      assertEquals(expectedTimesNs, findOutcomeTimesNs(search));
+      assertFalse(disk.hasFile(LogFiles.getSegmentName(0)));
+      assertFalse(Files.exists(recycledFile));
+    }
+
+    SegmentAllocator.recycleSegment(disk, 1);
+    assertTrue(Files.exists(recycledFile));
+  }
+
+  private static List<Long> findOutcomeTimesNs(HistorySearch search) {
+    List<LoggedOutcome> outcomes = new ArrayList<>();
+    search.findOutcomes(
+        new HistorySearch.Query(0, Long.MAX_VALUE, null, false), outcomes::add, outcomes::add);
+    assertFalse(outcomes.isEmpty());
+    return outcomes.stream().map(LoggedOutcome::utcNs).toList();
   }
 
   @Test

@@ -64,6 +64,11 @@ public interface Disk {
   /** Returns whether the existing file has a second name, such as a hard link in a backup. */
   boolean hasOtherLinks(String name);
 
+  /** Returns whether a reader may hold a lock on the existing file. */
+  default boolean isLocked(String name) {
+    return false;
+  }
+
   /** Passes each file's name to {@code visitor}, in memory that does not depend on their count. */
   void visitNames(Consumer<String> visitor);
 

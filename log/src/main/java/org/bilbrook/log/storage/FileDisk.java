@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -93,6 +94,19 @@ public final class FileDisk implements Disk {
   @Override
   public @Nullable File openForReading(String name) {
     return callIfPresent("open", name, path -> new ChannelFile(name, path, READ));
+  }
+
+  /**
+   * Like {@link #openForReading}, and {@link #isLocked} holds until this process closes any of its
+   * descriptors of the file. Also returns null if another process has an exclusive lock.
+   */
+  @Nullable File openWithSharedLock(String name) {
+    ChannelFile file = callIfPresent("open", name, path -> new ChannelFile(name, path, READ));
+    if (file != null && !tryLockChannel(file.channel, true)) {
+      file.close();
+      return null;
+    }
+    return file;
   }
 
   @Override
@@ -206,6 +220,23 @@ public final class FileDisk implements Disk {
   @Override
   public boolean hasOtherLinks(String name) {
     return call("inspect", name, path -> (int) Files.getAttribute(path, "unix:nlink") > 1);
+  }
+
+  @Override
+  public boolean isLocked(String name) {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE)) {
+      return !tryLockChannel(channel, false);
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  private static boolean tryLockChannel(FileChannel channel, boolean isShared) {
+    try {
+      return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+    } catch (IOException | OverlappingFileLockException e) {
+      return false;
+    }
   }
 
   @Override

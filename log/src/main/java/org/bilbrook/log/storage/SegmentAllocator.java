@@ -72,12 +72,14 @@ public final class SegmentAllocator implements Agent {
 
   /**
    * Removes an expired segment, and keeps its file for reuse if none is waiting. A file with other
-   * links is not reused, because that would overwrite them.
+   * links or in {@link PinnedSegments} is not reused, because its content is still needed.
    */
   public static void recycleSegment(Disk disk, long segmentNumber) {
     String name = LogFiles.getSegmentName(segmentNumber);
     if (disk.hasFile(name)
-        && (disk.hasOtherLinks(name) || !disk.renameIfAbsent(name, RECYCLED_NAME))) {
+        && (disk.hasOtherLinks(name)
+            || disk.isLocked(name)
+            || !disk.renameIfAbsent(name, RECYCLED_NAME))) {
       disk.deleteFile(name);
     }
   }

@@ -2,6 +2,7 @@ package org.bilbrook.log.storage;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
@@ -40,6 +41,7 @@ public final class SegmentReader implements LogReader {
   private final Disk disk;
   private final int segmentLength;
   private final Range range;
+  private final Map<String, Disk.File> pinnedFiles;
   private final UnsafeBuffer entry = new UnsafeBuffer(new byte[0]);
 
   private ByteBuffer window = ByteBuffer.allocate(0);
@@ -60,6 +62,12 @@ public final class SegmentReader implements LogReader {
   private int recordChecksum;
 
   public SegmentReader(Disk disk, int segmentLength, Range range) {
+    this(disk, segmentLength, range, Map.of());
+  }
+
+  /** Reads the segments in {@code pinnedFiles} through those files, and does not close them. */
+  SegmentReader(Disk disk, int segmentLength, Range range, Map<String, Disk.File> pinnedFiles) {
+    this.pinnedFiles = pinnedFiles;
     this.disk = disk;
     this.segmentLength = segmentLength;
     this.range = range;
@@ -180,9 +188,12 @@ public final class SegmentReader implements LogReader {
       window = BufferUtil.allocateDirectAligned(capacity, Disk.BUFFER_ALIGNMENT);
       view = new RecordView(window);
     }
+    String name = LogFiles.getSegmentName(position / segmentLength);
+    Disk.File pinnedFile = pinnedFiles.get(name);
     // A file that stayed open could be one that a snapshot installation has deleted, and hold
-    // records that never committed.
-    try (Disk.File file = disk.openForReading(LogFiles.getSegmentName(position / segmentLength))) {
+    // records that never committed. The range of a pinned file does not grow to such records.
+    try (Disk.File openedFile = pinnedFile == null ? disk.openForReading(name) : null) {
+      Disk.File file = pinnedFile == null ? openedFile : pinnedFile;
       if (file == null) {
         throw reportDamage(position, "is missing");
       }

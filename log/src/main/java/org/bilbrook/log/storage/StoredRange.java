@@ -156,11 +156,17 @@ public final class StoredRange implements SegmentReader.Range {
 
   @Override
   public void reportDamage(long segmentNumber) {
-    // There is no repair here, so for real damage the reader's exception is the report. Retention
-    // stores its first segment before it deletes or recycles an older one.
-    if (scan != null
-        && !scan.metadata().isBackup()
-        && segmentNumber < LogFiles.loadFirstRetainedNumber(disk)) {
+    // There is no repair here, so for real damage the reader's exception is the report.
+    checkRetained(segmentNumber);
+  }
+
+  boolean isReplicaLog() {
+    return scan != null && !scan.metadata().isBackup();
+  }
+
+  /** Retention stores its first segment before it deletes or recycles an older one. */
+  void checkRetained(long segmentNumber) {
+    if (isReplicaLog() && segmentNumber < LogFiles.loadFirstRetainedNumber(disk)) {
       throw new ExpiredSegmentException(
           "retention deleted %s from %s while it was being read"
               .formatted(LogFiles.getSegmentName(segmentNumber), disk));
