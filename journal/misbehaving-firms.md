@@ -34,8 +34,7 @@ against 4.1 and 6.8 ms in the runs that followed each without them; the window's
 A lower priority for handshakes was not built. Workers busy-poll, so it would starve the handshakes of a failover on
 exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.
 
-Firms' handshakes also share one queue, so a flood from one address precedes every other firm's logon.
-`NioNetworkTest.floodFromOneAddressDoesNotPrecedeHandshakeOfAnother` shows that, and is expected to fail.
+A flood from one address [no longer precedes](bug-handshake-flood-delays-logons.md) the other firms' handshakes.
 
 ## The reconnect loop
 

@@ -287,7 +287,6 @@ class NioNetworkTest {
   }
 
   @Test
-  @ExpectedFailure("journal/misbehaving-firms.md")
   void floodFromOneAddressDoesNotPrecedeHandshakeOfAnother() throws IOException {
     int floodCount = 64;
     var steps = new ArrayDeque<Runnable>();
@@ -315,6 +314,36 @@ class NioNetworkTest {
       }
 
       assertTrue(stepCount < floodCount / 2, "stepCount is " + stepCount);
+    } finally {
+      CloseHelper.quietCloseAll(sockets);
+    }
+  }
+
+  @Test
+  void floodFromOneAddressDoesNotCloseHandshakeOfAnother() throws IOException {
+    var steps = new ArrayDeque<Runnable>();
+    replaceNetwork(
+        new NetworkExecutors(Runnable::run, steps::add, NetworkExecutors.SHARED.resolver()));
+    InetSocketAddress address = listen(SERVER);
+    network.connect(address, CLIENT, client);
+    waitUntil(() -> !steps.isEmpty());
+    InetAddress source = InetAddress.getByName("127.0.0.2");
+    var sockets = new ArrayList<Socket>();
+    try {
+      while (sockets.size() < NioListener.MAX_HANDSHAKE_COUNT + 64) {
+        sockets.add(new Socket(address.getAddress(), address.getPort(), source, 0));
+        network.poll();
+      }
+
+      waitUntil(
+          () -> {
+            while (!steps.isEmpty()) {
+              steps.remove().run();
+            }
+            return !server.connections.isEmpty() || !client.closeReasons.isEmpty();
+          });
+
+      assertEquals(List.of(), client.closeReasons);
     } finally {
       CloseHelper.quietCloseAll(sockets);
     }

@@ -11,7 +11,8 @@ import java.util.concurrent.ThreadFactory;
  * @param nodeHandshakes runs TLS handshakes between nodes, which never queue behind those of firms
  * @param firmHandshakes runs TLS handshakes in which the client has no certificate
  */
-record NetworkExecutors(Executor nodeHandshakes, Executor firmHandshakes, HostResolver resolver) {
+record NetworkExecutors(
+    HandshakeQueue nodeHandshakes, HandshakeQueue firmHandshakes, HostResolver resolver) {
   private static final int THREAD_COUNT = Math.max(2, Math.min(4, Processors.getCount() / 8));
 
   static final NetworkExecutors SHARED =
@@ -21,6 +22,10 @@ record NetworkExecutors(Executor nodeHandshakes, Executor firmHandshakes, HostRe
           new HostResolver(
               InetAddress::getByName,
               Executors.newCachedThreadPool(createThreadFactory("name-lookup"))));
+
+  NetworkExecutors(Executor nodeExecutor, Executor firmExecutor, HostResolver resolver) {
+    this(new HandshakeQueue(nodeExecutor), new HandshakeQueue(firmExecutor), resolver);
+  }
 
   NetworkExecutors(Executor executor) {
     this(executor, executor, new HostResolver(InetAddress::getByName, executor));

@@ -34,6 +34,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   private final IoBuffers buffers;
   private final SocketChannel channel;
   private final SelectionKey key;
+  private final String remoteHost;
   private final Security security;
   private final @Nullable Acceptor acceptor;
   private final SocketWriter writer;
@@ -57,6 +58,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
       @Nullable Acceptor acceptor)
       throws IOException {
     super(network.getScheduler(), remoteAddress);
+    remoteHost = remoteAddress.getHostString();
     this.network = network;
     this.buffers = network.getBuffers();
     this.writer =
@@ -85,6 +87,10 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   @Override
   public long getHandshakeDurationNs() {
     return handshakeDurationNs;
+  }
+
+  String getRemoteHost() {
+    return remoteHost;
   }
 
   /** Starts the TCP handshake with a resolved address. */
@@ -299,7 +305,8 @@ final class NioConnection extends FramedConnection implements DatagramSender {
 
   private void startHandshakeStep(TlsHandshake current) {
     isHandshakeStepRunning = true;
-    network.submitHandshakeStep(security, current::runStep, () -> finishHandshakeStep(current));
+    network.submitHandshakeStep(
+        security, remoteHost, current::runStep, () -> finishHandshakeStep(current));
   }
 
   private void finishHandshakeStep(TlsHandshake current) {

@@ -8,6 +8,11 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +34,7 @@ final class NioListener implements Listener {
   /** Bounds the file descriptors that peers can hold without completing a TLS handshake. */
   static final int MAX_HANDSHAKE_COUNT = 2048;
 
-  private final ArrayDeque<NioConnection> handshakingConnections = new ArrayDeque<>();
+  private final Map<String, Queue<NioConnection>> handshakesByHost = new LinkedHashMap<>();
   private final NioNetwork network;
   private final ServerSocketChannel channel;
   private final SelectionKey key;
@@ -37,6 +42,7 @@ final class NioListener implements Listener {
   private final Security security;
   private final Acceptor acceptor;
   private @Nullable DatagramChannel datagramChannel;
+  private int handshakeCount;
 
   NioListener(
       NioNetwork network,
@@ -106,17 +112,29 @@ final class NioListener implements Listener {
     }
   }
 
-  /** Closes the oldest, so that idle connections cannot exclude a client that responds at once. */
+  /**
+   * Closes the oldest of the host that has the most, so that idle connections exclude neither
+   * another host nor a client that responds at once.
+   */
   private void limitHandshakes() {
-    if (handshakingConnections.size() >= MAX_HANDSHAKE_COUNT && !removeFinishedHandshakes()) {
-      handshakingConnections
+    if (handshakeCount >= MAX_HANDSHAKE_COUNT) {
+      removeFinishedHandshakes();
+    }
+    if (handshakeCount >= MAX_HANDSHAKE_COUNT) {
+      handshakeCount--;
+      Collections.max(handshakesByHost.values(), Comparator.comparingInt(Queue::size))
           .remove()
           .close("more than " + MAX_HANDSHAKE_COUNT + " TLS handshakes are in progress");
     }
   }
 
-  private boolean removeFinishedHandshakes() {
-    return handshakingConnections.removeIf(connection -> !connection.isHandshaking());
+  private void removeFinishedHandshakes() {
+    handshakeCount = 0;
+    for (Queue<NioConnection> connections : handshakesByHost.values()) {
+      connections.removeIf(connection -> !connection.isHandshaking());
+      handshakeCount += connections.size();
+    }
+    handshakesByHost.values().removeIf(Queue::isEmpty);
   }
 
   private void startConnection(SocketChannel accepted) {
@@ -125,7 +143,10 @@ final class NioListener implements Listener {
       var connection = new NioConnection(network, accepted, remoteAddress, security, acceptor);
       connection.startSession();
       limitHandshakes();
-      handshakingConnections.add(connection);
+      handshakesByHost
+          .computeIfAbsent(connection.getRemoteHost(), unused -> new ArrayDeque<>())
+          .add(connection);
+      handshakeCount++;
     } catch (IOException e) {
       LOGGER.debug("a connection accepted on {} failed: {}", localAddress, e.getMessage());
       CloseHelper.quietClose(accepted);

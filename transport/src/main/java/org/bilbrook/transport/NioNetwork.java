@@ -225,10 +225,12 @@ public final class NioNetwork implements Network {
   /**
    * Runs {@code step} on the executor for {@code security}, and then {@code completion} in a poll.
    */
-  void submitHandshakeStep(Security security, Runnable step, Runnable completion) {
-    Executor executor =
+  void submitHandshakeStep(
+      Security security, String remoteHost, Runnable step, Runnable completion) {
+    HandshakeQueue queue =
         security.isMutual() ? executors.nodeHandshakes() : executors.firmHandshakes();
-    executor.execute(
+    queue.submitStep(
+        remoteHost,
         () -> {
           step.run();
           submitToPoll(completion);
