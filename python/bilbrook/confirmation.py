@@ -37,7 +37,7 @@ class ConfirmationTracker:
     A combinator such as `gather` withholds an outcome from the application until its other orders
     have theirs. Those orders exist when it observes that outcome's future, so the confirmation
     waits for the last order that is outstanding then: its barrier. A combinator that also waits for
-    something else delays the confirmation only up to the observation timeout.
+    something else delays the confirmation until it ends, even if the ingress disconnects meanwhile.
     """
 
     def __init__(
@@ -75,7 +75,12 @@ class ConfirmationTracker:
         while self._unobserved:
             sequence, reference, expiry_time_s = self._unobserved[0]
             future = reference()
-            if future is not None and _is_undelivered(future) and time.monotonic() < expiry_time_s:
+            if (
+                future is not None
+                and sequence > self.confirmed_sequence
+                and _is_undelivered(future)
+                and (time.monotonic() < expiry_time_s or future.has_pending_combinator)
+            ):
                 return sequence - 1
             self._unobserved.popleft()
         return delivered_sequence

@@ -9,13 +9,12 @@ import functools
 import sys
 import weakref
 from collections.abc import Callable, Generator
-from types import FrameType
+from types import CellType, FrameType
 from typing import Any, Self, TypeVar, cast
 
 _Result = TypeVar("_Result")
-# The names of `as_completed`'s callbacks, before and since Python 3.13.
-_QUEUING_PREFIXES = ("as_completed.", "_AsCompletedIterator.")
-_WITHHOLDING_PREFIXES = ("gather.", "_wait.")
+_GATHER_PREFIXES = ("gather.",)
+_WITHHOLDING_PREFIXES = (*_GATHER_PREFIXES, "_wait.")
 
 
 class TrackedFuture(asyncio.Future[_Result]):
@@ -30,14 +29,31 @@ class TrackedFuture(asyncio.Future[_Result]):
     _has_application_callback = False
     _has_awaiting_task = False
     _combinator_count = 0
+    # Each holds the future of one `gather`, which exists only after its callbacks were added.
+    _gather_cells: tuple[CellType, ...] = ()
     _reading_gather: "weakref.ref[TrackedFuture[Any]] | None" = None
 
     @property
     def is_withheld(self) -> bool:
-        """Whether a combinator that has not returned keeps the result from the application."""
+        """Whether the result is in an unobserved future or a combinator that has not returned."""
         if self._reading_gather and (gather_future := self._reading_gather()):
             return gather_future.is_withheld
-        return self._combinator_count > 0 and bool(self._missed_reports)
+        return (self._combinator_count > 0 or not self.is_observed) and bool(self._missed_reports)
+
+    @property
+    def has_pending_combinator(self) -> bool:
+        """Whether the result is in a combinator that has neither returned nor raised."""
+        if self._reading_gather and (gather_future := self._reading_gather()):
+            return gather_future.has_pending_combinator
+        failed_count = sum(cell.cell_contents.done() for cell in self._gather_cells)
+        return self.is_withheld and self._combinator_count > failed_count
+
+    def done(self) -> bool:
+        is_done = super().done()
+        # Since Python 3.12, `gather` adds no callback to a resolved future.
+        if is_done and (caller := _find_asyncio_caller("gather")):
+            self.classify_callback(caller.f_locals["_done_callback"])
+        return is_done
 
     def __await__(self) -> Generator[Any, None, _Result]:
         # For a resolved future, the base class does not call the overridden `result`.
@@ -47,6 +63,7 @@ class TrackedFuture(asyncio.Future[_Result]):
     def result(self) -> _Result:
         result = super().result()
         self.is_observed = True
+        self._gather_cells = ()  # Breaks the reference cycle through the children of a `gather`.
         reports, self._missed_reports = self._missed_reports, None
         if reports and not self._has_awaiting_task:
             caller = _find_asyncio_caller("gather.<locals>._done_callback")
@@ -76,8 +93,10 @@ class TrackedFuture(asyncio.Future[_Result]):
         )
 
     def remove_done_callback(self, callback: Callable[[Self], object], /) -> int:
-        # `wait` removes its callback when it returns, even if that has already run.
-        self._combinator_count -= _has_prefix(callback, _WITHHOLDING_PREFIXES)
+        # `wait` removes its callback when it returns or raises, even if that has already run.
+        if _has_prefix(callback, _WITHHOLDING_PREFIXES):
+            self._combinator_count -= 1
+            self.is_observed |= self.done() and sys.exception() is None
         return super().remove_done_callback(self._wrap_callback(callback))
 
     def add_missed_reports(self, reports: list[Callable[[], None]]) -> None:
@@ -86,12 +105,15 @@ class TrackedFuture(asyncio.Future[_Result]):
             self._missed_reports.extend(reports)
 
     def classify_callback(self, callback: Callable[[Self], object]) -> None:
-        # `as_completed` only queues the future, and reads it when the application asks for it.
-        self.is_observed |= not _has_prefix(callback, _QUEUING_PREFIXES)
+        # A combinator may end without passing on the result.
+        self.is_observed |= not _is_combinator_callback(callback)
         if isinstance(getattr(callback, "__self__", None), asyncio.Task):
             self._has_awaiting_task = True
         elif _is_combinator_callback(callback):
             self._combinator_count += _has_prefix(callback, _WITHHOLDING_PREFIXES)
+            if _has_prefix(callback, _GATHER_PREFIXES):
+                cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
+                self._gather_cells += tuple(cell for name, cell in cells if name == "outer")
         else:
             self._has_application_callback = True
             self._missed_reports = None

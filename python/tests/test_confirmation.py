@@ -330,14 +330,20 @@ def test_confirms_basket_once_it_is_complete(combinator: str) -> None:
 
         cluster.active.send_acknowledgement(2, 71)
 
-        assert await read_confirmation_after_delivery(cluster) == 2
+        is_unread = combinator in ("gather", "deferred_gather")
+        assert await read_confirmation_after_delivery(cluster) == (0 if is_unread else 2)
         assert basket.done()
+        await basket
+        assert await read_confirmation_after_delivery(cluster) == 2
 
     run_script_in_virtual_time(script)
 
 
+@pytest.mark.parametrize("delay_s", [1, 4])
 @pytest.mark.parametrize("combinator", ["gather", "nested_gather", "wait", "wait_for_gather"])
-def test_confirms_no_outcome_while_combinator_waits_for_other_awaitable(combinator: str) -> None:
+def test_confirms_no_outcome_while_combinator_waits_for_other_awaitable(
+    combinator: str, delay_s: float
+) -> None:
     async def script(cluster: ScriptedCluster) -> None:
         future = cluster.gateway.submit(b"order")
         other = asyncio.get_running_loop().create_future()
@@ -350,11 +356,66 @@ def test_confirms_no_outcome_while_combinator_waits_for_other_awaitable(combinat
             basket = asyncio.create_task(asyncio.wait([member, other]))
         await asyncio.sleep(0)
         cluster.active.send_acknowledgement(1, 70)
-        await asyncio.sleep(1)
+        await asyncio.sleep(delay_s)
         assert await read_confirmation_after_delivery(cluster) == 0
 
         other.set_result(None)
         await basket
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
+@pytest.mark.parametrize("is_resolved_first", [False, True])
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("ending", ["result", "exception", "cancel", "cancel_other"])
+def test_confirms_outcome_once_mixed_gather_has_ended(
+    ending: str, is_nested: bool, is_resolved_first: bool
+) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        other = asyncio.get_running_loop().create_future()
+        cluster.active.send_acknowledgement(1, 70)
+        if is_resolved_first:
+            await asyncio.sleep(0.001)
+        basket = asyncio.gather(asyncio.gather(future) if is_nested else future, other)
+        await asyncio.sleep(4)
+        assert await read_confirmation_after_delivery(cluster) == 0
+
+        if ending == "result":
+            other.set_result(None)
+        elif ending == "exception":
+            other.set_exception(OSError("full"))
+        else:
+            (basket if ending == "cancel" else other).cancel()
+        with contextlib.suppress(OSError, asyncio.CancelledError):
+            await basket
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
+@pytest.mark.parametrize("pattern", ["first_completed", "timeout", "shield", "cancelled_wait"])
+def test_confirms_no_outcome_that_combinator_has_left_unread(pattern: str) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        asyncio.get_running_loop().call_later(0.2, cluster.active.send_acknowledgement, 1, 70)
+        with contextlib.suppress(TimeoutError):
+            if pattern == "first_completed":
+                other = asyncio.create_task(asyncio.sleep(0.1))
+                await asyncio.wait([future, other], return_when=asyncio.FIRST_COMPLETED)
+            elif pattern == "timeout":
+                await asyncio.wait([future], timeout=0.1)
+            elif pattern == "shield":
+                await asyncio.wait_for(asyncio.shield(future), 0.1)
+            else:
+                await asyncio.wait_for(asyncio.wait([future, asyncio.Future()]), 0.3)
+        await asyncio.sleep(1)
+        assert await read_confirmation_after_delivery(cluster) == 0
+
+        await future
 
         assert await read_confirmation_after_delivery(cluster) == 1
 
