@@ -240,7 +240,14 @@ public final class GatewayClient implements AutoCloseable {
       throws GatewayException, InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      checkRunning();
+      // After a request to close, the listener may still be processing the last outcome. The
+      // client's thread publishes its progress before a final state.
+      if (state.isFinal()) {
+        if (condition.getAsBoolean()) {
+          return true;
+        }
+        checkRunning();
+      }
       long remainingNs = deadlineNs - System.nanoTime();
       if (remainingNs <= 0) {
         return false;
@@ -301,6 +308,9 @@ public final class GatewayClient implements AutoCloseable {
     private final SendLimit sendLimit = new SendLimit();
     private long sentLength;
 
+    /** The last order for which the listener has returned normally. */
+    private long deliveredSequence;
+
     Driver(GatewayListener listener) {
       this.listener = listener;
     }
@@ -329,6 +339,7 @@ public final class GatewayClient implements AutoCloseable {
 
     @Override
     public void onClose() {
+      isStampDue = true; // The last frame must carry the unstamped orders.
       client.close();
     }
 
@@ -362,11 +373,13 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
       listener.onAcknowledged(gatewaySequence, sequence, declaredBoundNs);
+      deliveredSequence = gatewaySequence;
     }
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
       listener.onRefused(gatewaySequence, reason);
+      deliveredSequence = gatewaySequence;
     }
 
     @Override
@@ -392,6 +405,9 @@ public final class GatewayClient implements AutoCloseable {
     public void onStateChanged(GatewayState newState, String reason) {
       if (state.isFinal()) {
         return;
+      }
+      if (deliveredSequence >= nextOutcomeSequence) {
+        nextOutcomeSequence = deliveredSequence + 1;
       }
       stateReason = reason;
       state = newState;

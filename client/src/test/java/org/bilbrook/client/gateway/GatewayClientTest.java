@@ -1,6 +1,7 @@
 package org.bilbrook.client.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetSocketAddress;
@@ -8,10 +9,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.MemoryNetwork;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -78,6 +86,78 @@ class GatewayClientTest implements GatewayListener {
     assertEquals(GatewayState.CLOSED, client.getState());
   }
 
+  @Test
+  void awaitOutcomesReturnsIfListenerClosesClientOnLastOutcome() throws Exception {
+    ingress.isRefusingOrders = true;
+    try (GatewayClient client = connectClient()) {
+      refusalAction = client::close;
+      client.submit(new byte[1]);
+
+      client.awaitOutcomes(TIMEOUT);
+
+      assertEquals(List.of(1L), refusedSequences);
+    }
+  }
+
+  @Test
+  void awaitOutcomesWaitsForListenerThatHasClosedClient() throws Exception {
+    ingress.isRefusingOrders = true;
+    var closeCall = new CompletableFuture<Boolean>();
+    var listenerReturn = new CompletableFuture<Boolean>();
+    GatewayClient client = connectClient();
+    refusalAction =
+        () -> {
+          client.close();
+          closeCall.complete(true);
+          listenerReturn.join();
+        };
+    client.submit(new byte[1]);
+    closeCall.get();
+
+    try {
+      assertThrows(TimeoutException.class, () -> client.awaitOutcomes(Duration.ZERO));
+    } finally {
+      listenerReturn.complete(true);
+    }
+    client.awaitOutcomes(TIMEOUT);
+  }
+
+  @Test
+  void awaitOutcomesThrowsIfListenerClosesClientBeforeLastOutcome() throws Exception {
+    ingress.isRefusingOrders = true;
+    ingress.minRefusalCount = 2;
+    try (GatewayClient client = connectClient()) {
+      refusalAction = client::close;
+      client.submit(new byte[1]);
+      client.submit(new byte[1]);
+
+      assertThrows(GatewayException.class, () -> client.awaitOutcomes(TIMEOUT));
+    }
+  }
+
+  @Test
+  void closeSendsUnstampedOrders() throws Exception {
+    var maxTimeNs = new AtomicLong(Long.MAX_VALUE);
+    var clientNetwork = new NioNetwork(() -> Math.min(System.nanoTime(), maxTimeNs.get()));
+    var network = new NioNetwork();
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    int port =
+        network.listen(address, Security.PLAIN, ignored -> ingress).getLocalAddress().getPort();
+    try (var unused =
+        EventLoop.start("ingress", network, IdlePolicy.BLOCKING, Assertions::fail, List.of())) {
+      try (var client = connectClient(new Endpoint("a", "a", "127.0.0.1", port), clientNetwork)) {
+        maxTimeNs.set(System.nanoTime()); // No further frame becomes due.
+        for (int count = 0; count < 3; count++) {
+          client.submitUnstamped(new byte[1]);
+        }
+      }
+
+      ingress.closeReason.get();
+
+      assertEquals(3, ingress.lastReceivedSequence);
+    }
+  }
+
   @Override
   public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
 
@@ -95,7 +175,12 @@ class GatewayClientTest implements GatewayListener {
   private GatewayClient connectClient() throws GatewayException, InterruptedException {
     var network = new MemoryNetwork(System::nanoTime);
     network.listen(InetSocketAddress.createUnresolved("a", 1), Security.PLAIN, ignored -> ingress);
-    var endpoints = List.of(new Endpoint("a", "a", "a", 1));
+    return connectClient(new Endpoint("a", "a", "a", 1), network);
+  }
+
+  private GatewayClient connectClient(Endpoint endpoint, Network network)
+      throws GatewayException, InterruptedException {
+    var endpoints = List.of(endpoint);
     var settings =
         GatewaySettings.create("acme", "token", 7, endpoints, ignored -> Security.PLAIN)
             .asPublisher()

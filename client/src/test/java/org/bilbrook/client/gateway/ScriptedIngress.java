@@ -1,5 +1,6 @@
 package org.bilbrook.client.gateway;
 
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.GatewayMessages;
@@ -21,6 +22,7 @@ final class ScriptedIngress implements ConnectionHandler {
   /** The refusals wait until there are this many, and are then sent in one message. */
   int minRefusalCount = 1;
 
+  final CompletableFuture<String> closeReason = new CompletableFuture<>();
   volatile long confirmedSequence;
   volatile long lastReceivedSequence;
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[256]);
@@ -51,6 +53,11 @@ final class ScriptedIngress implements ConnectionHandler {
         lastRefusedSequence = lastReceivedSequence;
       }
     }
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    closeReason.complete(reason);
   }
 
   void sendRefusals(long firstSequence, int count) {
