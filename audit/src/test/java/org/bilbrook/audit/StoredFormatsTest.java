@@ -2,6 +2,7 @@ package org.bilbrook.audit;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.bilbrook.server.StoredFixture.RELEASE_0_1_0;
+import static org.bilbrook.server.StoredFixture.RELEASE_0_3_0;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -130,6 +131,35 @@ class StoredFormatsTest {
 
     writeFutureVersion(record.resolve("000000000001.deliveries"), 10);
     assertRefusesFutureVersion(() -> DeliveryRecordReader.readEvents(record, events::add));
+  }
+
+  @Test
+  void opensDeliveryRecordOfVersion2() throws IOException {
+    List<Event> events = new ArrayList<>();
+
+    DeliveryRecordReader.readEvents(DeliveryRecordReader.getDirectory(RELEASE_0_3_0), events::add);
+
+    assertEquals(65, events.size());
+    assertEquals(
+        new Event(Kind.REPORT, 0, "acme", 5, 5, 1799450756555329589L, 0, 1637184, 0),
+        events.get(55));
+    assertEquals(
+        List.of(
+            new Event(Kind.REPLAY, 0, "acme", 1, 1, 1799450752412079495L, 0, 0, 0),
+            new Event(Kind.REPLAY, 0, "acme", 2, 3, 1799450752412835910L, 0, 0, 0),
+            new Event(
+                Kind.ON_TIME, 0, "acme", 4, 4, 1799450756516936993L, 1799450756516928633L, 8360, 0),
+            new Event(
+                Kind.ON_TIME,
+                0,
+                "acme",
+                5,
+                5,
+                1799450756519518412L,
+                1799450756519503374L,
+                15038,
+                0)),
+        events.stream().filter(event -> event.kind() != Kind.REPORT).toList());
   }
 
   @Test

@@ -7,5 +7,8 @@ public final class StoredFixture {
   /** The log has 210 orders of the firm acme, 103 of them below its snapshot. */
   public static final Path RELEASE_0_1_0 = Path.of("../server/src/test/stored/0.1.0");
 
+  /** The delivery record has a replay of batches 1 to 3, and the keys of batches 4 and 5. */
+  public static final Path RELEASE_0_3_0 = Path.of("../server/src/test/stored/0.3.0");
+
   private StoredFixture() {}
 }
