@@ -10,4 +10,6 @@ marked on time.
 **Fix.** A probe is discarded once the latest message's send time refutes it, as in the Java client. Without a probe, a delivery is
 marked late, which lasts until the next echo, about 100 ms.
 
+**Cost.** In those 100 ms, punctual deliveries are marked late too. Each message with a send time is compared with up to eight probes.
+
 **Test.** `test_late_mark.py`, `test_discards_bound_from_before_forward_step`.

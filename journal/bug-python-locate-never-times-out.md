@@ -9,4 +9,6 @@ only heartbeats, as one does that has had no leader since its start.
 
 **Fix.** It checks both after each message.
 
+**Cost.** A feed that starts during an outage longer than its `timeout_s` now raises `TimeoutError`, where it used to wait for the service.
+
 **Test.** `test_feed_timeout.py`, `test_times_out_if_no_relay_locates_start`.
