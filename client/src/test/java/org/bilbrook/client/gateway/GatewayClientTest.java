@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -140,7 +141,7 @@ class GatewayClientTest implements GatewayListener {
     var maxTimeNs = new AtomicLong(Long.MAX_VALUE);
     var clientNetwork = new NioNetwork(() -> Math.min(System.nanoTime(), maxTimeNs.get()));
     var network = new NioNetwork();
-    var address = new InetSocketAddress("127.0.0.1", 0);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     int port =
         network.listen(address, Security.PLAIN, ignored -> ingress).getLocalAddress().getPort();
     try (var unused =
