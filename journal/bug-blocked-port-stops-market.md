@@ -10,4 +10,7 @@ no order was acknowledged, and the leader was not replaced.
 **Fix.** Ingresses and root relays stay connected to every replica. A replica now counts one that lacks its connection for fragments,
 keys or stripes as silent, and names it in its status. The ports for missing batches and for backfill are not checked.
 
+**Cost.** A leader that alone lacks such connections is replaced even if they would have returned soon, and the transfer pauses
+trading. A follower that lacks them is no target for an automatic transfer.
+
 **Test.** `LeaderSelectionTest.replacesLeaderWithBlockedPort`.

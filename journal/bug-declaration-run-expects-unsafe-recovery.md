@@ -12,5 +12,8 @@ Recovering there would lose acknowledged orders silently, so the refusal is requ
 **Fix.** The run keeps its faults, seeds and checks. It accepts a refusal only if all replicas give this reason and a majority of
 intact disks needs one in term 0, and then requires that no leader is elected.
 
+**Cost.** None in the product. The run no longer requires a leader in this one state, in which the market waits for `log recover`
+even if nothing was lost.
+
 **Tests.** `ProvisionalSuspensionTest.keepsOneHistoryBesideReplicaThatNeverJoined`, and for the unsafe case
 `RecoveryTest.createdLogBesideWipedDiskDoesNotContinueEpochOfLaggingReplica`.

@@ -39,7 +39,8 @@ class PreviousEpochTest {
     oldLeader.setPaused(false);
 
     assertTrue(oldLeader.isLeader());
-    while (oldLeader.isLeader()) {
+    for (int elapsedMs = 0; oldLeader.isLeader(); elapsedMs += 10) {
+      assertTrue(elapsedMs < 5000, "oldLeader has not resigned after " + elapsedMs + " ms");
       run.runForMs(10);
       for (TreeAgent.TreeStatus relay : listStatuses(cluster, TreeAgent.TreeStatus.class)) {
         assertEquals(NEW_EPOCH, relay.epoch());
