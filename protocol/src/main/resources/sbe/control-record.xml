@@ -52,4 +52,11 @@
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="history" id="2" type="bytes"/>
   </sbe:message>
+  <sbe:message name="HorizonSampleRecord" id="50" description="Only in a snapshot: the first entry of a term that advanced the horizon">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="entryIndex" id="3" type="int64"/>
+    <field name="previousHorizonNs" id="4" type="int64" description="Of the entry before it; 0 if that has format version 1"/>
+    <field name="horizonNs" id="5" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -123,6 +123,10 @@ public final class EntryView {
     return this;
   }
 
+  public int getFormatVersion() {
+    return buffer.getInt(offset, LITTLE_ENDIAN);
+  }
+
   public DirectBuffer getBuffer() {
     return buffer;
   }

@@ -9,7 +9,7 @@ import org.bilbrook.transport.Disk;
  * A commit that an ingress has seen, and stores as evidence against a rollback of the replicas.
  *
  * @param index the log index of a committed entry of {@code epoch}
- * @param horizonNs no entry up to {@code index} has a later horizon
+ * @param horizonNs the horizon of that entry
  */
 public record CommitCheckpoint(long epoch, long index, long horizonNs) {
   public static final CommitCheckpoint NONE = new CommitCheckpoint(0, 0, 0);

@@ -23,7 +23,10 @@ public final class CommitStore {
   private final AtomicReference<CommitCheckpoint> latest =
       new AtomicReference<>(CommitCheckpoint.NONE);
   private volatile List<CommitCheckpoint> earlierCommits = List.of();
-  private List<CommitCheckpoint> stored = List.of();
+
+  /** In the order in which the epochs began. */
+  private volatile List<CommitCheckpoint> stored = List.of();
+
   private @Nullable Disk disk;
   private boolean isFailing;
 
@@ -32,6 +35,12 @@ public final class CommitStore {
    */
   CommitCheckpoint findEarlierCommit(long epoch) {
     return findCommit(earlierCommits, epoch);
+  }
+
+  /** Returns whether a commit of a later epoch than {@code epoch} is stored. Thread-safe. */
+  boolean hasEpochEnded(long epoch) {
+    List<CommitCheckpoint> commits = stored;
+    return findCommit(commits, epoch).index() > 0 && commits.getLast().epoch() != epoch;
   }
 
   /** Thread-safe. */
@@ -69,12 +78,14 @@ public final class CommitStore {
   }
 
   private void storeCommit(Disk target, CommitCheckpoint commit) {
-    if (!stored.isEmpty() && stored.getLast().epoch() != commit.epoch()) {
-      earlierCommits = stored;
-    }
     List<CommitCheckpoint> commits = new ArrayList<>(stored);
-    commits.removeIf(other -> other.epoch() == commit.epoch());
-    commits.add(commit);
+    int index = commits.indexOf(findCommit(commits, commit.epoch()));
+    if (index >= 0) {
+      commits.set(index, commit);
+    } else {
+      earlierCommits = stored;
+      commits.add(commit);
+    }
     if (commits.size() > MAX_EPOCH_COUNT) {
       commits.removeFirst();
     }

@@ -115,6 +115,7 @@ final class LeaderLink {
   private long marketFrameIntervalNs;
   private long requiredFrameIntervalNs;
   private long observedCommitIndex;
+  private long commitHorizonNs;
   private long observedHorizonNs;
   private long recordedCommitIndex;
   private long lastAcceptedTimeNs;
@@ -274,10 +275,22 @@ final class LeaderLink {
   }
 
   private void recordCommit() {
-    if (observedCommitIndex > recordedCommitIndex) {
+    if (observedCommitIndex > recordedCommitIndex && isEpochConfirmed()) {
       recordedCommitIndex = observedCommitIndex;
-      commitStore.recordCommit(new CommitCheckpoint(epoch, observedCommitIndex, observedHorizonNs));
+      commitStore.recordCommit(new CommitCheckpoint(epoch, observedCommitIndex, commitHorizonNs));
     }
+  }
+
+  /**
+   * Storing a new epoch ends the stored ones, so it takes a majority of the replicas: a leader that
+   * was paused during a forced recovery still reports the previous epoch.
+   */
+  private boolean isEpochConfirmed() {
+    int replicaCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      replicaCount += replicas.get(index).leaderEpoch == epoch ? 1 : 0;
+    }
+    return 2 * replicaCount > replicas.size() || commitStore.findEarlierCommit(epoch).index() > 0;
   }
 
   private DirectBuffer encodeHeartbeat(long replicaEpoch) {
@@ -285,8 +298,9 @@ final class LeaderLink {
     return heartbeat
         .epoch(epoch)
         .observedCommitIndex(observedCommitIndex)
-        .observedHorizonNs(observedHorizonNs)
+        .observedHorizonNs(commitHorizonNs)
         .storedEpoch(stored.epoch())
+        .hasStoredEpochEnded(commitStore.hasEpochEnded(stored.epoch()) ? Flag.YES : Flag.NO)
         .storedCommitIndex(stored.index())
         .storedHorizonNs(stored.horizonNs())
         .buffer();
@@ -339,6 +353,7 @@ final class LeaderLink {
           Long.toHexString(leaderEpoch));
       incarnation = random.nextLong();
       observedCommitIndex = 0;
+      commitHorizonNs = 0;
       observedHorizonNs = 0;
       maxNextSequence = 0;
       recordedCommitIndex = 0;
@@ -378,7 +393,10 @@ final class LeaderLink {
     switch (headerDecoder.templateId()) {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        observedCommitIndex = Math.max(observedCommitIndex, outcomesDecoder.commitIndex());
+        if (outcomesDecoder.commitIndex() > observedCommitIndex) {
+          observedCommitIndex = outcomesDecoder.commitIndex();
+          commitHorizonNs = outcomesDecoder.commitHorizonNs();
+        }
         observedHorizonNs = Math.max(observedHorizonNs, outcomesDecoder.horizonNs());
         listener.onOutcomes(
             outcomesDecoder.resolvedFragmentNumber(),

@@ -11,6 +11,7 @@ import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
+import org.bilbrook.protocol.sbe.control.HorizonSampleRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
@@ -78,6 +79,17 @@ final class ControlWriter {
     var encoder =
         new RestorePointRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.epoch(point.epoch()).keptSequence(point.keptSequence()).limit());
+  }
+
+  void writeHorizonSample(RollbackDetector.Sample sample) {
+    var encoder =
+        new HorizonSampleRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    encoder.epoch(sample.epoch()).term(sample.term()).entryIndex(sample.index());
+    finishRecord(
+        encoder
+            .previousHorizonNs(sample.previousHorizonNs())
+            .horizonNs(sample.horizonNs())
+            .limit());
   }
 
   void writeStampExtensions(DirectBuffer extensions, int length) {

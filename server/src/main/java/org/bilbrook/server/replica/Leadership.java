@@ -291,7 +291,10 @@ final class Leadership {
     return () -> {
       if (link != null) {
         link.setProgress(
-            resolvedNumber, proposals.getCommitIndex(), Math.max(horizonNs, committedHorizonNs));
+            resolvedNumber,
+            proposals.getCommitIndex(),
+            committedHorizonNs,
+            Math.max(horizonNs, committedHorizonNs));
       }
     };
   }

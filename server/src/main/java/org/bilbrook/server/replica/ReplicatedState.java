@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
+import org.bilbrook.protocol.sbe.control.HorizonSampleRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
@@ -51,6 +52,11 @@ final class ReplicatedState {
   private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+  private final RollbackDetector rollbackDetector = new RollbackDetector();
+
+  /** The horizon of the last entry that an ingress can report, or 0. */
+  private long reportableHorizonNs;
+
   private long nextBatchNumber = 1;
   private long nextSequence = 1;
   private long horizonNs;
@@ -123,6 +129,7 @@ final class ReplicatedState {
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
     control.writeRestorePoint(restorePoint);
+    rollbackDetector.writeSamples(control);
     control.writeConfiguration(document);
     int entryLength = control.getLimit();
     EntryView.writeHeader(
@@ -143,6 +150,21 @@ final class ReplicatedState {
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
     return snapshot.byteArray();
+  }
+
+  /** Passes the next committed entry to the rollback detector, before {@link #applyEntry}. */
+  void sampleHorizon(long epoch, long term, long index, EntryView entry) {
+    rollbackDetector.recordEntry(
+        epoch, term, index, reportableHorizonNs, getReportableHorizonNs(entry));
+  }
+
+  RollbackDetector getRollbackDetector() {
+    return rollbackDetector;
+  }
+
+  /** Format version 1 precedes epochs, so a commit reported at such an entry is a lost one. */
+  private static long getReportableHorizonNs(EntryView entry) {
+    return entry.getFormatVersion() == 1 ? 0 : entry.getHorizonNs();
   }
 
   /** Applies the next committed entry, and fails if it does not continue the total order. */
@@ -257,6 +279,7 @@ final class ReplicatedState {
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
     horizonNs = entry.getHorizonNs();
+    reportableHorizonNs = getReportableHorizonNs(entry);
     DirectBuffer buffer = entry.getBuffer();
     outcomes.addOutcomes(
         nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
@@ -295,6 +318,15 @@ final class ReplicatedState {
       case RestorePointRecordDecoder.TEMPLATE_ID -> {
         var decoder = new RestorePointRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         restorePoint = new RestorePoint(decoder.epoch(), decoder.keptSequence());
+      }
+      case HorizonSampleRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new HorizonSampleRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        rollbackDetector.recordEntry(
+            decoder.epoch(),
+            decoder.term(),
+            decoder.entryIndex(),
+            decoder.previousHorizonNs(),
+            decoder.horizonNs());
       }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

@@ -75,7 +75,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final ModelUpdater models;
   private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
   private final EntryView entry = new EntryView();
-  private final RollbackDetector rollbacks = new RollbackDetector();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
 
@@ -138,9 +137,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   @Override
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
     entry.wrap(buffer, offset, length);
-    if (entry.getHorizonNs() > state.getHorizonNs()) {
-      rollbacks.recordAdvance(services.log().getEpoch(), index, term, entry.getHorizonNs());
-    }
+    state.sampleHorizon(services.log().getEpoch(), term, index, entry);
     state.applyEntry(entry);
     publishState();
     if (entry.hasBatch() && entry.getBatch().hasModel()) {
@@ -363,17 +360,24 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         checkCommit(epoch, heartbeat.observedCommitIndex(), heartbeat.observedHorizonNs());
       }
       // A new cluster has no epoch either, and may reuse the directory of an ingress.
-      if (epoch == heartbeat.storedEpoch()) {
+      if (epoch != 0 && epoch == heartbeat.storedEpoch()) {
         checkCommit(epoch, heartbeat.storedCommitIndex(), heartbeat.storedHorizonNs());
+        if (heartbeat.hasStoredEpochEnded() == Flag.YES) {
+          reportLostCommit(epoch);
+        }
       }
     }
 
     private void checkCommit(long epoch, long index, long horizonNs) {
       services.log().reportObservedCommit(index);
-      if (epoch != 0 && rollbacks.contradictsCommit(epoch, index, horizonNs)) {
-        hasSeenLostCommit = true;
-        services.log().reportLostCommit(epoch);
+      if (epoch != 0 && state.getRollbackDetector().contradictsCommit(epoch, index, horizonNs)) {
+        reportLostCommit(epoch);
       }
+    }
+
+    private void reportLostCommit(long epoch) {
+      hasSeenLostCommit = true;
+      services.log().reportLostCommit(epoch);
     }
 
     private void onLeaderMessage(Leadership current, DirectBuffer buffer, int offset, int length) {

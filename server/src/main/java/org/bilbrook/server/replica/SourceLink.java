@@ -39,6 +39,7 @@ final class SourceLink {
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
+  private long commitHorizonNs;
   private long horizonNs;
   private boolean isDraining;
   private boolean isClockDoubtful;
@@ -165,7 +166,9 @@ final class SourceLink {
   }
 
   /** Sets the progress that the next outcomes message reports. */
-  void setProgress(long resolvedFragmentNumber, long commitIndex, long horizonNs) {
+  void setProgress(
+      long resolvedFragmentNumber, long commitIndex, long commitHorizonNs, long horizonNs) {
+    this.commitHorizonNs = commitHorizonNs;
     this.horizonNs = horizonNs;
     this.resolvedFragmentNumber = resolvedFragmentNumber;
     this.commitIndex = commitIndex;
@@ -186,6 +189,7 @@ final class SourceLink {
           .wrapAndApplyHeader(outcomes, 0, header)
           .resolvedFragmentNumber(resolvedFragmentNumber)
           .commitIndex(commitIndex)
+          .commitHorizonNs(commitHorizonNs)
           .horizonNs(horizonNs);
       sendMessage(outcomes, outcomesLength);
       outcomesLength = OUTCOMES_HEADER_LENGTH;

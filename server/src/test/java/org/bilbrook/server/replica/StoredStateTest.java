@@ -44,6 +44,22 @@ class StoredStateTest {
     assertReachesFinalState(state, LogFiles.SEGMENT_LENGTH);
   }
 
+  /** An ingress has a commit of an earlier upgrade, past which 0.1.0 has written since. */
+  @Test
+  void contradictsCommitWithinEntriesOfFirstRelease() throws IOException {
+    ReplicatedState state = ReplicatedState.decodeSnapshot(readSnapshotState());
+    long horizonNs = state.getHorizonNs();
+    var buffer = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH]);
+    EntryView.writeHeader(buffer, 1, 1, horizonNs, 0, 0, 0);
+
+    state.sampleHorizon(
+        7, 9, LogFiles.SEGMENT_LENGTH, new EntryView().wrap(buffer, 0, buffer.capacity()));
+
+    assertTrue(state.getRollbackDetector().contradictsCommit(7, 4096, horizonNs - 1));
+    assertFalse(
+        state.getRollbackDetector().contradictsCommit(7, LogFiles.SEGMENT_LENGTH, horizonNs));
+  }
+
   @Test
   void refusesFutureSnapshotState() throws IOException {
     byte[] content = readSnapshotState();

@@ -75,13 +75,66 @@ class RollbackTest {
   }
 
   @Test
-  void restoredBackupStarts() {
-    for (ReplicaHost replica : cluster.replicas) {
-      replica.log.setDisk(replica.log.createEmptyDisk());
-      new LogCopier(oldDisks.getFirst(), replica.log.getDisk(), cluster.limits.segmentLength())
-          .copyLog();
-    }
+  void lateIngressStopsReplicasThatRestartedFromLaterSnapshots() {
+    ServiceHost lateIngress = ingresses.getLast();
+    long lostIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
+    ingresses.getFirst().dataDisk.deleteFile("commit");
+    rollBackReplicas();
+    cluster.hosts.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
+    runUntilSnapshotsExceed(lostIndex);
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+
     cluster.services.forEach(SimulatedHost::start);
+
+    run.runForMs(1500);
+    assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  @Test
+  void lateIngressJoinsReplicasThatLostNothing() {
+    ServiceHost lateIngress = ingresses.getLast();
+    long storedIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
+    cluster.hosts.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
+    runUntilSnapshotsExceed(storedIndex);
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+
+    cluster.hosts.forEach(SimulatedHost::start);
+
+    run.runForMs(4000);
+    run.assertTrading();
+    assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+  }
+
+  @Test
+  void completeCopyOfEarlierEpochLeadsOnlyAfterForcedRecovery() {
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    restoreOldDisk();
+    assertNewEpochIsStored();
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+
+    assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  @Test
+  void runningIngressRevealsCompleteCopyOfEarlierEpoch() {
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    restoreOldDisk();
+    assertNewEpochIsStored();
+    cluster.replicas.forEach(SimulatedHost::crash);
+
+    rollBackReplicas();
+    cluster.replicas.forEach(SimulatedHost::start);
+
+    run.runForMs(1500);
+    assertNoLeader();
+  }
+
+  @Test
+  void restoredBackupStarts() {
+    restoreOldDisk();
 
     assertNewEpochIsStored();
   }
@@ -105,6 +158,25 @@ class RollbackTest {
 
     run.assertTrading();
     assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+  }
+
+  private void restoreOldDisk() {
+    for (ReplicaHost replica : cluster.replicas) {
+      replica.log.setDisk(replica.log.createEmptyDisk());
+      new LogCopier(oldDisks.getFirst(), replica.log.getDisk(), cluster.limits.segmentLength())
+          .copyLog();
+    }
+    cluster.services.forEach(SimulatedHost::start);
+  }
+
+  private void runUntilSnapshotsExceed(long index) {
+    for (int elapsedMs = 0;
+        cluster.replicas.stream()
+            .anyMatch(it -> it.log.getLog().getStatus().snapshotIndex() <= index);
+        elapsedMs += 500) {
+      assertTrue(elapsedMs < 60_000, "no snapshot beyond index " + index);
+      run.runForMs(500);
+    }
   }
 
   private void rollBackReplicas() {
