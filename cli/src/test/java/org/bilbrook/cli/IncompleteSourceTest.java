@@ -111,16 +111,22 @@ class IncompleteSourceTest {
   }
 
   @Test
-  void failedExtensionKeepsOrdersInDoubtInBackupOfFirstRelease() throws IOException {
-    Path backup = Files.createDirectory(directory.resolve("backup"));
-    try (var files = Files.newDirectoryStream(log)) {
-      for (Path file : files) {
-        Files.copy(file, backup.resolve(file.getFileName()));
-      }
+  void extensionDoesNotCommitOrdersInDoubtInBackupOfFirstRelease() throws IOException {
+    Path backup = createBackupWithOrdersInDoubt();
+    Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, endOffset), content.length));
+
+    for (int extensionCount = 0; extensionCount < 2; extensionCount++) {
+      assertFails("is usable", "log", "backup", configOption, "replica-1", backup);
+      assertFails("in doubt", "verify", backup);
     }
-    Files.write(backup.resolve(segment.getFileName()), Arrays.copyOf(content, endOffset));
-    Files.delete(backup.resolve(LogFiles.getSegmentName(2)));
-    Files.delete(backup.resolve(LogFiles.getSegmentName(3)));
+
+    String output = runSuccessfully("log", "restore", configOption, "replica-2", backup);
+    assertTrue(output.contains(" to " + lastSequence + "."), output);
+  }
+
+  @Test
+  void failedExtensionKeepsOrdersInDoubtInBackupOfFirstRelease() throws IOException {
+    Path backup = createBackupWithOrdersInDoubt();
     // A directory of this name fails the first write of a segment.
     Files.createDirectories(backup.resolve("copied" + LogFiles.TEMPORARY_SUFFIX).resolve("child"));
 
@@ -192,5 +198,18 @@ class IncompleteSourceTest {
     CommandResult result = runCommand(arguments);
     assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());
     assertTrue(result.output().contains(expectedText), result.output());
+  }
+
+  private Path createBackupWithOrdersInDoubt() throws IOException {
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    try (var files = Files.newDirectoryStream(log)) {
+      for (Path file : files) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
+    Files.write(backup.resolve(segment.getFileName()), Arrays.copyOf(content, endOffset));
+    Files.delete(backup.resolve(LogFiles.getSegmentName(2)));
+    Files.delete(backup.resolve(LogFiles.getSegmentName(3)));
+    return backup;
   }
 }

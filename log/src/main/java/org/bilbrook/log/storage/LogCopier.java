@@ -62,13 +62,21 @@ public final class LogCopier {
     if (target.hasFile(LogFiles.METADATA_NAME)) {
       CommitScanner.Result copied = CommitScanner.scanLog(target, segmentLength);
       copiedSnapshot = copied.snapshot();
-      // A backup of format version 1 keeps the records that are still in doubt in the source.
+      // A backup of format version 1 may end in records that are still in doubt in the source. It
+      // then lacks nothing, and an end position would either drop them or mark them as committed.
       LastRecord restorable = copied.lastRestorable();
       if (restorable.endPosition() > last.endPosition()
           && !copied.metadata().isBackup()
           && source.hasFile(LogFiles.getSegmentName(restorable.position() / segmentLength))
           && isInSource(restorable)) {
-        last = restorable;
+        checkTargetIdentity(copied, last);
+        firstNumber = LogFiles.loadFirstRetainedNumber(target);
+        verifyTarget(firstNumber, restorable);
+        return new Result(
+            firstNumber * segmentLength,
+            new LogVersion(restorable.term(), restorable.endPosition()),
+            copiedSegmentCount,
+            hasOmittedEntries);
       }
       firstNumber = extendHistory(copied, last);
     } else {
@@ -139,12 +147,7 @@ public final class LogCopier {
    */
   private long extendHistory(CommitScanner.Result earlier, LastRecord last) {
     LastRecord copied = earlier.lastCommitted();
-    if (copied.endPosition() > 0 && copied.logId() != last.logId()) {
-      throw refuseTarget("holds another cluster's log");
-    }
-    if (!earlier.metadata().clusterIdentity().isEmpty()) {
-      throw refuseTarget("holds a replica's log, not a backup");
-    }
+    checkTargetIdentity(earlier, last);
     if (earlier.lastRestorable().endPosition() > last.endPosition()) {
       throw refuseTarget("holds a longer log than " + source);
     }
@@ -165,6 +168,16 @@ public final class LogCopier {
     long firstNumber = LogFiles.loadFirstRetainedNumber(target);
     verifyTarget(firstNumber, last);
     return firstNumber;
+  }
+
+  private void checkTargetIdentity(CommitScanner.Result earlier, LastRecord last) {
+    LastRecord copied = earlier.lastCommitted();
+    if (copied.endPosition() > 0 && copied.logId() != last.logId()) {
+      throw refuseTarget("holds another cluster's log");
+    }
+    if (!earlier.metadata().clusterIdentity().isEmpty()) {
+      throw refuseTarget("holds a replica's log, not a backup");
+    }
   }
 
   /** Follows the checksums through the whole copy, and replaces damaged segments. */
