@@ -15,6 +15,9 @@ This bug is open. A leader reported itself slow once its commits had taken 250 m
 for 3 s. That replaced the limited leader. But with every replica equally limited, the leadership moved twice in 16 s despite
 the hold-down. Failovers under overload refuse orders, so the change was not kept.
 
+Only a measurement of a follower's bandwidth could tell the two cases apart. It was not built: it adds traffic during overload, and
+a short burst from an idle follower passes a traffic shaper that limits the leader, so equal links would again cause an election.
+
 ## Test
 
 `LeaderSelectionTest.replacesLeaderWhoseReplicationLacksBandwidth`, an expected failure, limits only the leader's replication.
