@@ -1,4 +1,4 @@
-# A segment that no replica has undamaged blocked readiness and backups
+# A segment that no replica has undamaged blocks readiness and backups (open)
 
 Found by an independent model tester of the operator's tools. Two of three disks were lost, and the third had a flipped
 bit in an old segment. After a forced recovery the market traded, but two replicas stayed at "backfilling history", and
@@ -7,11 +7,9 @@ bit in an old segment. After a forced recovery the market traded, but two replic
 **Cause.** The backfill runs downwards and gives up only on a segment that retention has deleted on a peer. A backup needs
 every retained segment.
 
-**Fix.** The log has no holes, so giving up a segment removes all older ones too. A replica must not decide that by itself: a backup or
-an export may have the segment, or the read error may be transient. The replicas therefore still wait, and
-`log abandon-segment` lets the operator accept the loss. It acts only if every replica confirms that it is trying to fetch that segment,
-and it renames the files instead of deleting them.
+**Why it is open.** The log has no holes, so giving up a segment discards all older ones too. A replica
+cannot decide that by itself: a backup or an export may have the segment. It needs a command by which the operator accepts
+the loss. Commit 24a8ba9f has one, with which readiness, backup and `verify` passed on real processes. It was reverted: it is a new
+feature and a further exception to the promise of durability, and it does not export the undamaged older segments. Copy the segment from a backup or an export into the surviving log.
 
-**Cost.** It needs the operator. Replays and new backups begin after the lost segment.
-
-**Test.** `LostSegmentTest`. It used to expect readiness without the operator, which would have removed acknowledged orders silently.
+**Test.** `LostSegmentTest.replicasBecomeReady`, an expected failure.

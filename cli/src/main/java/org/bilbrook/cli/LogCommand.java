@@ -109,32 +109,6 @@ final class LogCommand {
   }
 
   @Command(
-      name = "abandon-segment",
-      description =
-          "Accept the loss of a segment that no replica has undamaged, and of all older ones.")
-  void abandonSegment(
-      @Mixin ClusterOptions clusterOptions,
-      @Parameters(paramLabel = "NUMBER", description = "The segment that 'status' names.")
-          long segmentNumber,
-      @Option(names = "--accept-data-loss", description = "Confirm the loss.")
-          boolean acceptsDataLoss)
-      throws IOException {
-    if (!acceptsDataLoss) {
-      throw new IllegalArgumentException(
-          "--accept-data-loss is required: the orders in segments 0 to "
-              + segmentNumber
-              + " would leave the log");
-    }
-    try (AdminClient client = clusterOptions.openAdminClient()) {
-      new LogOperations(client).abandonSegment(segmentNumber);
-    }
-    getOutput()
-        .printf(
-            "The replicas rename their segments up to %d to *.rejected, and then become ready.%n",
-            segmentNumber);
-  }
-
-  @Command(
       name = "backup",
       description = "Copy and verify the log of a replica on this host, which may be running.")
   void createBackup(

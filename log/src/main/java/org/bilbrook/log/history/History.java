@@ -106,14 +106,6 @@ public final class History implements SegmentReader.Range {
         : "backfilling history from " + LogFiles.getSegmentName(firstNumber - 1) + " downwards";
   }
 
-  /** Returns whether this segment is no longer retained, or is the next one to fetch. */
-  public boolean lacksSegment(long segmentNumber) {
-    return segmentNumber >= 0
-        && isCurrent
-        && isListed()
-        && (segmentNumber < firstRetainedNumber || segmentNumber == selectSegmentToFetch());
-  }
-
   /** Lists the directory after a start or an installed snapshot; false until that is durable. */
   boolean refreshListing() {
     long baseNumber = tail.getBaseSegmentNumber();
@@ -217,15 +209,6 @@ public final class History implements SegmentReader.Range {
   void abandonOldestSegment() {
     long number = getOldestNumber();
     rejectSegment(number, "is damaged, has expired and cannot be repaired");
-    raiseFirstRetainedNumber(number + 1);
-  }
-
-  /** Takes one step in ending the retention of the segments below {@code endNumber}. */
-  void abandonSegmentBelow(long endNumber) {
-    long number = Math.min(getOldestNumber(), endNumber - 1);
-    if (disk.hasFile(LogFiles.getSegmentName(number))) {
-      rejectSegment(number, "is abandoned by the operator");
-    }
     raiseFirstRetainedNumber(number + 1);
   }
 

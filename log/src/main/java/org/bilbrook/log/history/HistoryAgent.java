@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
@@ -37,9 +36,6 @@ public final class HistoryAgent implements Agent {
   private final long chunkIntervalNs;
   private final ScrubSchedule scrubSchedule;
   private final UnverifiedSegments unverifiedSegments;
-
-  /** The operator has accepted the loss of the segments below this number. */
-  private final AtomicLong abandonedEndNumber = new AtomicLong();
 
   private @Nullable HistoryTask task;
   private long nextStepNs;
@@ -88,29 +84,6 @@ public final class HistoryAgent implements Agent {
   /** Starts to verify every segment now instead of at the daily time. Thread-safe. */
   public void requestScrub() {
     isScrubRequested = true;
-  }
-
-  /**
-   * Checks that this replica has no usable copy of a segment. Thread-safe.
-   *
-   * @throws IllegalArgumentException if it may have one
-   */
-  public void checkSegmentLost(long segmentNumber) {
-    if (!history.lacksSegment(segmentNumber)) {
-      throw new IllegalArgumentException(
-          "segment " + segmentNumber + " is not the one that this replica is trying to fetch");
-    }
-  }
-
-  /**
-   * Starts to remove a lost segment and all older ones from the log, and keeps their files.
-   * Thread-safe.
-   *
-   * @throws IllegalArgumentException if {@link #checkSegmentLost} fails
-   */
-  public void abandonSegment(long segmentNumber) {
-    checkSegmentLost(segmentNumber);
-    abandonedEndNumber.accumulateAndGet(segmentNumber + 1, Math::max);
   }
 
   /** Thread-safe. */
@@ -169,10 +142,6 @@ public final class HistoryAgent implements Agent {
 
   private int runTask(long nowNs) {
     if (task == null && history.refreshListing()) {
-      if (history.getFirstRetainedNumber() < abandonedEndNumber.get() && nowNs - nextFetchNs >= 0) {
-        history.abandonSegmentBelow(abandonedEndNumber.get());
-        return 1;
-      }
       task = selectTask(nowNs);
     }
     if (task == null) {

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.bilbrook.log.LogMembership;
@@ -37,9 +36,6 @@ public final class LogNodeService {
   static final String RECOVER_COMMAND = "log.recover";
   static final String DECLARE_LOST_COMMAND = "log.declare-lost";
   static final String SCRUB_COMMAND = "log.scrub";
-  static final String CHECK_SEGMENT_LOST_COMMAND = "log.check-segment-lost";
-  static final String ABANDON_SEGMENT_COMMAND = "log.abandon-segment";
-  static final String SEGMENT_ARGUMENT = "segment";
   static final String TARGET_ARGUMENT = "target";
   static final String EPOCH_ARGUMENT = "epoch";
 
@@ -111,8 +107,6 @@ public final class LogNodeService {
           service.startScrub();
           return true;
         });
-    addSegmentCommand(context, CHECK_SEGMENT_LOST_COMMAND, log.getHistoryAgent()::checkSegmentLost);
-    addSegmentCommand(context, ABANDON_SEGMENT_COMMAND, log.getHistoryAgent()::abandonSegment);
     LeaderMonitor.start(context, log);
     return log;
   }
@@ -155,15 +149,6 @@ public final class LogNodeService {
         node.name(),
         address.apply(node.ports().getLogPort()),
         address.apply(node.ports().getHistoryPort()));
-  }
-
-  private static void addSegmentCommand(NodeContext context, String name, LongConsumer action) {
-    context.addAdminCommand(
-        name,
-        arguments -> {
-          action.accept(Long.parseLong(arguments.getOrDefault(SEGMENT_ARGUMENT, "")));
-          return true;
-        });
   }
 
   private static void addMetrics(NodeContext context, ReplicatedLog log) {

@@ -284,19 +284,6 @@ public final class LogOperations {
     return startedNames;
   }
 
-  /**
-   * Removes a segment and all older ones from the log, if every replica confirms that it lacks it.
-   */
-  public void abandonSegment(long segmentNumber) throws IOException {
-    var arguments = Map.of(LogNodeService.SEGMENT_ARGUMENT, Long.toString(segmentNumber));
-    for (NodeConfig replica : replicas) {
-      client.callNode(replica, LogNodeService.CHECK_SEGMENT_LOST_COMMAND, arguments, CALL_TIMEOUT);
-    }
-    for (NodeConfig replica : replicas) {
-      client.callNode(replica, LogNodeService.ABANDON_SEGMENT_COMMAND, arguments, CALL_TIMEOUT);
-    }
-  }
-
   /** The holder of the kept log refuses until it has connected to a majority. */
   private void startRecoveryOnHolder(NodeConfig holder, Map<String, String> arguments)
       throws IOException {
