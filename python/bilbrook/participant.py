@@ -42,7 +42,7 @@ class Delivery:
 
 
 class _RelayConnector:
-    """Opens sessions at the endpoints in turn, and in the background at the preferred one."""
+    """Opens sessions at the endpoints in turn, and in the background for a move or a return."""
 
     def __init__(
         self, credentials: Credentials, find_subscription: Callable[[int], tuple[int, int] | None]
@@ -54,24 +54,27 @@ class _RelayConnector:
         self._rotation = EndpointRotation(self._endpoints)
         self._endpoint_index: int | None = None
         self._candidate: RelaySession | None = None
+        self._candidate_index = 0
         self._candidate_cleanup = contextlib.ExitStack()
+        self._move_task: asyncio.Task[None] | None = None
 
     def has_candidate(self) -> bool:
-        """Returns whether a session at the preferred endpoint is ready to take over."""
+        """Returns whether a session at another endpoint is ready to take over."""
         return self._candidate is not None
 
     async def open_session(self, cleanup: contextlib.ExitStack) -> RelaySession:
-        """Returns a session, which `cleanup` closes. Only a candidate is already subscribed."""
+        """Returns a session, which `cleanup` closes. A candidate may already be subscribed."""
         if session := self._candidate:
-            self._candidate, self._endpoint_index = None, 0
+            self._candidate, self._endpoint_index = None, self._candidate_index
             cleanup.push(self._candidate_cleanup)
-            return session
-        last_index = self._endpoint_index
-        self._endpoint_index = (
-            0 if last_index is None else self._rotation.select_next_index(last_index)
-        )
-        session = RelaySession(cleanup)
-        await session.connect(self._credentials, self._endpoints[self._endpoint_index])
+        else:
+            last_index = self._endpoint_index
+            self._endpoint_index = (
+                0 if last_index is None else self._rotation.select_next_index(last_index)
+            )
+            session = RelaySession(cleanup)
+            await session.connect(self._credentials, self._endpoints[self._endpoint_index])
+        cleanup.callback(self._cancel_move)
         self._rotation.clear_failures()
         known = {(endpoint.node, endpoint.host) for endpoint in self._endpoints}
         self._endpoints += [it for it in session.endpoints if (it.node, it.host) not in known]
@@ -81,6 +84,38 @@ class _RelayConnector:
 
     def close(self) -> None:
         self._candidate_cleanup.close()
+
+    def start_move(self, active: RelaySession) -> None:
+        """Looks for another relay while `active` continues, since all others may be down."""
+        if self._move_task is None or self._move_task.done():
+            self._move_task = asyncio.create_task(self._connect_other_relay(active))
+
+    def _cancel_move(self) -> None:
+        if self._move_task:
+            self._move_task.cancel()
+
+    def _offer_candidate(
+        self, session: RelaySession, index: int, cleanup: contextlib.ExitStack
+    ) -> None:
+        if self._candidate is None:
+            self._candidate, self._candidate_index = session, index
+            self._candidate_cleanup = cleanup.pop_all()
+
+    async def _connect_other_relay(self, active: RelaySession) -> None:
+        index = self._endpoint_index or 0
+        active_node = self._endpoints[index].node
+        rotation = EndpointRotation(self._endpoints)
+        while self._candidate is None and active.should_move():
+            index = rotation.select_next_index(index)
+            if self._endpoints[index].node != active_node:
+                with (
+                    contextlib.suppress(*CONNECTION_ERRORS, ServiceError),
+                    contextlib.ExitStack() as cleanup,
+                ):
+                    session = RelaySession(cleanup)
+                    await session.connect(self._credentials, self._endpoints[index])
+                    self._offer_candidate(session, index, cleanup)
+            await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _connect_candidate(self) -> None:
         while self._candidate is None:
@@ -97,7 +132,7 @@ class _RelayConnector:
                     continue
                 session.send_subscription(*subscription)
                 if await session.check_liveness():
-                    self._candidate, self._candidate_cleanup = session, cleanup.pop_all()
+                    self._offer_candidate(session, 0, cleanup)
 
 
 async def read_feed(
@@ -142,7 +177,9 @@ async def read_feed(
                         subscription = batch_number, 0
                     if not session.is_subscribed:
                         session.send_subscription(*subscription)
-                    while not session.should_move() and not connector.has_candidate():
+                    while not connector.has_candidate():
+                        if session.should_move():
+                            connector.start_move(session)
                         batch = await session.receive_batch()
                         # A candidate repeats the batches that its predecessor delivered meanwhile.
                         if batch and batch[0].batch_number >= subscription[0]:

@@ -286,3 +286,23 @@ def test_reconnects_after_pause_longer_than_timeout() -> None:
         assert backup.subscription_count == 1
 
     read_batch_during(script)
+
+
+def test_keeps_degraded_relay_until_another_accepts_logon(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        await asyncio.sleep(1)
+        preferred.heartbeat_flags = FLAG_DEGRADED
+        with mock.patch.object(backup, "_process_request"):
+            for _ in range(12):
+                await asyncio.sleep(1)
+                assert (preferred.subscription_count, preferred.connection_count) == (1, 2)
+        await asyncio.sleep(8)
+        assert (preferred.connection_count, backup.connection_count) == (0, 2)
+
+        preferred.heartbeat_flags = 0
+        await asyncio.sleep(30)
+        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+
+    read_batch_during(script)
