@@ -82,6 +82,7 @@
   </sbe:message>
   <sbe:message name="LocateReply" id="10">
     <field name="batchNumber" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64" description="That of the Locate, or for 0 the first of the full batch"/>
   </sbe:message>
   <sbe:message name="Subscribe" id="11" description="Starts the stream; at most once in a session">
     <field name="batchNumber" id="1" type="int64"/>
@@ -111,6 +112,7 @@
     <field name="resultsDigest" id="16" type="Sha256"/>
     <field name="fullLength" id="17" type="int32" description="Of the full batch's ciphertext, which that of its results follows"/>
     <field name="maxLeadNs" id="18" type="int32" description="No relay sends the key earlier than this before the release time"/>
+    <field name="nextSequence" id="19" type="int64" description="The first sequence number of the next batch"/>
   </sbe:message>
   <sbe:message name="TreeHeartbeat" id="21" description="From the leader, forwarded unchanged">
     <field name="epoch" id="1" type="int64"/>
@@ -186,6 +188,7 @@
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>
     <field name="status" id="2" type="Status"/>
+    <field name="firstSequence" id="4" type="int64" description="With BEFORE_START, the oldest that is retained"/>
     <data name="reason" id="3" type="text"/>
   </sbe:message>
 </sbe:messageSchema>

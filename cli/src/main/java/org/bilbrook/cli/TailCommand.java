@@ -85,7 +85,12 @@ final class TailCommand implements Callable<Integer> {
       ParticipantClient client = ParticipantClient.start(credentials, settings, output);
       // Ctrl-C must not leave the end of the recording in a buffer.
       Runtime.getRuntime().addShutdownHook(new Thread(output::close));
-      try (var _ = startEndProbe(credentials, client, output)) {
+      try {
+        CompletableFuture.anyOf(output.liveEnd, output.completion).get();
+        // In an idle market, no batch shows that --to has already passed.
+        if (client.getNextSequence() > toSequence) {
+          output.completion.complete(true);
+        }
         output.completion.get();
       } finally {
         client.close();
@@ -94,40 +99,6 @@ final class TailCommand implements Callable<Integer> {
     } catch (ExecutionException e) {
       throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
     }
-  }
-
-  /**
-   * A feed from the live end of an idle market shows no sequence number, so a second one finds out
-   * whether {@code --to} has already passed. Returns null if none is needed.
-   */
-  private @Nullable ParticipantClient startEndProbe(
-      Credentials credentials, ParticipantClient client, Output output)
-      throws ExecutionException, InterruptedException {
-    if (fromSequence != null || toSequence == Long.MAX_VALUE) {
-      return null;
-    }
-    CompletableFuture.anyOf(output.liveEnd, output.completion).get();
-    if (client.getNextSequence() != ParticipantSettings.LIVE_END) {
-      return null;
-    }
-    return ParticipantClient.start(
-        credentials,
-        ParticipantSettings.createDefault().withStartSequence(toSequence),
-        new FeedListener() {
-          @Override
-          public void onBatch(Delivery delivery) {
-            if (delivery.getBatch().getBatchNumber() < client.getNextBatchNumber()) {
-              output.completion.complete(true);
-            }
-          }
-
-          @Override
-          public void onError(FeedException error) {
-            if (error.getReason() == FeedException.Reason.BEFORE_START) {
-              output.completion.complete(true);
-            }
-          }
-        });
   }
 
   private final class Output implements FeedListener, AutoCloseable {

@@ -380,6 +380,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   private final class Events implements RelaySession.Observer {
     @Override
+    public void onLocated(long startSequence) {
+      nextSequence = startSequence;
+    }
+
+    @Override
     public void onBatch(Delivery delivery) {
       if (isStopped) {
         return;
@@ -389,9 +394,6 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         move.recordLag(delivery.getDeliveryTimeNs() - delivery.getBatch().getBaseTimeNs());
       }
       lastBatchTimeNs = delivery.getDeliveryTimeNs();
-      if (nextSequence == ParticipantSettings.LIVE_END) {
-        nextSequence = delivery.getBatch().getFirstSequence();
-      }
       try {
         listener.onBatch(delivery);
         nextSequence = context.history().getNextSequence();

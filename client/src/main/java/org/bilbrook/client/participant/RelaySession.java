@@ -46,6 +46,8 @@ final class RelaySession implements ConnectionHandler {
     /** The session is level with the client's position, or replays toward it. */
     void onStreaming(RelaySession session, boolean isReplaying);
 
+    void onLocated(long startSequence);
+
     void onBatch(Delivery delivery);
 
     /** A session is stalled while it has neither the next batch nor a confirmed live end. */
@@ -224,7 +226,15 @@ final class RelaySession implements ConnectionHandler {
     } else if (!isLoggedOn()) {
       onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()), receiveTimeNs);
     } else if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
-      history.onLocated(codec.wrapDecoder(new LocateReplyDecoder()).batchNumber());
+      if (length < FeedCodec.HEADER_LENGTH + LocateReplyDecoder.BLOCK_LENGTH) {
+        rejectOldRelay("LocateReply lacks sequence");
+        return;
+      }
+      var reply = codec.wrapDecoder(new LocateReplyDecoder());
+      if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
+        context.observer().onLocated(reply.sequence());
+      }
+      history.onLocated(reply.batchNumber());
       startStream();
     } else {
       onKey(codec.wrapDecoder(decryptor.keyDecoder), false, receiveTimeNs);
@@ -271,6 +281,11 @@ final class RelaySession implements ConnectionHandler {
       history.encodeSubscription(message);
       sendControl(message);
     }
+  }
+
+  private void rejectOldRelay(String defect) {
+    onReject(
+        Status.UNSUPPORTED_VERSION, "the relay's " + defect + "; upgrade the cluster to 0.3.0");
   }
 
   private void onReject(Status status, String reason) {
@@ -422,8 +437,7 @@ final class RelaySession implements ConnectionHandler {
       int blockLength = isKey ? KeyDecoder.BLOCK_LENGTH : HeartbeatDecoder.BLOCK_LENGTH;
       if (message.capacity() < FeedCodec.HEADER_LENGTH + blockLength) {
         String defect = isKey ? "Key lacks maxLeadNs" : "Heartbeat lacks nextBatchNumber";
-        onReject(
-            Status.UNSUPPORTED_VERSION, "the relay's " + defect + "; upgrade the cluster to 0.3.0");
+        rejectOldRelay(defect);
       } else if (isKey) {
         onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
       } else {

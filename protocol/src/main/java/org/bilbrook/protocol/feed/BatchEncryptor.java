@@ -47,6 +47,7 @@ public final class BatchEncryptor {
         .batchNumber(batch.getBatchNumber())
         .modelVersion(batch.getModelVersion())
         .hash(batch.computeHash())
+        .nextSequence(batch.getNextSequence())
         .fullLength(fullLength)
         .putKey(key, 0, key.length);
     resultsLength = encryptPart(results, extractResults(), resultsCiphertext);

@@ -51,6 +51,7 @@ final class FeedStream {
   private final long logonTimeNs;
   private State state = State.IDLE;
   private long startSequence;
+  private long startBatchNumber;
   private long nextBatchNumber;
   private long previousHash;
   private long modelVersion;
@@ -73,6 +74,7 @@ final class FeedStream {
           "Locate with sequence " + message.sequence() + " in state " + state);
     }
     startSequence = message.sequence();
+    startBatchNumber = 0;
     state = State.LOCATING;
   }
 
@@ -195,12 +197,30 @@ final class FeedStream {
   }
 
   private void locateStart(long nowNs) {
-    long batchNumber =
-        startSequence == 0 ? locateLiveEnd(nowNs) : reader.locateSequence(startSequence, nowNs);
-    if (batchNumber > 0) {
-      state = State.IDLE;
-      writer.writeLocateReply(batchNumber);
+    if (startBatchNumber <= 0) {
+      startBatchNumber =
+          startSequence == 0 ? locateLiveEnd(nowNs) : reader.locateSequence(startSequence, nowNs);
     }
+    if (startBatchNumber > 0 && startSequence == 0) {
+      startSequence = findFirstSequence(startBatchNumber, nowNs);
+    }
+    if (startBatchNumber > 0 && startSequence > 0) {
+      state = State.IDLE;
+      writer.writeLocateReply(startBatchNumber, startSequence);
+    }
+  }
+
+  /** Returns 0 while the predecessor of {@code batchNumber} is being fetched. */
+  private long findFirstSequence(long batchNumber, long nowNs) {
+    if (batchNumber == 1) {
+      return 1;
+    }
+    TreeKeyDecoder key = spool.getKey(batchNumber - 1);
+    if (key != null) {
+      return key.nextSequence();
+    }
+    SpoolEntry entry = reader.readBatch(batchNumber - 1, nowNs);
+    return entry == null ? 0 : entry.requireKey().nextSequence();
   }
 
   /**
@@ -309,6 +329,11 @@ final class FeedStream {
     if (failure.status() == Status.BEFORE_START
         && (state == State.VERIFYING_POSITION || state == State.SENDING_MODEL)) {
       state = State.STREAMING;
+    } else if (failure.status() == Status.BEFORE_START
+        && state == State.LOCATING
+        && startSequence == 0) {
+      state = State.IDLE;
+      writer.writeLocateReply(startBatchNumber, failure.firstSequence());
     } else {
       writer.rejectSession(failure.status(), failure.reason());
     }

@@ -73,10 +73,14 @@ final class FeedWriter {
     context.codec.sendMessage(control::send, reply);
   }
 
-  void writeLocateReply(long batchNumber) {
+  void writeLocateReply(long batchNumber, long sequence) {
     context.codec.sendMessage(
         control::send,
-        context.codec.startMessage(new LocateReplyEncoder()).batchNumber(batchNumber));
+        context
+            .codec
+            .startMessage(new LocateReplyEncoder())
+            .batchNumber(batchNumber)
+            .sequence(sequence));
   }
 
   void rejectSession(Status status, String reason) {

@@ -115,7 +115,8 @@ final class FetchLink implements ConnectionHandler {
           new FetchResult(
               FeedCodec.readField(end::status),
               end.nextBatchNumber(),
-              FeedCodec.readField(end::reason)));
+              FeedCodec.readField(end::reason),
+              end.firstSequence()));
     } else {
       storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
     }

@@ -62,6 +62,13 @@ class ExpiredHistoryTest {
     assertEquals(FeedState.LIVE, readFrom(startSequence).client.getState());
   }
 
+  @Test
+  void reportsNextSequenceIfNoBatchIsRetained() {
+    expireAllBatches();
+
+    assertEquals(END_SEQUENCE, readFrom(ParticipantSettings.LIVE_END).client.getNextSequence());
+  }
+
   private void expireAllBatches() {
     tree.log.appendEntryWithoutBatch();
     tree.logCopies.forEach(copy -> copy.firstIndex = BATCH_COUNT + 1);

@@ -9,13 +9,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +84,47 @@ class FeedReplayTest {
     Received first = participant.deliveries.getFirst();
     assertEquals(BATCH_COUNT + 1, first.batchNumber());
     assertEquals(SimulatedTree.createModel(201).getThresholdPpm(), first.modelThresholdPpm());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void reportsNextSequenceInIdleMarket(int spooledBatchCount) {
+    if (spooledBatchCount > 0) {
+      tree.runBatches(spooledBatchCount);
+    }
+    tree.simulation.runFor(SECOND_NS);
+
+    RecordingParticipant participant = startFrom(ParticipantSettings.LIVE_END);
+
+    assertEquals(List.of(), participant.deliveries);
+    assertEquals(
+        END_SEQUENCE + (long) spooledBatchCount * SimulatedTree.ORDERS_PER_BATCH,
+        participant.client.getNextSequence());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-slow-listener-stays-live.md")
+  void reportsReplayingWhileBatchesWaitInSocket() {
+    var network = tree.simulation.createAnonymousNetwork("firm");
+    List<FeedState> states = new ArrayList<>();
+    var client = new AtomicReference<ParticipantClient>();
+    client.set(
+        new ParticipantClient(
+            tree.addFirm(),
+            ParticipantSettings.createDefault(),
+            network,
+            new BatchDecryptor(),
+            _ -> states.add(client.get().getState())));
+    network.addAgent(client.get());
+    tree.simulation.runFor(2 * SECOND_NS);
+    network.setPaused(true);
+    tree.runBatches(10);
+    tree.simulation.runFor(600 * MILLISECOND_NS);
+
+    network.setPaused(false);
+    tree.simulation.runFor(100 * MILLISECOND_NS);
+
+    assertEquals(FeedState.REPLAYING, states.get(5));
   }
 
   @Test

@@ -7,8 +7,13 @@ import org.bilbrook.protocol.sbe.feed.Status;
  *
  * @param nextBatchNumber the located batch, or the one after the last that was sent
  * @param reason empty if {@code status} is {@code OK}
+ * @param firstSequence the oldest retained sequence number with {@code BEFORE_START}, or else 0
  */
-public record FetchResult(Status status, long nextBatchNumber, String reason) {
+public record FetchResult(Status status, long nextBatchNumber, String reason, long firstSequence) {
+  public FetchResult(Status status, long nextBatchNumber, String reason) {
+    this(status, nextBatchNumber, reason, 0);
+  }
+
   public static FetchResult createSuccess(long nextBatchNumber) {
     return new FetchResult(Status.OK, nextBatchNumber, "");
   }

@@ -162,6 +162,7 @@ public final class FetchServer implements Agent {
     private void endRequest(FetchResult result) {
       isActive = false;
       var end = codec.startMessage(new FetchEndEncoder());
+      end.firstSequence(result.firstSequence());
       end.nextBatchNumber(result.nextBatchNumber()).status(result.status()).reason(result.reason());
       codec.sendMessage(connection::send, end);
     }

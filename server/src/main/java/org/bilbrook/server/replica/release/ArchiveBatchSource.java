@@ -200,9 +200,11 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     if (first == null || number >= firstNumber.applyAsLong(first) || archive.isBackfilling()) {
       return FetchResult.createFailure(Status.UNAVAILABLE, "this replica lacks " + position);
     }
-    return FetchResult.createFailure(
+    return new FetchResult(
         Status.BEFORE_START,
+        0,
         "%s is not retained; the log starts at sequence number %d"
-            .formatted(position, first.getFirstSequence()));
+            .formatted(position, first.getFirstSequence()),
+        first.getFirstSequence());
   }
 }
