@@ -45,7 +45,9 @@ class TrackedFuture(asyncio.Future[_Result]):
         """Whether the result is in a combinator that has neither returned nor raised."""
         if self._reading_gather and (gather_future := self._reading_gather()):
             return gather_future.has_pending_combinator
-        failed_count = sum(cell.cell_contents.done() for cell in self._gather_cells)
+        # A cell still holds None if `gather` raised for a later argument.
+        gather_futures = (cell.cell_contents for cell in self._gather_cells)
+        failed_count = sum(future is None or future.done() for future in gather_futures)
         return self.is_withheld and self._combinator_count > failed_count
 
     def done(self) -> bool:
@@ -123,7 +125,8 @@ class TrackedFuture(asyncio.Future[_Result]):
 
 
 def _has_prefix(callback: object, prefixes: tuple[str, ...]) -> bool:
-    return str(getattr(callback, "__qualname__", "")).startswith(prefixes)
+    qualified_name = str(getattr(callback, "__qualname__", ""))
+    return qualified_name.startswith(prefixes) and _is_combinator_callback(callback)
 
 
 def _is_combinator_callback(callback: object) -> bool:
@@ -133,9 +136,11 @@ def _is_combinator_callback(callback: object) -> bool:
 
 
 def _find_asyncio_caller(qualified_name: str) -> FrameType | None:
-    """Returns the frame that called this function's caller, if it runs `qualified_name`."""
+    """Returns the frame that called this function's caller, if it is asyncio's `qualified_name`."""
     caller = sys._getframe(2)
-    return caller if caller.f_code.co_qualname == qualified_name else None
+    if caller.f_code.co_qualname != qualified_name:
+        return None
+    return caller if caller.f_globals.get("__name__") == asyncio.gather.__module__ else None
 
 
 @functools.cache
