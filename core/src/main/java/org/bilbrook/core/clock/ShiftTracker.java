@@ -73,6 +73,10 @@ final class ShiftTracker {
    */
   private double deferredStepNs;
 
+  /** The sum of the steps that were deferred, and are now part of a significant shift. */
+  private double releasedStepNs;
+
+  private double minDeferredStepNs;
   private boolean isDeferredStepContradicted;
   private double lastDelayNs;
   private double delayChangeNs;
@@ -101,7 +105,10 @@ final class ShiftTracker {
   void reset(long timeNs) {
     startTimeNs = timeNs;
     pathShiftNs = 0;
+    releasedStepNs = 0;
     baselineMismatchNs = 0;
+    // The empty envelope must not enter the new baseline with a weight of 0.
+    wasBlockAccepted = false;
     isSignificant = false;
     block.clear();
     baseline.reset();
@@ -118,7 +125,10 @@ final class ShiftTracker {
    */
   void setLocalOffset(long timeNs, double totalOffsetNs, double maxReportedStepNs) {
     double stepNs = totalOffsetNs - deferredStepNs - localOffsetNs;
-    if (Math.abs(stepNs) > (deferredStepNs == 0 ? maxReportedStepNs : MIN_SHIFT_NS)) {
+    minDeferredStepNs = deferredStepNs == 0 ? maxReportedStepNs : minDeferredStepNs;
+    // Without an earlier offset, the transits cannot show which of the host's clocks has stepped.
+    if (proven.hasOffset()
+        && Math.abs(stepNs) > (deferredStepNs == 0 ? maxReportedStepNs : MIN_SHIFT_NS)) {
       deferredStepNs += stepNs;
     }
     boolean isResolvable =
@@ -129,6 +139,7 @@ final class ShiftTracker {
                         + MIN_SHIFT_NS
                         + Math.abs(getShiftNs()));
     if (isResolvable || isDeferredStepContradicted || Math.abs(deferredStepNs) < 2 * MIN_SHIFT_NS) {
+      releasedStepNs = isDeferredStepContradicted ? 0 : releasedStepNs + deferredStepNs;
       deferredStepNs = 0;
       isDeferredStepContradicted = false;
     }
@@ -151,6 +162,20 @@ final class ShiftTracker {
       isSignificant &= !isContradictedByEnvelope();
       isLocalShift = isSignificant && (isLocalShift || isStep);
     }
+    if (!isSignificant) {
+      deferUnreversedStep();
+    }
+  }
+
+  /** Queues can hide a released step from the filter, and the baseline would then absorb it. */
+  private void deferUnreversedStep() {
+    if (Math.abs(releasedStepNs) >= 2 * MIN_SHIFT_NS
+        && proven.getShiftNs() / releasedStepNs > 0.5) {
+      deferredStepNs += releasedStepNs;
+      localOffsetNs -= releasedStepNs;
+      proven.addShift(-releasedStepNs);
+    }
+    releasedStepNs = 0;
   }
 
   /** Returns the steps that the shift does not include yet, or 0. */
@@ -202,11 +227,28 @@ final class ShiftTracker {
       addBlock(timeNs, common);
     }
     if (!isSettled()) {
+      reduceDeferredStep();
       proven.clearShift();
     } else if (wasBlockAccepted && !isSignificant) {
       proven.decayShift(getShiftNs(), 2 * ownNoiseNs);
     }
     block.clear();
+  }
+
+  /**
+   * Subtracts a proven opposite movement, which the unsettled baseline would absorb, from the
+   * deferred step. Its cause is a slew, or a step that was the monotonic clock's.
+   */
+  private void reduceDeferredStep() {
+    double reversedNs = Numbers.clampToward(-proven.getShiftNs(), deferredStepNs, 0);
+    if (reversedNs != 0 && Math.abs(deferredStepNs - reversedNs) < minDeferredStepNs) {
+      reversedNs = deferredStepNs;
+    }
+    deferredStepNs -= reversedNs;
+    localOffsetNs += reversedNs;
+    if (Math.abs(reversedNs) > 2 * MIN_SHIFT_NS) {
+      reset(nowNs);
+    }
   }
 
   /** Returns whether the last block was complete and took a known route. */

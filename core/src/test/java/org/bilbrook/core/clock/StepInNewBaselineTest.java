@@ -1,5 +1,6 @@
 package org.bilbrook.core.clock;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Set;
@@ -7,6 +8,7 @@ import java.util.SplittableRandom;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps of 500 us on a path of 1.5 ms, which is too long for causality to show the error. */
@@ -21,16 +23,31 @@ class StepInNewBaselineTest {
     assertFinalState(market, ClockStatus.BOUND_REFUTED);
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
+  void stepInFirstTwoBlocksIsFlaggedAndCorrected() {
+    SimulatedMarket market = createMarket(1, 1);
+    market.gateways.get(0).offsetUs = timeS -> timeS < 0.05 ? 0 : 500;
+
+    assertFinalState(market, ClockStatus.BOUND_REFUTED);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {18, 40, 81})
   void stepInCongestionIsFlaggedAndCorrected(long seed) {
     assertFinalState(runStepInCongestion(seed, 1, 1_000), ClockStatus.BOUND_REFUTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, 8, 10, 20})
+  void stepInHeavyCongestionIsFlaggedAndCorrected(long seed) {
+    assertFinalState(runStepInCongestion(seed, 2, 8_000), ClockStatus.BOUND_REFUTED);
+  }
+
   @Test
   @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
-  void stepInHeavyCongestionIsFlaggedAndCorrected() {
-    assertFinalState(runStepInCongestion(2, 2, 8_000), ClockStatus.BOUND_REFUTED);
+  void queuesThatResembleReversalOfStepEndNoFlag() {
+    assertFinalState(runStepInCongestion(4, 2, 8_000), ClockStatus.BOUND_REFUTED);
   }
 
   @Test
@@ -43,6 +60,105 @@ class StepInNewBaselineTest {
     market.runFor(6);
 
     assertFinalState(market, ClockStatus.HEALTHY);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
+  void slewedOrLateReportedRepairIsNotFlagged() {
+    assertAll(
+        () -> assertRepairIsNotFlagged(500, 1e-9, 1, false),
+        () -> assertRepairIsNotFlagged(-500, 0.006, 0.01, true),
+        () -> assertRepairIsNotFlagged(500, 0.1, 1, true),
+        () -> assertRepairIsNotFlagged(-500, 1, 0, true),
+        () -> assertRepairIsNotFlagged(500, 5, 0, false),
+        () -> assertRepairIsNotFlagged(-1000, 5, 1, true));
+  }
+
+  private static void assertRepairIsNotFlagged(
+      double errorUs, double durationS, double reportDelayS, boolean isMonotonicDisciplined) {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.isMonotonicDisciplined = isMonotonicDisciplined;
+    gateway.offsetUs = SimulatedGateway.createRamp(errorUs, 0, 6, durationS);
+    gateway.reportedBoundUs =
+        SimulatedGateway.createRamp(Math.abs(errorUs) + 20, 20, 6 + reportDelayS, durationS);
+    market.runFor(6 + durationS);
+
+    assertFinalState(market, ClockStatus.HEALTHY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-500, 520, 1500", "500, 520, 1500", "-500, 20, 2500", "-500, 100, 2500"})
+  void stepFromTrueTimeIsNotTakenForRepair(
+      double errorUs, double initialBoundUs, double downlinkUs) {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.downlinkUs = timeS -> downlinkUs;
+    gateway.offsetUs = timeS -> timeS < 6 ? 0 : errorUs;
+    gateway.reportedBoundUs = timeS -> timeS < 6 ? initialBoundUs : 20;
+    market.runFor(6);
+
+    assertFinalState(market, ClockStatus.BOUND_REFUTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-500, 2500", "500, 700"})
+  void stepAfterNarrowedReportIsNotTakenForRepair(double errorUs, double downlinkUs) {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.downlinkUs = timeS -> downlinkUs;
+    gateway.offsetUs = timeS -> timeS < 6 ? 0 : errorUs;
+    gateway.reportedBoundUs = timeS -> timeS < 2 ? 520 : 20;
+    market.runFor(6);
+
+    assertFinalState(market, ClockStatus.BOUND_REFUTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.05, 500, 0",
+    "0.3, 500, 0",
+    "0.3, -500, 0",
+    "0.3, 500, 2",
+    "0.3, -500, 10",
+    "0.3, 500, 100",
+    "1, 500, 0",
+    "1, -500, 10",
+    "6, 500, 0",
+    "6, 500, 100"
+  })
+  void reversedStepLeavesNoCorrection(double stepTimeS, double errorUs, int slewBlockCount) {
+    assertFinalState(
+        runReversedStep(createMarket(1, 1), stepTimeS, errorUs, slewBlockCount),
+        ClockStatus.HEALTHY);
+  }
+
+  /** The reversal restarts the baseline, whose next vote enters a median of only two firms. */
+  @Test
+  void reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow() {
+    SimulatedMarket market = runReversedStep(createMarket(1, 3), 0.3, 500, 0);
+
+    assertFinalState(market, ClockStatus.HEALTHY);
+    // The refuted report leaves a causal bound of about the path delay for 60 s.
+    market.gateways.forEach(each -> assertEquals(0, each.getMeanBoundUs(), 2_000));
+  }
+
+  /**
+   * Steps the stamping clock and slews both of the host's clocks back, which only the transits
+   * show. A {@code slewBlockCount} of 0 equals a jump of the monotonic clock alone.
+   */
+  private static SimulatedMarket runReversedStep(
+      SimulatedMarket market, double stepTimeS, double errorUs, int slewBlockCount) {
+    SimulatedGateway gateway = market.gateways.get(0);
+    long originNs = gateway.monotonicOriginNs;
+    market.runFor(stepTimeS);
+    for (int remainingCount = slewBlockCount; remainingCount >= 0; remainingCount--) {
+      double offsetUs = errorUs * remainingCount / Math.max(1, slewBlockCount);
+      gateway.offsetUs = timeS -> offsetUs;
+      gateway.monotonicOriginNs = originNs + Math.round(1e3 * (offsetUs - errorUs));
+      market.runFor(0.05);
+    }
+    return market;
   }
 
   private static SimulatedMarket createMarket(long seed, int workerCount) {
