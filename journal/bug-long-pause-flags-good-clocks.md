@@ -8,4 +8,6 @@ Found in the system simulation, while searching for the cause of [refusals after
 
 **Fix.** The limit is gone. A false monotonic time contradicts causality, which already restarts the integral.
 
+**Cost.** An error of the learned rate also counts over the whole pause, by 1 µs a second for each ppm.
+
 **Test.** `GoodClockTest.longPauseOfFreeRunningMonotonicClockFlagsNoClock`.

@@ -7,6 +7,8 @@ in the window. In the simulation it gained 0.86 ms.
 
 **Cause.** `FeedStream.sendModel` did not wait for the batch's window.
 
-**Fix.** It waits like any other backlog, which can delay the start of a feed by one window.
+**Fix.** It waits like any other backlog.
+
+**Cost.** A feed that starts just after an overdue batch with a model starts up to one window later.
 
 **Test.** `OverdueBatchFairnessTest.subscriptionAfterOverdueBatchGetsItsModelInSameDraw`.

@@ -17,7 +17,17 @@ slewed together between 0 and 600 µs stay unflagged, and leave their declared b
 
 **Cost.** If most firms of a worker step together, causality flags them up to 3 s later. Causal bounds are wider by the movement for that time.
 
-**Still open.** A second jump within 60 s flags good clocks. So does any such jump for a worker's only firm, since nothing at the worker shows which clock jumped.
+## A worker's only firm, and a second jump
 
-**Tests.** In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds`, and
-`smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker`, an expected failure.
+**Cause.** These get no allowance, so they depend on the node's bound. `OscillatorTracker` combined minima from both sides of the jump. It followed only part of the jump, over two blocks, and took the
+rest for a shorter round trip. After a simulated jump of 500 µs, the node's error exceeded its bound by 420 µs at first, and by 55 µs from 150 ms on.
+
+**Fix.** A transit that is negative beyond the drift bound proves a jump. The tracker steps its offset at once, and discards the block's earlier minima. The node's bound covers its error within 30 ms.
+
+**Cost.** The link's bound is wider by the jump for up to 100 ms.
+
+**Still open.** The reference replica's host defines market time, so an ingress on it has a bound of 0 after a jump too. Its only firm's probes equal those of a firm whose own clocks jumped, which must be flagged.
+The tracker also cannot prove a jump that is shorter than its link's one-way delay.
+
+**Tests.** `TimeSynchronizerTest.boundCoversSmallJumpOfOwnClock`. In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock`,
+`sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds`, and `smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker`, an expected failure.

@@ -140,6 +140,32 @@ class GoodClockTest {
     assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
   }
 
+  /** TimeSynchronizerTest shows that the node's bound covers such a jump after 30 ms. */
+  @ParameterizedTest
+  @CsvSource({"-900, 1", "-300, 1", "500, 1", "-500, 0", "900, 0"})
+  void repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock(long jumpUs, int workerIndex) {
+    market.logOn(gateway, workerIndex);
+    List<SimulatedGateway> affectedGateways =
+        market.gateways.stream().filter(each -> each.worker.workerId == workerIndex).toList();
+    for (int index = 0; index < 8; index++) {
+      market.addGateway(1 - workerIndex, 0, 30, 60);
+    }
+    runWarmUp();
+
+    long linkBoundNs = 50_000;
+    // The node slews by 10 us in each block, and jumps again after 10 s.
+    for (int blockIndex = 0; blockIndex < 400; blockIndex++) {
+      long errorNs = Math.max(0, 1000 * Math.abs(jumpUs) - 10_000L * (blockIndex % 200));
+      for (SimulatedGateway each : affectedGateways) {
+        each.nodeBoundNs = linkBoundNs + Math.abs(each.nodeErrorNs);
+        each.nodeErrorNs = Long.signum(jumpUs) * errorNs;
+      }
+      market.runFor(0.05);
+    }
+
+    market.gateways.forEach(each -> assertEquals(Double.NaN, each.firstFlagTimeS));
+  }
+
   @Test
   void sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds() {
     List<SimulatedGateway> slewingGateways =

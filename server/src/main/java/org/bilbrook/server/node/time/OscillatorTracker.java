@@ -60,6 +60,12 @@ final class OscillatorTracker {
   private double offsetNs;
   private double driftBoundNs;
 
+  /** The total magnitude of the open block's calls of {@link #stepOffset}. */
+  private double stepNs;
+
+  /** A probe that was sent earlier can precede the last step. */
+  private long minSendTimeNs;
+
   OscillatorTracker(long localOriginNs, long remoteOriginNs) {
     this.localOriginNs = localOriginNs;
     this.remoteOriginNs = remoteOriginNs;
@@ -77,6 +83,17 @@ final class OscillatorTracker {
     if (blockCount > 0
         && Math.min(outboundTransitNs, inboundTransitNs) < -MIN_JUMP_NS - getBoundNs()) {
       return false;
+    }
+    if (sendNs - minSendTimeNs < 0 && stepNs != 0) {
+      return true;
+    }
+    if (isSettled && Math.min(outboundTransitNs, inboundTransitNs) < -driftBoundNs) {
+      stepOffset(
+          outboundTransitNs < inboundTransitNs
+              ? outboundTransitNs - minHalfRoundTripNs
+              : minHalfRoundTripNs - inboundTransitNs,
+          receiveNs);
+      return true;
     }
     outboundNs = Math.min(outboundNs, outboundTransitNs);
     inboundNs = Math.min(inboundNs, inboundTransitNs);
@@ -119,6 +136,20 @@ final class OscillatorTracker {
     return MAX_UNTRACKED_RATE + 3 * filter.getRateDeviation();
   }
 
+  /**
+   * Follows a jump below {@link #MIN_JUMP_NS}. Minima from both sides of it would understate the
+   * round trip, and with it the bound.
+   */
+  private void stepOffset(double distanceNs, long nowNs) {
+    offsetNs += distanceNs;
+    stepNs += Math.abs(distanceNs);
+    // The probe's queueing hides part of the jump until the block ends.
+    driftBoundNs += Math.abs(distanceNs);
+    minSendTimeNs = nowNs + (long) MIN_JUMP_NS;
+    outboundNs = Double.POSITIVE_INFINITY;
+    inboundNs = Double.POSITIVE_INFINITY;
+  }
+
   private void closeBlock(long nowNs) {
     double elapsedNs = (double) (nowNs - blockStartNs);
     double halfRoundTripNs = Math.max(0, outboundNs + inboundNs) / 2;
@@ -132,7 +163,8 @@ final class OscillatorTracker {
     }
     // The minima are half a block old on average, and the filter must not see its own rate.
     double measuredNs = symmetricNs - getRate() * BLOCK_NS / 2;
-    filter.addOffset(measuredNs, elapsedNs, noiseNs, isNewPath ? pathChangeNs : 0);
+    filter.addOffset(measuredNs, elapsedNs, noiseNs, stepNs + (isNewPath ? pathChangeNs : 0));
+    stepNs = 0;
 
     blockCount++;
     minHalfRoundTripNs =

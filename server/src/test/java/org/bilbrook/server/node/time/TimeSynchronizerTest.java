@@ -361,6 +361,26 @@ class TimeSynchronizerTest {
     assertTrue(clock.getTimeNs() - clock.getVerifiedTimeNs() < 11 * MILLISECOND_NS);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-900, -500, 300, 500, 900})
+  void boundCoversSmallJumpOfOwnClock(long jumpUs) {
+    simulation.setDelay(50_000, 20_000);
+    startNodes();
+    Node node = nodes.get(3);
+
+    // Each jump has another phase in the blocks of the OscillatorTracker.
+    for (int jumpIndex = 0; jumpIndex < 4; jumpIndex++) {
+      node.originNs += jumpUs * 1000;
+      simulation.runFor(30 * MILLISECOND_NS);
+      for (int elapsedMs = 30; elapsedMs < 8_030; elapsedMs += 10) {
+        long errorNs = Math.abs(node.getErrorNs() - nodes.getFirst().getErrorNs());
+        assertTrue(
+            errorNs <= node.clock.getBoundNs(), "errorNs " + errorNs + ", elapsedMs " + elapsedMs);
+        simulation.runFor(10 * MILLISECOND_NS);
+      }
+    }
+  }
+
   @Test
   void nodeWithoutPeersNeedsNoVerification() {
     startNodes();
