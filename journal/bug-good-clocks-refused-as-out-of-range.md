@@ -10,8 +10,13 @@ round trip, so a stall of over 200 ms took the sum beyond the limit of 1 s. The 
 **Fix.** The maximum age of a resent order is now also limited to 1 s less the clock's bound, so the more recent orders are accepted.
 The older ones, and any other whose bound exceeds 1 s in a handover, are refused as `OVERLOADED`.
 
+**Cost.** The older resent orders are still refused, and `OVERLOADED` in a handover can also mean a clock whose bound is too wide.
+
 **Still open.** An ingress needs about 15 ms to detect a jump of its own monotonic clock. If the jump exceeds `max_window`, the gateways' clocks seem out of
-range until then. No fix was tried.
+range until then.
+
+**Attempt, not kept.** Such a frame ended its session as `UNAVAILABLE`, so that the gateway resent its orders. Simulated jumps of 8 ms to 2 s then caused no refusal. On real processes, a jump of 50 ms gave 11 refusals as late
+instead of 18 as late and 26 as out of range, but one of -50 ms gave 7 as late instead of none. Malformed frames also got `UNAVAILABLE`, which `MalformedDatagramTest` forbids.
 
 **Tests.** `ResentOrderTest.acceptsRecentResentOrdersWhenFirstFrameIsDelayed` and `refusesResentOrdersAsOverloadedWhenDelayOfFirstFrameExceedsBoundLimit`.
 `LostMarketTimeTest.refusesNoClockBeforeIngressDetectsLargeJump` is expected to fail.

@@ -19,9 +19,14 @@ need no verification.
 
 **Open.** The keys of those 15 ms still carry a release time that is too late by the jump. The next leader releases these batches, to
 all firms alike, when its hold-off ends. In the simulation, jumps of 20 to 500 ms gave no early delivery. After a jump of 2 s, a batch
-was delivered 1.45 s before its stated release time. Withholding keys until the time is verified was not tried: it would add up to
-10 ms to the feed after every stall, and make more batches late for everyone. A jump of less than 2 ms is no gap, and can still
-advance an acknowledgement by its size.
+was delivered 1.45 s before its stated release time.
+
+**Attempt, not kept.** The leader sent a key only once its release time was within `max_release_delay` of a clock that omits unverified gaps. Simulated jumps of 20 ms to 60 s then gave no early delivery.
+In a build with other changes, `leaderAcknowledgesNothingByJumpedClock` and two simulation seeds failed, and the cause was not isolated.
+
+**Jumps of under 2 ms** are no gap, and can advance an acknowledgement by their size. The release thread sleeps for up to 1 ms, and a sleep and a jump give the same readings of every local clock.
+Only a probe exchange tells them apart, so every acknowledgement would have to wait for one, or for a further 2 ms.
+Of 18 simulated jumps of 0.3 to 1.9 ms, 14 advanced an acknowledgement, by up to 0.7 ms. Early deliveries after such a jump were also reported, but these runs showed none.
 
 **Tests.** `LostMarketTimeTest.leaderAcknowledgesNothingByJumpedClock`, `TimeSynchronizerTest.verifiedTimeNeverFollowsOwnJump` and
-`nodeWithoutPeersNeedsNoVerification`. `LostMarketTimeTest.nothingPrecedesReleaseTimeFromJumpedClock` is expected to fail.
+`nodeWithoutPeersNeedsNoVerification`. `LostMarketTimeTest.nothingPrecedesReleaseTimeFromJumpedClock` and `VerifiedClockTest.omitsJumpBelowTwoMilliseconds` are expected to fail.

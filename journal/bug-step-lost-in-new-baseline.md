@@ -29,7 +29,7 @@ In every remaining case the clock was flagged at first.
 
 **Cause.** A released step was only part of the filter's shift. When queues made that insignificant, the baseline absorbed it.
 
-**Fix.** It is then deferred again, unless the transits prove its reversal. The last row above became 1 and 6 markets, and the third 5 and 11.
+**Fix.** It is then deferred again, unless the transits prove its reversal.
 
 ## A reversed step stayed corrected
 
@@ -39,28 +39,47 @@ Found by an independent model tester of the first fix, which caused it.
 
 **Cause.** The unsettled baseline absorbed the opposite movement, and the deferred step was added to it.
 
-**Fix.** A proven opposite movement is subtracted from the deferred step, and restarts the baseline. Of 840 simulated reversals from 0.1 s after the logon on, 451 ended flagged or miscorrected before, and none does now.
-The tester's script shows errors of at most 2 µs on real processes.
+**Fix.** A proven opposite movement is subtracted from the deferred step, and restarts the baseline.
 
-**Cost.** A step in a session's first 0.1 s counts as an error at the logon, since no earlier offset could show its reversal. Queues can resemble a reversal. With those of 8 ms, the third row is now 20 and 24 markets, and
-the last 2 and 7. With those of 1 ms, one of the 400 markets fails.
+Simulated markets in which a clock ended with the wrong status or over 100 µs out, before and after the last two fixes:
 
-**Failed attempts.** Undoing the subtraction when the proof reverses gave 18 and 18 in the third row. Accepting only proofs on the shortest path gave 18 and 20. Neither was kept.
+| Case | Markets | Before | After |
+|---|---|---|---|
+| A reversed step, 0.1 to 6 s after the logon | 512 | 364 | 0 |
+| A reversed step, 0.05 s after it | 64 | 64 | 2 |
+| One to three reversed steps or monotonic jumps, with logons and queues | 2,500 | 283 | 48, of which 8 are new |
+| A lasting step, 0.05 s after the logon | 16 | 0 | 16 |
+| A lasting step under queues of 1 ms | 400 | 0 | 0 |
+| Under queues of 8 ms, 0.1 to 3 s after the logon: one worker, two workers | 100, 100 | 6, 30 | 13, 18 |
+| The same, 4 to 10 s after it | 100, 100 | 1, 19 | 2, 7 |
 
-## A repaired clock stayed flagged
+**Cost.** A step in a session's first 0.1 s counts as an error at the logon, since no earlier offset could show its reversal. Queues can resemble a reversal.
 
-**Symptom.** A clock logged on 500 µs out with a true report, and was set right 6 s later. On the long path it stayed flagged, and was miscorrected by 500 µs.
+**Failed attempts.**
 
-**Cause.** The baseline's offset had passed for asymmetry, so the repair was a shift away from true time.
+- Undoing the subtraction when the proof reverses, or accepting only proofs on the shortest path, changed little under queues of 8 ms.
+- Deferring the steps of the first 0.1 s too flagged all 16 lasting ones, but left 16 of the 64 reversed ones wrong.
+- The first version restarted the baseline after it had accepted the block. The empty envelope entered the new baseline with a weight of 0, and its NaN offset reached the worker's median, and so
+  all its sessions. They were `HEALTHY` with a bound of 2 s, and their orders were refused. Seed 19 of `SystemSimulationTest` showed it. A restart now discards the block.
 
-**Fix.** A shift beyond the report starts a new baseline if the report at the old one allowed such an error, the report has since narrowed by over half the shift, and an even path would mean that the clock
-is now within its report, or has less than half the estimated error.
+## A repaired clock stays flagged
 
-**Cost.** A step away from true time goes unflagged if the path's asymmetry matches it and the report narrows falsely by as much. A logon after that step was never flagged either.
+**Symptom.** A clock logs on 500 µs out with a true report, and is set right after its baseline has settled. On the long path it stays flagged, and is miscorrected by 500 µs.
+
+**Cause.** The baseline's offset has passed for asymmetry, so the repair is a shift away from true time.
+
+**Failed attempt.** A shift started a new baseline if the report at the old one allowed such an error, the report had since narrowed, and an even path would mean that the clock had moved toward true time.
+That cleared 46 of 48 simulated repairs. An independent model tester found that it caused a worse bug, so it was not kept. In simulation, it takes a real step for a repair: a right clock on an uneven path narrows its report from
+520 or 1,000 µs to 20 µs, and steps by 500 µs 4 s later. It ended healthy and uncorrected in 64 of 160 such markets, against none without the change.
 
 ## Still open
 
-- Under queues of 8 ms, a step can lose its flag or part of its correction, as counted above.
-- A repair without a narrower report, or on a path whose asymmetry hid most of the error. A right clock that steps away gives the same probes and reports.
+| Case | Expected failure in `StepInNewBaselineTest` |
+|---|---|
+| Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
+| A step in a session's first 0.1 s is not flagged, and its later reversal can be | `stepInFirstTwoBlocksIsFlaggedAndCorrected` |
+| The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
 
-**Test.** `StepInNewBaselineTest`, of which `queuesThatResembleReversalOfStepEndNoFlag` is an expected failure.
+The 48 markets in the third row above were not traced. Most have several steps or jumps within seconds.
+
+**Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.

@@ -12,4 +12,7 @@ on the lag reaches 1.0 to 1.25 ms. Its bounds on market time are 0.78 ms apart, 
 below the `spread_target` of 2 ms.
 
 **Decision.** No change. The mark is correct, since a client marks a delivery on time only if it can prove that. The test's period without
-faults starts before the tree is measured. Starting it later, or assuming an initial key delay in `ReleaseSchedule`, was not tried.
+faults starts before the tree is measured. Starting it later was not tried.
+
+**Attempt, not kept.** Assuming an initial key delay of a quarter of `spread_target` in `ReleaseSchedule` left this mark in 1 of 270 seeds, and a third in none. With a third,
+`CatchUpTest.movesToRelayThatItsCredentialsDoNotList` received one more batch than it expects.
