@@ -128,7 +128,9 @@ final class TailCommand implements Callable<Integer> {
       }
       if (System.out.checkError()) {
         completion.completeExceptionally(new IOException(BilbrookCommand.OUTPUT_ERROR_MESSAGE));
-      } else if (batch.getNextSequence() > toSequence) {
+      } else if (batch.getNextSequence() > toSequence
+          // With a slow reader of the output, the client may never report LIVE.
+          || (isStoppingAtLiveEnd && delivery.getReleaseTimeNs() != 0)) {
         completion.complete(true);
       }
     }

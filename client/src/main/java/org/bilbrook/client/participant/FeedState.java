@@ -6,8 +6,8 @@ public enum FeedState {
   CONNECTING,
 
   /**
-   * Logged on, and catching up on missed batches, which are marked late, or waiting for the leader
-   * to confirm the live end.
+   * Logged on, and more than 250 ms behind, so that batches are marked late, or waiting for the
+   * leader to confirm the live end.
    */
   REPLAYING,
 

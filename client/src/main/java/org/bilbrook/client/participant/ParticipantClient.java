@@ -58,6 +58,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** The relay of the last logon. */
   private Endpoint lastRelay;
 
+  /** The state by the relay's flags alone. It decides moves, which cannot help a slow listener. */
+  private FeedState relayState = FeedState.CONNECTING;
+
   private @Nullable RelaySession session;
   private @Nullable RelaySession candidate;
 
@@ -254,7 +257,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     if (candidate != null
         && isUndoingMove
-        && (state == FeedState.LIVE || (isStalled && active.isDegraded()))) {
+        && (relayState == FeedState.LIVE || (isStalled && active.isDegraded()))) {
       candidate.close("the move is no longer the cause of a lag");
     } else if (candidate != null && !isUndoingMove && candidate.isDegraded()) {
       candidate.close("the relay is slow or has no leader");
@@ -263,12 +266,12 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   }
 
   private boolean hasMoveFailed() {
-    return move != null && move.hasFailed() && state == FeedState.REPLAYING;
+    return move != null && move.hasFailed() && relayState == FeedState.REPLAYING;
   }
 
   /** Ends a move that has succeeded, or whose candidate session already delays the feed. */
   private void reviewMove(long nowNs) {
-    if (move != null && state == FeedState.LIVE && move.hasTrialEnded(nowNs)) {
+    if (move != null && relayState == FeedState.LIVE && move.hasTrialEnded(nowNs)) {
       move = null;
     } else if (move != null && hasMoveFailed() && relay.equals(move.getOrigin())) {
       move = null;
@@ -368,7 +371,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private FeedException createTimeoutError() {
     long timeoutMs = settings.connectTimeout().toMillis();
     String lastError =
-        state == FeedState.REPLAYING
+        relayState == FeedState.REPLAYING
             ? getRelayName() + ": the relay has no leader, or cannot read the next batch"
             : lastCloseReason;
     String problem =
@@ -463,9 +466,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
 
     @Override
-    public void onStreaming(RelaySession streaming, boolean isReplaying) {
+    public void onStreaming(RelaySession streaming, boolean isReplaying, boolean isLagging) {
       if (session != null && streaming.equals(candidate)) {
-        if (isReplaying && state == FeedState.LIVE && !session.isDegraded()) {
+        if (isReplaying && relayState == FeedState.LIVE && !session.isDegraded()) {
           streaming.close("the relay is behind " + getRelayName());
           return;
         }
@@ -486,9 +489,15 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       if (!isStopped) {
         nextBatchNumber = context.history().getNextBatchNumber();
       }
-      FeedState newState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
-      if (newState != state && streaming.equals(session)) {
-        setState(newState, (isReplaying ? "replaying from " : "live on ") + getRelayName());
+      if (!streaming.equals(session)) {
+        return;
+      }
+      relayState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
+      FeedState newState = isLagging ? FeedState.REPLAYING : relayState;
+      if (newState != state) {
+        setState(
+            newState,
+            (newState == FeedState.LIVE ? "live on " : "replaying from ") + getRelayName());
       }
     }
 
@@ -512,6 +521,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       lastCloseReason = getRelayName() + ": " + reason;
       recordStall();
       selectNextRelay(ended);
+      relayState = FeedState.CONNECTING;
       setState(FeedState.CONNECTING, lastCloseReason);
     }
 

@@ -23,6 +23,9 @@ final class RelayClock {
   /** The echo of an older probe is ignored; it would give a wider bound than any spread target. */
   private static final int RECENT_PROBE_COUNT = 64;
 
+  /** The relay applies the same limit to the time at which it sends a key. */
+  private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final FeedCodec codec = new FeedCodec();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
   private final MarketTimeBracket marketTime = new MarketTimeBracket();
@@ -105,6 +108,17 @@ final class RelayClock {
     long earliestDeliveryTimeNs = batch.releaseTimeNs - batch.maxLeadNs;
     return batch.isLate
         || marketTime.getUpperBoundNs(timeNs) - earliestDeliveryTimeNs > spreadTargetNs;
+  }
+
+  /**
+   * Returns whether {@code marketTimeNs}, which is 0 if unknown, is too old for a live feed. Under
+   * a lasting backlog the lower bound drifts back to the messages' times, so this uses the
+   * estimate.
+   */
+  boolean exceedsLiveLag(long marketTimeNs, long nowNs) {
+    return marketTimeNs != 0
+        && marketTime.isKnown()
+        && marketTime.getEstimateNs(readBracketTimeNs(nowNs)) - marketTimeNs > MAX_LIVE_LAG_NS;
   }
 
   /** The lower bound trails market time by the path delay, which the relay has measured. */

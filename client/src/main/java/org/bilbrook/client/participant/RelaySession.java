@@ -43,8 +43,13 @@ final class RelaySession implements ConnectionHandler {
     /** The session is silent before its logon. The observer closes it, or lets it continue. */
     void onLogonTimeout(RelaySession source, String reason);
 
-    /** The session is level with the client's position, or replays toward it. */
-    void onStreaming(RelaySession session, boolean isReplaying);
+    /**
+     * The session is level with the client's position, or replays toward it.
+     *
+     * @param isReplaying the relay's flag, as of the time at which it sent the message
+     * @param isLagging whether the message has since become too old for a live feed
+     */
+    void onStreaming(RelaySession session, boolean isReplaying, boolean isLagging);
 
     void onLocated(long startSequence);
 
@@ -333,7 +338,10 @@ final class RelaySession implements ConnectionHandler {
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
-        context.observer().onStreaming(this, isReplaying);
+        // The listener may have run since receiveTimeNs, which lastProgressTimeNs includes.
+        boolean isLagging =
+            relayClock.exceedsLiveLag(heartbeat.relayTime().sendTimeNs(), lastProgressTimeNs);
+        context.observer().onStreaming(this, isReplaying, isLagging);
       }
     }
   }
@@ -356,9 +364,10 @@ final class RelaySession implements ConnectionHandler {
         relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
       }
       boolean isReplayed = batch.isReplayed;
+      boolean isLagging = relayClock.exceedsLiveLag(batch.releaseTimeNs, nowNs);
       pending.removeBatch(streamBatchNumber++);
       if (isReplayed || streamBatchNumber == history.getNextBatchNumber()) {
-        context.observer().onStreaming(this, isReplayed);
+        context.observer().onStreaming(this, isReplayed, isLagging);
       }
     }
   }

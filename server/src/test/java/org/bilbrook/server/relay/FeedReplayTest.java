@@ -21,7 +21,6 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,7 +102,6 @@ class FeedReplayTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-listener-stays-live.md")
   void reportsReplayingWhileBatchesWaitInSocket() {
     var network = tree.simulation.createAnonymousNetwork("firm");
     List<FeedState> states = new ArrayList<>();
