@@ -41,6 +41,27 @@ record LogonRequest(
   }
 
   /**
+   * Returns this request with no time after {@code marketTimeNs}. A leader that had no market time
+   * at the receipt read its host's clock, which can be ahead by any amount.
+   */
+  LogonRequest limitTimes(long marketTimeNs) {
+    return receiveTimeNs <= marketTimeNs
+        ? this
+        : new LogonRequest(
+            link,
+            gatewayId,
+            sessionId,
+            clientInstanceId,
+            attempt,
+            isReconnect,
+            handoverCause,
+            sourceTimeNs,
+            cancelsOnDisconnect,
+            Math.min(connectTimeNs, marketTimeNs),
+            marketTimeNs);
+  }
+
+  /**
    * Returns whether this request's connection is older than one from {@code otherConnectTimeNs}. A
    * time in the future, which a restart with earlier clocks can leave in the log, is not compared.
    */

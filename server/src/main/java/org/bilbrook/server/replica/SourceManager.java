@@ -497,7 +497,7 @@ final class SourceManager {
       isAnySourceSuspected |= source.isSuspected();
     }
     for (int count = deferredLogonsByGateway.size(); count > 0; count--) {
-      processLogon(deferredLogonsByGateway.pollFirstEntry().getValue());
+      processLogon(deferredLogonsByGateway.pollFirstEntry().getValue().limitTimes(marketTimeNs));
     }
     evictionDelayNs = Math.max(0, evictionDelayNs - waitedNs);
     for (Source source : sessions.getSources()) {

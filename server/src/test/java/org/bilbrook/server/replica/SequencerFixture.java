@@ -12,6 +12,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.HostMarketClock;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -31,6 +32,10 @@ final class SequencerFixture implements BatchDistributor {
   boolean isReleasing = true;
   boolean isFeedReachable = true;
   long minBatchIntervalNs;
+
+  /** Unless this is 0, the leader has no market time, and its clock has this error. */
+  long unsynchronizedErrorNs;
+
   private final HostMarketClock marketClock;
   private SimulatedNetwork network;
   private long committedBatchNumber;
@@ -59,7 +64,7 @@ final class SequencerFixture implements BatchDistributor {
                 SequencerSettings.createDefaults(32),
                 log,
                 this,
-                marketClock,
+                new LeaderClock(),
                 simulation.getClock(),
                 Runnable::run,
                 Runnable::run,
@@ -179,5 +184,42 @@ final class SequencerFixture implements BatchDistributor {
   @Override
   public String roleName() {
     return "distributor";
+  }
+
+  private final class LeaderClock implements MarketClock {
+    @Override
+    public long getTimeNs() {
+      return marketClock.getTimeNs() + unsynchronizedErrorNs;
+    }
+
+    @Override
+    public long getBoundNs() {
+      return marketClock.getBoundNs();
+    }
+
+    @Override
+    public boolean isSynchronized() {
+      return unsynchronizedErrorNs == 0;
+    }
+
+    @Override
+    public boolean isDoubtful() {
+      return !isSynchronized();
+    }
+
+    @Override
+    public long getUtcOffsetNs() {
+      return marketClock.getUtcOffsetNs();
+    }
+
+    @Override
+    public long toMarketTimeNs(long monotonicNs) {
+      return marketClock.toMarketTimeNs(monotonicNs) + unsynchronizedErrorNs;
+    }
+
+    @Override
+    public void advanceTo(long floorNs) {
+      marketClock.advanceTo(floorNs);
+    }
   }
 }
