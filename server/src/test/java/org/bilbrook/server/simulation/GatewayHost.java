@@ -147,12 +147,13 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   String describeState() {
     EmbeddedGatewayClient client = newestProcess.client;
-    return "%s: %s, last failure: %s, %d outstanding, last refusal: %s, declared bound %d ns, reported %d ns"
+    return "%s: %s, last failure: %s, %d outstanding, last acknowledged order at %d ns, last refusal: %s, declared bound %d ns, reported %d ns"
         .formatted(
             name,
             client.getState(),
             client.getLastFailure(),
             client.getOutstandingCount(),
+            lastAcknowledgedTrueTimeNs,
             lastRefusalReason,
             lastDeclaredBoundNs,
             boundNs);

@@ -120,8 +120,11 @@ final class SystemRun {
           BOUND_TIMEOUT_NS);
     }
     cluster.gateways.forEach(GatewayHost::stopSubmitting);
-    // This participant reads the whole history from the replicas' disks.
-    cluster.addParticipant();
+    // This participant reads the whole history from the replicas' disks. After a violation it would
+    // never run, and would appear in the report as stalled.
+    if (checker.getViolations().isEmpty()) {
+      cluster.addParticipant();
+    }
     waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
   }
 
