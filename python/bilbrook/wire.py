@@ -25,6 +25,8 @@ _HEADER = struct.Struct("<HHHH")
 _TEXT_LENGTH = struct.Struct("<H")
 _MAX_MESSAGE_LENGTH = 4 << 20
 _MIN_STEP_NS = 20_000
+_MAX_CLOCK_READ_NS = 2_000
+_MAX_CLOCK_READ_COUNT = 3
 _CHECKS_PER_TIMEOUT = 8
 # This much of a message restarts the timeout. Less may be heartbeats behind a corrupt length.
 _MIN_PROGRESS_LENGTH = 8 << 10
@@ -104,11 +106,24 @@ class SystemClock:
         self._max_offset_ns = 2**63
 
     def read_times_ns(self) -> tuple[int, int]:
-        """Returns the real time, and the monotonic time just before it."""
-        monotonic_ns = time.monotonic_ns()
-        reading_ns = time.time_ns()
-        self._detect_step(reading_ns - time.monotonic_ns(), reading_ns - monotonic_ns)
-        return reading_ns, monotonic_ns
+        """Returns the real time, and the monotonic time just before it.
+
+        A stall between the two reads would look like clock error, so a slow pair is read again.
+        The result is the fastest pair since the last step.
+        """
+        min_duration_ns = math.inf
+        for _ in range(_MAX_CLOCK_READ_COUNT):
+            step_count = self.step_count
+            monotonic_ns = time.monotonic_ns()
+            reading_ns = time.time_ns()
+            end_ns = time.monotonic_ns()
+            self._detect_step(reading_ns - end_ns, reading_ns - monotonic_ns)
+            if end_ns - monotonic_ns < min_duration_ns or self.step_count != step_count:
+                min_duration_ns = end_ns - monotonic_ns
+                times_ns = reading_ns, monotonic_ns
+            if min_duration_ns <= _MAX_CLOCK_READ_NS:
+                break
+        return times_ns
 
     def _detect_step(self, min_offset_ns: int, max_offset_ns: int) -> None:
         """Counts a step if the bounds contradict the earlier ones. A stall only widens them."""
