@@ -172,7 +172,10 @@ async def read_feed(
                     session = await connector.open_session(cleanup)
                     if (subscription := find_subscription(session.epoch)) is None:
                         deadline = deadline or time.monotonic() + timeout_s
-                        batch_number = await session.locate_sequence(start_sequence, deadline)
+                        # The live end is located once, since a later one would skip records.
+                        batch_number, start_sequence = await session.locate_sequence(
+                            start_sequence, deadline
+                        )
                         start_batch_numbers_by_epoch[session.epoch] = batch_number
                         subscription = batch_number, 0
                     if not session.is_subscribed:
@@ -195,12 +198,14 @@ async def read_feed(
             except (*CONNECTION_ERRORS, BeyondEndError) as error:
                 # Within one epoch a delivered batch is committed, so another relay will have it.
                 if isinstance(error, BeyondEndError):
+                    start_epoch = next(iter(start_batch_numbers_by_epoch), session.epoch)
+                    epoch = position.epoch if position else start_epoch
+                    if epoch != session.epoch:
+                        raise HistoryChangedError(
+                            f"the epoch changed from {epoch} to {session.epoch}: {error}"
+                        ) from error
                     if position is None:
                         raise
-                    if position.epoch != session.epoch:
-                        raise HistoryChangedError(
-                            f"the epoch changed from {position.epoch} to {session.epoch}: {error}"
-                        ) from error
                 deadline = deadline or time.monotonic() + timeout_s
                 if time.monotonic() > deadline:
                     raise TimeoutError(

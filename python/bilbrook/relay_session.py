@@ -100,6 +100,7 @@ class RelaySession:
         self.endpoints: list[Endpoint] = []
         self._cleanup = cleanup
         self._next_batch_number = 0
+        self._located_sequence = 0
         self._keys: dict[int, Key] = {}
         self._ciphertexts: dict[int, Ciphertext] = {}
         self._messages: asyncio.Queue[tuple[Message, bool] | Exception] = asyncio.Queue(
@@ -138,8 +139,10 @@ class RelaySession:
         self._start_task(self._receive_messages(data, AESGCM(secret)))
         self._start_task(self._send_progress())
 
-    async def locate_sequence(self, sequence: int, deadline: float) -> int:
-        """Returns the number of the batch that holds `sequence`, or for 0 of the next batch.
+    async def locate_sequence(self, sequence: int, deadline: float) -> tuple[int, int]:
+        """Returns the number of the batch that holds `sequence`, and `sequence`.
+
+        For 0, it returns the number and the first sequence number of the next batch.
 
         Raises ConnectionError if the relay is degraded, or `time.monotonic()` passes `deadline`.
         """
@@ -148,7 +151,7 @@ class RelaySession:
             if self.should_move() or (self.is_stalled and time.monotonic() > deadline):
                 raise ConnectionError(f"the relay has no leader, or lacks sequence {sequence}")
             await self._process_message()
-        return self._next_batch_number
+        return self._next_batch_number, self._located_sequence
 
     async def check_health(self) -> bool:
         """Waits until the path is measured, and returns whether the relay is not degraded."""
@@ -260,7 +263,7 @@ class RelaySession:
         if template_id == _CIPHERTEXT:
             self._add_ciphertext(message.unpack_fields("q")[0], message.data)
         elif template_id == _LOCATE_REPLY:
-            (self._next_batch_number,) = message.unpack_fields("q")
+            self._next_batch_number, self._located_sequence = message.unpack_fields("qq")
         elif template_id == _HEARTBEAT:
             self._process_heartbeat(message)
         else:

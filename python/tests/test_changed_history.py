@@ -1,6 +1,7 @@
 """The clients stop when the service's history does not continue their own."""
 
 import asyncio
+import struct
 from dataclasses import replace
 from unittest import mock
 
@@ -16,9 +17,11 @@ from bilbrook import (
     participant,
     read_feed,
 )
-from bilbrook.relay_session import BeyondEndError, Key
+from bilbrook.relay_session import SCHEMA_ID, VERSION, BeyondEndError, Key, RelaySession
+from bilbrook.wire import Message, decode_message
 
 POSITION = FeedPosition(next_batch_number=5, next_sequence=100, epoch=6, hash=11)
+LOCATE, LOCATE_REPLY = 9, 10
 
 
 def read_delivery(
@@ -30,7 +33,7 @@ def read_delivery(
 ) -> Delivery:
     session = mock.Mock(epoch=epoch, endpoints=[], is_results_only=False, connect=mock.AsyncMock())
     session.should_move.return_value = False
-    session.locate_sequence = mock.AsyncMock(return_value=5)
+    session.locate_sequence = mock.AsyncMock(return_value=(5, from_sequence))
     session.receive_batch = mock.AsyncMock(
         side_effect=[error or (key or read_key_vector(), read_vector("feed", "Batch"))]
     )
@@ -80,3 +83,42 @@ def test_gateway_rejects_logon_that_skips_outcomes() -> None:
             gateway._accept_logon(next_sequence=5, first_unconfirmed_sequence=4, epoch=6)
 
     asyncio.run(log_on_twice())
+
+
+@pytest.mark.parametrize("is_restored_log_shorter", [False, True])
+def test_feed_keeps_located_live_end_in_new_epoch(is_restored_log_shorter: bool) -> None:
+    """The live end is 100 in epoch 4, and 101 at the reconnection in epoch 6."""
+    epochs = [4, 6]
+    located_sequences = []
+
+    class ScriptedSession(RelaySession):
+        async def connect(self, *_: object) -> None:
+            self.epoch = epochs.pop(0)
+            self._control = mock.Mock(send=self.process_request)
+
+        def process_request(self, framed_message: bytes) -> None:
+            request = decode_message(SCHEMA_ID, framed_message[4:], VERSION)
+            if request.template_id != LOCATE:
+                return
+            located_sequences.extend(request.unpack_fields("q"))
+            if is_restored_log_shorter and located_sequences[-1]:
+                raise BeyondEndError("sequence number 100")
+            sequence = located_sequences[-1] or (100 if epochs else 101)
+            reply = Message(LOCATE_REPLY, struct.pack("<qq", 5, sequence), b"", 0)
+            self._messages.put_nowait((reply, False))
+
+        async def receive_batch(self) -> tuple[Key, bytes]:
+            if epochs:
+                raise ConnectionError("the relay has stopped")
+            return read_key_vector(), read_vector("feed", "Batch")
+
+    async def read_first() -> Delivery:
+        return await anext(read_feed(mock.Mock(relays=[mock.Mock()])))
+
+    with mock.patch.object(participant, "RelaySession", ScriptedSession):
+        if is_restored_log_shorter:
+            with pytest.raises(HistoryChangedError, match="epoch changed from 4 to 6"):
+                asyncio.run(read_first())
+        else:
+            assert [record.sequence for record in asyncio.run(read_first()).records] == [100, 101]
+    assert located_sequences == [0, 100]
