@@ -25,8 +25,7 @@ live client's session. That timer now stops while the gateway's logon is deferre
 Without the timeout of 10 s, an outage of 11 s refused nothing. But a gateway that had no standby connection when its worker was isolated
 was still there after 30 s, without any outcome, so the timeout stays.
 
-After that timeout the workers reject logons, and a Java client whose handshakes are slow backs off for up to 2 s. It can then return later
-than the 1 s of cancel on disconnect, and get a session end. A simulation with a client that ran only every 100 ms showed that in two of six outages.
+After that timeout the workers reject logons, which can [end a live client's session](bug-session-end-after-long-outage.md).
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
 So does one that crashes over 1.8 s into the outage, whose gateways then have 1 s more of their orders refused.

@@ -34,6 +34,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private Security security;
   private long minRetryDelayNs = DEFAULT_MIN_RETRY_DELAY_NS;
   private long maxRetryDelayNs = DEFAULT_MAX_RETRY_DELAY_NS;
+  private long maxHandshakeBackoffNs = MAX_HANDSHAKE_BACKOFF_NS;
   private long idleTimeoutNs = Long.MAX_VALUE;
   private long connectTimeoutNs = Long.MAX_VALUE;
 
@@ -85,6 +86,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   public void setRetryDelayNs(long minRetryDelayNs, long maxRetryDelayNs) {
     this.minRetryDelayNs = minRetryDelayNs;
     this.maxRetryDelayNs = maxRetryDelayNs;
+  }
+
+  /** Limits later backoffs to {@code maxRetryDelayNs}, also after slow handshakes. */
+  public void disableHandshakeBackoff() {
+    maxHandshakeBackoffNs = 0;
   }
 
   /** Changes the target of later attempts, for failover. The current connection stays open. */
@@ -178,7 +184,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private long computeRejectionBackoffLimitNs() {
     return Math.max(
         maxRetryDelayNs,
-        Math.min(MAX_HANDSHAKE_BACKOFF_NS, HANDSHAKE_BACKOFF_FACTOR * handshakeDurationNs));
+        Math.min(maxHandshakeBackoffNs, HANDSHAKE_BACKOFF_FACTOR * handshakeDurationNs));
   }
 
   private void recordEvent(long timeNs) {

@@ -140,9 +140,13 @@ final class IngressLink implements ConnectionHandler {
     return link.doWork();
   }
 
-  /** Shortens the connect timeout, once this link has carried a session. */
+  /**
+   * Shortens the connect timeout and the backoff, once this link has carried a session. With cancel
+   * on disconnect, the client must log on again within 1 s of the end of an outage.
+   */
   void shortenConnectTimeout() {
     link.setConnectTimeoutNs(RECONNECT_TIMEOUT_NS);
+    link.disableHandshakeBackoff();
   }
 
   void sendLogon(long instanceId, long attempt, long epoch) {

@@ -1,8 +1,10 @@
 package org.bilbrook.server.ingress;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.Collectors;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,55 @@ class SessionEndTest {
     fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
 
     assertEquals("orders", describeFeed(0));
+  }
+
+  /**
+   * From 10 s on the workers reject logons. The client runs only every 100 ms, so its handshakes
+   * are slow. The values of {@code outageMs} cover a backoff of 2 s.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {14_000, 14_400, 14_800, 15_200, 15_600, 16_000})
+  void publishesNoEndForClientWithSlowHandshakesAfterLongOutage(int outageMs) {
+    fixture.gateways.forEach(gateway -> gateway.setOrderRate(0));
+    fixture.runMilliseconds(50);
+    fixture.leader.crash();
+    runWithSlowClient(outageMs);
+    fixture.startNextLeader();
+    runWithSlowClient(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
+    assertTrue(fixture.gateways.getFirst().isLoggedOn());
+  }
+
+  @Test
+  void publishesNoEndAfterLongOutageWhileOtherIngressRefusesConnections() {
+    fixture.workerNetworks[1].close();
+    runLeaderOutage(15_000);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-session-end-after-long-outage.md")
+  void publishesNoEndAfterLongOutageWhileOtherIngressIsUnreachable() {
+    fixture.workerNetworks[1].close();
+    fixture.simulation.isolateHost("ingress1");
+    runLeaderOutage(15_000);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
+  @Test
+  void publishesEndOfClientThatDiesInLongOutage() {
+    fixture.gateways.forEach(gateway -> gateway.setOrderRate(0));
+    fixture.runMilliseconds(50);
+    fixture.leader.crash();
+    fixture.runMilliseconds(12_000);
+    fixture.gateways.getFirst().network.close();
+    fixture.startNextLeader();
+    fixture.runMilliseconds(AFTER_TIMEOUT_MS);
+
+    assertEquals("orders end", describeFeed(0));
   }
 
   @Test
@@ -155,6 +206,25 @@ class SessionEndTest {
     fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
 
     assertEquals("orders", describeFeed(0));
+  }
+
+  private void runLeaderOutage(int outageMs) {
+    fixture.gateways.forEach(gateway -> gateway.setOrderRate(0));
+    fixture.runMilliseconds(50);
+    fixture.leader.crash();
+    fixture.runMilliseconds(outageMs);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+  }
+
+  /** Runs gateway 0 for one duty cycle in every 100 ms of {@code durationMs}. */
+  private void runWithSlowClient(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      fixture.gateways.getFirst().network.setPaused(true);
+      fixture.runMilliseconds(100);
+      fixture.gateways.getFirst().network.setPaused(false);
+      fixture.simulation.runStep();
+    }
   }
 
   /** Returns the gateway's records, with one word for each run of orders. */
