@@ -108,7 +108,14 @@ public final class HistorySearch implements AutoCloseable {
       Query query, Consumer<LoggedOutcome> consumer, Consumer<LoggedOutcome> inDoubtConsumer) {
     if (query.firmName != null
         && readFirmsAt(lastEntry.index).stream().noneMatch(query::containsFirm)) {
-      throw new IllegalArgumentException("the history has no firm '" + query.firmName + "'");
+      throw new IllegalArgumentException(
+          registries.getRegistry().isLoaded()
+              ? "the history has no firm '" + query.firmName + "'"
+              : "cannot select firm '"
+                  + query.firmName
+                  + "': the source holds no firm registry, which version 0.1.0 logged only when it"
+                  + " changed. Omit --firm, and select the rows by the firm's gateway_ids in"
+                  + " 'bilbrook firm list --json'");
     }
     var start =
         new EntryTimes(

@@ -122,6 +122,22 @@ class HistorySearchTest {
   }
 
   @Test
+  void reportsMissingRegistryInsteadOfUnknownFirm() {
+    appendEntriesUntil(10);
+    var query = new HistorySearch.Query(-START_NS, 2 * START_NS, "acme", false);
+
+    try (var search = new HistorySearch(directory)) {
+      String message =
+          assertThrows(
+                  IllegalArgumentException.class,
+                  () -> search.findOutcomes(query, _ -> {}, _ -> {}))
+              .getMessage();
+
+      assertTrue(message.contains("holds no firm registry"), message);
+    }
+  }
+
+  @Test
   void orderHasNoStampWhoseStoredOffsetIsSaturated() {
     appendEntry(40);
     BatchView batch = new TestHistory().getBatch(1);
