@@ -79,6 +79,7 @@ final class FirmPrinter {
     for (Firm firm : firms) {
       ObjectNode json = AdminJson.MAPPER.valueToTree(firm);
       json.retain("id", "name", "roles", "gateway_ids", "zone");
+      json.set("roles", AdminJson.MAPPER.valueToTree(firm.roles().stream().sorted().toList()));
       json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.limits()));
       json.setAll(AdminJson.MAPPER.<ObjectNode>valueToTree(firm.access()));
       array.add(json);
