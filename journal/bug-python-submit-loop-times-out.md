@@ -7,7 +7,17 @@ Found by an independent model tester of the clients.
 **Cause.** `submit` sends frames, but only the event loop reads and confirms outcomes. The ingress requires a confirmation
 within 5 to 10 s.
 
-**Open.** No fix has been tried. Confirming in `submit` would discard outcomes that the application does not have. The
-ingress could rely on its quota of unconfirmed outcomes instead of the timeout.
+**Open.** Two promises conflict. An outcome is not confirmed before the application has it, and a connection is closed if an outcome stays
+unconfirmed for 5 s. An application that reads its futures only after a longer loop must therefore be disconnected. Two prototypes ran a loop
+of 13 s on a real cluster, and neither was kept:
 
-**Test.** `test_confirms_outcome_during_submit_loop`, expected to fail
+| Variant | Refused | Obstacle |
+|---|---|---|
+| Unchanged | 1,796 of 4,402 | |
+| The ingress relies on the quota of unconfirmed outcomes, and has no timeout | 0 of 4,567 | It drops the protocol's limit, and both tests of that limit in `MalformedInputTest` fail |
+| Each `submit` is followed by a nested iteration of the event loop | 0 of 3,018 | 2,201 outcomes were confirmed before the application had read any, by the 3 s rule for unread futures. Other tasks would run inside `submit` |
+
+With `await asyncio.sleep(0)` in the loop, the gateway stays connected, and the same 3 s rule applies. A fix that keeps both promises would have
+to log on again inside `submit`, with blocking I/O, and was not tried.
+
+**Test.** `test_confirms_outcome_during_submit_loop`, expected to fail.
