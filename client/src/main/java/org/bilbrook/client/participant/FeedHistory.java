@@ -9,8 +9,14 @@ final class FeedHistory {
   /** Value of {@link #getNextBatchNumber} until a relay has located the start. */
   static final long NOT_LOCATED = 0;
 
-  private final long startSequence;
   private final BatchDecryptor decryptor;
+
+  /** {@link ParticipantSettings#LIVE_END} only until the first {@link #onLocated}. */
+  private long startSequence;
+
+  /** The epoch in which the start was last located, or 0. */
+  private long locatedEpoch;
+
   private boolean hasPredecessor;
   private long nextBatchNumber = NOT_LOCATED;
   private long nextSequence;
@@ -32,7 +38,7 @@ final class FeedHistory {
     }
   }
 
-  /** Forgets a start that was located in another epoch, where it meant another batch. */
+  /** Forgets the start's batch number from another epoch, and keeps its sequence number. */
   void onLogon(long sessionEpoch) {
     if (!hasPredecessor && sessionEpoch != epoch) {
       epoch = sessionEpoch;
@@ -42,14 +48,22 @@ final class FeedHistory {
     }
   }
 
-  void onLocated(long batchNumber) {
-    nextBatchNumber = nextBatchNumber == NOT_LOCATED ? batchNumber : nextBatchNumber;
+  /** The live end becomes {@code sequence}, since locating it again would skip records. */
+  void onLocated(long batchNumber, long sequence) {
+    if (nextBatchNumber == NOT_LOCATED) {
+      nextBatchNumber = batchNumber;
+      startSequence = sequence;
+      nextSequence = sequence;
+      locatedEpoch = epoch;
+    }
   }
 
   /** Returns the error for a position beyond the end of the log, or null if a retry may succeed. */
   @Nullable FeedException explainBeyondEnd(long sessionEpoch, String reason) {
     if (nextBatchNumber == NOT_LOCATED) {
-      return new FeedException(FeedException.Reason.BEYOND_END, reason);
+      return locatedEpoch == 0 || locatedEpoch == sessionEpoch
+          ? new FeedException(FeedException.Reason.BEYOND_END, reason)
+          : createError(locatedEpoch, sessionEpoch, reason);
     }
     // Within one epoch a delivered batch is committed, so the relay follows a deposed leader.
     return sessionEpoch == epoch ? null : createError(sessionEpoch, reason);
@@ -122,16 +136,20 @@ final class FeedHistory {
       return true;
     }
     return !hasPredecessor
-        && (startSequence == ParticipantSettings.LIVE_END
-            || (firstSequence < startSequence && startSequence < batch.getNextSequence()));
+        && firstSequence < startSequence
+        && startSequence < batch.getNextSequence();
   }
 
   private FeedException createError(long sessionEpoch, String detail) {
+    return createError(epoch, sessionEpoch, detail);
+  }
+
+  private static FeedException createError(long previousEpoch, long sessionEpoch, String detail) {
     String cause =
-        sessionEpoch == epoch
+        sessionEpoch == previousEpoch
             ? ""
             : "the epoch changed from %d to %d, as after a restore: "
-                .formatted(epoch, sessionEpoch);
+                .formatted(previousEpoch, sessionEpoch);
     return new FeedException(FeedException.Reason.HISTORY_CHANGED, cause + detail);
   }
 }

@@ -239,7 +239,7 @@ final class RelaySession implements ConnectionHandler {
       if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
         context.observer().onLocated(reply.sequence());
       }
-      history.onLocated(reply.batchNumber());
+      history.onLocated(reply.batchNumber(), reply.sequence());
       startStream();
     } else {
       onKey(codec.wrapDecoder(decryptor.keyDecoder), false, receiveTimeNs);

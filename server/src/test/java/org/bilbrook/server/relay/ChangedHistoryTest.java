@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
@@ -68,6 +69,27 @@ class ChangedHistoryTest {
     assertEquals(tree.epoch, resumed.position.epoch());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void keepsLiveEndAcrossLosslessRestoreBeforeFirstBatch(int missedBatchCount) {
+    RecordingParticipant idle = restoreBesideIdleParticipant(150, missedBatchCount);
+    tree.runBatches(10);
+    tree.awaitLive();
+
+    assertNull(idle.error);
+    assertEquals(151, idle.deliveries.getFirst().batchNumber());
+    assertEquals(missedBatchCount + 10, idle.deliveries.size());
+  }
+
+  @Test
+  void endsFeedBeforeFirstBatchIfRestoredLogEndsBeforeLocatedLiveEnd() {
+    RecordingParticipant idle = restoreBesideIdleParticipant(100, 20);
+
+    assertNotNull(idle.error);
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, idle.error.getReason());
+    assertEquals(List.of(), idle.deliveries);
+  }
+
   @Test
   void reportsObservedCommitOnlyWithinItsEpoch() {
     tree.simulation.runFor(100 * MILLISECOND_NS);
@@ -106,6 +128,22 @@ class ChangedHistoryTest {
     tree.simulation.runFor(SECOND_NS);
 
     assertEquals(List.of(), resumed.deliveries);
+  }
+
+  /** Returns a participant that started at the live end, and reconnected after the new batches. */
+  private RecordingParticipant restoreBesideIdleParticipant(
+      long lastBatchNumber, int newBatchCount) {
+    RecordingParticipant idle =
+        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault());
+    tree.simulation.runFor(SECOND_NS);
+    assertEquals(ahead.client.getNextSequence(), idle.client.getNextSequence());
+    idle.network.setPaused(true);
+    tree.restoreLog(lastBatchNumber);
+    tree.runBatches(newBatchCount);
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+    idle.network.setPaused(false);
+    tree.simulation.runFor(2 * SECOND_NS);
+    return idle;
   }
 
   private RecordingParticipant resumeFrom(FeedPosition position) {
