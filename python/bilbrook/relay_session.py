@@ -153,10 +153,10 @@ class RelaySession:
             await self._process_message()
         return self._next_batch_number, self._located_sequence
 
-    async def check_health(self) -> bool:
-        """Waits until the path is measured, and returns whether the relay is not degraded."""
+    async def check_health(self, probe_count: int = _CLOCK_SAMPLE_COUNT) -> bool:
+        """Waits for `probe_count` echoed probes, and returns whether the relay is not degraded."""
         async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while len(self._probe_arrivals_ns) < _CLOCK_SAMPLE_COUNT and not self._is_degraded:
+            while len(self._probe_arrivals_ns) < probe_count and not self._is_degraded:
                 await self._process_message()
         return not self._is_degraded
 

@@ -306,3 +306,19 @@ def test_keeps_degraded_relay_until_another_accepts_logon(monkeypatch: pytest.Mo
         assert (preferred.connection_count, backup.connection_count) == (2, 0)
 
     read_batch_during(script)
+
+
+def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
+        await asyncio.sleep(10)
+        assert (preferred.subscription_count, backup.subscription_count) == (1, 0)
+
+        backup.heartbeat_flags = 0
+        await asyncio.sleep(0.7)
+
+        assert (preferred.connection_count, backup.subscription_count) == (0, 1)
+
+    read_batch_during(script)
