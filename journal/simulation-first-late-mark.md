@@ -11,6 +11,9 @@ batch, the release time allows nothing for it. The keys' hops, of up to a step e
 on the lag reaches 1.0 to 1.25 ms. Its bounds on market time are 0.78 ms apart, and a relay's clock may lead by 0.25 ms, so it cannot prove a lag
 below the `spread_target` of 2 ms.
 
+A later search found 5 in seeds 30 to 429: 142, 205, 220, 232 and 383. In each, the marked batch's release time equals its commit time. In all but 220,
+the socket buffers hold 1,024 bytes and the batch has 859 to 950, and it arrives up to two steps after the short batches around it.
+
 **Decision.** No change. The mark is correct, since a client marks a delivery on time only if it can prove that. The test's period without
 faults starts before the tree is measured. Starting it later was not tried.
 
