@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -11,10 +12,12 @@ import java.io.CharConversionException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.CharsetEncoder;
 import java.util.Base64;
 import org.bilbrook.protocol.Limits;
@@ -33,10 +36,28 @@ final class OrderReader {
   OrderReader(InputStream input) throws IOException {
     source = new TokenInput(input);
     try {
-      parser = new JsonFactory().createParser(source);
+      parser = createParser(source);
     } catch (CharConversionException e) {
       throw createError(1, e.getMessage(), e);
     }
+  }
+
+  /** Replaces Jackson's UTF-16 decoder, which substitutes U+FFFD for malformed input. */
+  private static JsonParser createParser(InputStream source) throws IOException {
+    var factory = new JsonFactory();
+    source.mark(Integer.MAX_VALUE);
+    JsonParser parser = factory.createParser(source);
+    if (!(parser.getInputSource() instanceof InputStreamReader reader)) {
+      source.mark(0);
+      return parser;
+    }
+    source.reset();
+    int firstByte = source.read();
+    source.reset();
+    source.mark(0);
+    boolean hasByteOrderMark = firstByte == 0xFE || firstByte == 0xFF;
+    Charset charset = hasByteOrderMark ? UTF_16 : Charset.forName(reader.getEncoding());
+    return factory.createParser(new InputStreamReader(source, charset.newDecoder()));
   }
 
   /**
@@ -62,7 +83,10 @@ final class OrderReader {
     } catch (CharConversionException e) {
       throw createError(parser.currentLocation().getLineNr(), e.getMessage(), e);
     } catch (CharacterCodingException e) {
-      throw createError(lineNumber, "\"payload\" has an unpaired UTF-16 surrogate", e);
+      throw createError(
+          lineNumber > 0 ? lineNumber : parser.currentLocation().getLineNr(),
+          "invalid UTF-16: an unpaired surrogate or an incomplete character",
+          e);
     } catch (IllegalArgumentException e) {
       throw createError(lineNumber, e.getMessage(), e);
     }
@@ -103,8 +127,13 @@ final class OrderReader {
   }
 
   /** Unlike {@link String#getBytes}, rejects text that has no UTF-8 form. */
-  private byte[] encodeText(String text) throws CharacterCodingException {
-    ByteBuffer encoded = encoder.encode(CharBuffer.wrap(text.toCharArray()));
+  private byte[] encodeText(String text) {
+    ByteBuffer encoded;
+    try {
+      encoded = encoder.encode(CharBuffer.wrap(text.toCharArray()));
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("\"payload\" has an unpaired UTF-16 surrogate", e);
+    }
     byte[] payload = new byte[encoded.remaining()];
     encoded.get(payload);
     return payload;

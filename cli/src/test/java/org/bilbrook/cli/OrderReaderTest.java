@@ -12,6 +12,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,26 @@ class OrderReaderTest {
   void rejectsTextThatWouldBeAltered() {
     assertRejected("line 2: invalid JSON: Invalid UTF-8", "{\"payload\": \"Köln\"}");
     assertRejected("line 2: \"payload\" has an unpaired", "{\"payload\": \"\\ud800\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+  void rejectsUnpairedSurrogateInUtf16(Charset charset) throws IOException {
+    ByteOrder order = charset.equals(UTF_16LE) ? ByteOrder.LITTLE_ENDIAN : ByteOrder.BIG_ENDIAN;
+    for (String byteOrderMark : List.of("", "\uFEFF")) {
+      for (String line : List.of("{\"payload\": \"\uD80010\"}\n", "{\"payload\": \"\uDC00\"}\n")) {
+        String text = byteOrderMark + "{\"payload\": \"\uFFFD\uD83D\uDE00\"}\n" + line;
+        // Unlike an encoder, this keeps the unpaired surrogate.
+        ByteBuffer bytes = ByteBuffer.allocate(Character.BYTES * text.length()).order(order);
+        bytes.asCharBuffer().put(text);
+        var reader = new OrderReader(new ByteArrayInputStream(bytes.array()));
+
+        assertEquals("\uFFFD\uD83D\uDE00", new String(reader.readPayload(), UTF_8));
+        assertEquals(
+            "line 2: invalid UTF-16: an unpaired surrogate or an incomplete character",
+            assertThrows(IllegalArgumentException.class, reader::readPayload).getMessage());
+      }
+    }
   }
 
   @Test
