@@ -4,8 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +26,39 @@ class OutOfMemoryExitTest {
 
     assertEquals(3, process.waitFor());
     assertTrue(log.contains(" exits because a thread failed: java.lang.OutOfMemoryError"), log);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-exhausted-heap-with-blocked-output.md")
+  void exitsWhileStandardOutputIsBlocked(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(JavaCommand.createNodeCommand(directory, BlockedOutputMain.class))
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      // The kernel fills the pipe before it reports any of a write's bytes.
+      while (process.isAlive() && process.getInputStream().available() == 0) {
+        Thread.sleep(10);
+      }
+      process.getOutputStream().close();
+
+      assertTrue(process.waitFor(5, TimeUnit.SECONDS), "the process is still running");
+      assertEquals(3, process.exitValue());
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Fills the pipe of standard output, and exhausts the heap at the end of standard input. */
+  public static final class BlockedOutputMain {
+    private BlockedOutputMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Thread.ofPlatform().daemon().start(() -> System.out.writeBytes(new byte[1 << 21]));
+      System.in.transferTo(OutputStream.nullOutputStream());
+      AllocatingMain.main(arguments);
+    }
   }
 
   /** Allocates 8 GiB, and catches the error as an executor's future does. */
