@@ -22,12 +22,17 @@ slewed together between 0 and 600 µs stay unflagged, and leave their declared b
 **Cause.** These get no allowance, so they depend on the node's bound. `OscillatorTracker` combined minima from both sides of the jump. It followed only part of the jump, over two blocks, and took the
 rest for a shorter round trip. After a simulated jump of 500 µs, the node's error exceeded its bound by 420 µs at first, and by 55 µs from 150 ms on.
 
-**Fix.** A transit that is negative beyond the drift bound proves a jump. The tracker steps its offset at once, and discards the block's earlier minima. The node's bound covers its error within 30 ms.
+**Fix.** A transit that is negative beyond the drift bound proves a jump. The tracker steps its offset at once, by the smallest amount that restores causality, and discards the block's earlier minima. The node's bound covers its error within 30 ms.
+
+**Failed attempt.** The first step also added the link's minimum half round trip, which is stale when a delay has just ended. An independent model tester of the clocks started an ingress
+behind 10 to 20 ms of slightly asymmetric delay, and then ended the delay. The offset stepped by the whole delay, so the ingress lost market time and dropped its gateways, and 107 to 206 orders were refused as
+`WINDOW_CLOSED`, in 4 of 17 runs. The smallest causal step cannot exceed the estimate's error.
 
 **Cost.** The link's bound is wider by the jump for up to 100 ms.
 
 **Still open.** The reference replica's host defines market time, so an ingress on it has a bound of 0 after a jump too. Its only firm's probes equal those of a firm whose own clocks jumped, which must be flagged.
 The tracker also cannot prove a jump that is shorter than its link's one-way delay.
 
-**Tests.** `TimeSynchronizerTest.boundCoversSmallJumpOfOwnClock`. In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock`,
+**Tests.** In `TimeSynchronizerTest`: `boundCoversSmallJumpOfOwnClock` and `endOfDelayPresentAtStartKeepsNodeSynchronized`.
+In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock`,
 `sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds`, and `smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker`, an expected failure.

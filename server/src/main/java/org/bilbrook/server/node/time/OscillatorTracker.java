@@ -89,10 +89,7 @@ final class OscillatorTracker {
     }
     if (isSettled && Math.min(outboundTransitNs, inboundTransitNs) < -driftBoundNs) {
       stepOffset(
-          outboundTransitNs < inboundTransitNs
-              ? outboundTransitNs - minHalfRoundTripNs
-              : minHalfRoundTripNs - inboundTransitNs,
-          receiveNs);
+          outboundTransitNs < inboundTransitNs ? outboundTransitNs : -inboundTransitNs, receiveNs);
       return true;
     }
     outboundNs = Math.min(outboundNs, outboundTransitNs);
@@ -139,11 +136,14 @@ final class OscillatorTracker {
   /**
    * Follows a jump below {@link #MIN_JUMP_NS}. Minima from both sides of it would understate the
    * round trip, and with it the bound.
+   *
+   * @param distanceNs the smallest correction that makes the transit time nonnegative. It excludes
+   *     {@code minHalfRoundTripNs}, which is stale if the path's delay has just decreased
    */
   private void stepOffset(double distanceNs, long nowNs) {
     offsetNs += distanceNs;
     stepNs += Math.abs(distanceNs);
-    // The probe's queueing hides part of the jump until the block ends.
+    // The probe's one-way delay hides part of the jump until the block ends.
     driftBoundNs += Math.abs(distanceNs);
     minSendTimeNs = nowNs + (long) MIN_JUMP_NS;
     outboundNs = Double.POSITIVE_INFINITY;

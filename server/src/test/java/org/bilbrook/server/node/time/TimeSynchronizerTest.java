@@ -201,6 +201,30 @@ class TimeSynchronizerTest {
     assertFalse(nodes.get(index).clock.isDoubtful());
   }
 
+  @ParameterizedTest
+  @CsvSource({"19500, 20500", "20500, 19500", "9500, 10500", "10500, 9500"})
+  void endOfDelayPresentAtStartKeepsNodeSynchronized(long outboundUs, long inboundUs) {
+    startNodes();
+    Node node = nodes.get(3);
+    long maxErrorNs = Math.abs(outboundUs - inboundUs) * 1000 / 2 + 100_000;
+
+    // The delay ends at each phaseMs of the OscillatorTracker's 100 ms block.
+    for (int phaseMs = 0; phaseMs < 100; phaseMs += 10) {
+      node.network.close();
+      delayLinks(node.index, outboundUs, inboundUs, 0);
+      node.start();
+      simulation.runFor((3000 + phaseMs) * MILLISECOND_NS);
+      delayLinks(node.index, 0, 0, 0);
+      for (int elapsedMs = 0; elapsedMs < 400; elapsedMs++) {
+        simulation.runFor(MILLISECOND_NS);
+        long errorNs = Math.abs(node.getErrorNs() - nodes.getFirst().getErrorNs());
+        String message = "errorNs " + errorNs + ", phaseMs " + phaseMs + ", elapsedMs " + elapsedMs;
+        assertTrue(node.isSynchronized(), message);
+        assertTrue(errorNs <= Math.min(maxErrorNs, node.clock.getBoundNs()), message);
+      }
+    }
+  }
+
   @Test
   void nodeWhoseMonotonicClockJumpsIsUnsynchronizedAtOnce() {
     startNodes();
