@@ -15,7 +15,7 @@ from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, Rel
 from bilbrook.wire import CONNECTION_ERRORS, ServiceError
 
 _RETRY_DELAY_S = 0.1
-# Limits the logons while no relay has a leader.
+# Limits the logons while every relay is degraded.
 _DEGRADED_RETRY_DELAY_S = 0.5
 # Away from its preferred relay, a client tries to return after each delay in this range.
 _RETURN_DELAY_RANGE_S = (10.0, 20.0)
@@ -119,7 +119,10 @@ class _RelayConnector:
                     await session.connect(self._credentials, self._endpoints[index])
                     if await session.check_health(probe_count=1):
                         self._offer_candidate(session, index, cleanup)
-                    else:
+                    elif live_end_batch_number := await session.probe_live_end():
+                        # The relay is slow but has a leader, while `active` may be cut off.
+                        if active.should_move() and active.is_behind(live_end_batch_number):
+                            self._offer_candidate(session, index, cleanup)
                         delay_s = _DEGRADED_RETRY_DELAY_S
             await asyncio.sleep(delay_s)
 

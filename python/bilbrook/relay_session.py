@@ -160,6 +160,20 @@ class RelaySession:
                 await self._process_message()
         return not self._is_degraded
 
+    async def probe_live_end(self) -> int:
+        """Returns the number of a degraded relay's next batch, or 0 if the relay recovers first.
+
+        After 0 the `Locate` is still pending, so the session cannot subscribe. A relay without a
+        leader rejects the request after 1 s, which raises ConnectionError.
+        """
+        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", 0)))
+        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+            while not self._next_batch_number and self._is_degraded:
+                await self._process_message()
+        # The result is not this session's position, which Progress and locate_sequence read.
+        batch_number, self._next_batch_number = self._next_batch_number, 0
+        return batch_number
+
     async def check_liveness(self) -> bool:
         """Waits for the subscription's first key or live heartbeat; False if it is a replay."""
         async with asyncio.timeout(_REPLY_TIMEOUT_S):
@@ -198,6 +212,10 @@ class RelaySession:
             return True
         lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
         return bool(key.max_lead_ns + lag_ns > self._spread_target_ns)
+
+    def is_behind(self, live_end_batch_number: int) -> bool:
+        """Returns whether this session is stalled, or lacks a batch before the given live end."""
+        return self.is_stalled or self._next_batch_number < live_end_batch_number
 
     def should_move(self) -> bool:
         """Returns whether the relay asks its participants to move, and names another."""
