@@ -39,7 +39,7 @@ Found by an independent model tester of the first fix, which caused it.
 
 **Cause.** The unsettled baseline absorbed the opposite movement, and the deferred step was added to it.
 
-**Fix.** A proven opposite movement is subtracted from the deferred step, and restarts the baseline.
+**Fix.** A proven opposite movement is subtracted from the deferred step, and restarts the baseline. The next section revises this fix.
 
 Simulated markets in which a clock ended with the wrong status or over 100 µs out, before and after the last two fixes:
 
@@ -53,7 +53,7 @@ Simulated markets in which a clock ended with the wrong status or over 100 µs o
 | Under queues of 8 ms, 0.1 to 3 s after the logon: one worker, two workers | 100, 100 | 6, 30 | 13, 18 |
 | The same, 4 to 10 s after it | 100, 100 | 1, 19 | 2, 7 |
 
-**Cost.** A step in a session's first 0.1 s counts as an error at the logon, since no earlier offset could show its reversal. Queues can resemble a reversal.
+**Cost.** A step in a session's first 0.1 s counted as an error at the logon, since no earlier offset could show its reversal. Queues can resemble a reversal.
 
 **Failed attempts.**
 
@@ -61,6 +61,41 @@ Simulated markets in which a clock ended with the wrong status or over 100 µs o
 - Deferring the steps of the first 0.1 s too flagged all 16 lasting ones, but left 16 of the 64 reversed ones wrong.
 - The first version restarted the baseline after it had accepted the block. The empty envelope entered the new baseline with a weight of 0, and its NaN offset reached the worker's median, and so
   all its sessions. They were `HEALTHY` with a bound of 2 s, and their orders were refused. Seed 19 of `SystemSimulationTest` showed it. A restart now discards the block.
+
+## A wrong clock lost its flag
+
+Found by an independent model tester of the clocks. The fix of the reversed step caused it.
+
+**Symptom.** On a path of 1 ms, a clock stepped by 800 µs 0.3 s after its logon, and slewed back by 200 or 400 µs. On an overloaded host it was flagged for 2 s, and then stayed healthy and uncorrected with a declared bound of 21 µs.
+Orders were inverted beyond their declared bounds. So they were on a quiet host after a slew that overshot true time, or a lasting step in the session's first 0.1 s.
+
+**Causes.**
+
+- Only movements against the step were counted. Movements of both signs, such as those of market time, therefore added up to a reversal, and the baseline absorbed an overshoot.
+- A remainder under the least deferred step was discarded. That is over twice the reported bound.
+- A step before the second block was not deferred.
+
+Simulation shows each cause. The tester's partial reversal did not recur in an instrumented run, so which cause acted there is not established.
+
+**Fix.** While the baseline is unsettled, every proven movement is added to the deferred step, with its sign, and no remainder is discarded. The steps of the first two blocks are deferred again.
+
+Simulated markets of six firms. The first count is of wrong clocks that ended healthy and over 100 µs out, and the second of all that ended with the wrong status or over 100 µs out:
+
+| Case | Markets | Before the fix of the reversed step | With it | Now |
+|---|---|---|---|---|
+| A lasting step, 0.05 to 1.5 s after the logon | 84 | 13, 13 | 17, 17 | 13, 13 |
+| The same, then a slew that reverses it | 336 | 0, 233 | 0, 1 | 0, 5 |
+| The same, then a slew that reverses a part, overshoots or adds to it | 1,344 | 190, 1,035 | 475, 702 | 190, 224 |
+| A step and a slew, with jitter and queues of 200 or 600 µs | 240 | 0, 240 | 50, 61 | 0, 17 |
+| A step, with or without a slew, while market time moves by up to ±300 µs | 192 | 0, 144 | 99, 121 | 0, 28 |
+| A lasting step under queues of up to 1 ms | 480 | 0, 0 | 0, 0 | 0, 0 |
+| A lasting step under queues of up to 8 ms | 240 | 26, 30 | 12, 21 | 4, 12 |
+
+No market is in the first count now that was not in it before the fix of the reversed step. Outside the last row, all of those have a probe every 10 or 20 ms, and stepped within their first eight.
+On real processes, the tester's script showed no inversion in five runs of seven clocks each, and every wrong clock ended flagged.
+
+**Cost.** A jump of the monotonic clock in a session's first 0.1 s leaves an exact clock flagged and miscorrected, as before the fix of the reversed step. Its declared bound covers the error.
+A movement of market time that no settled peer shows enters a deferred step: 100 µs of it left a flagged clock 101 µs out.
 
 ## A repaired clock stays flagged
 
@@ -77,9 +112,11 @@ That cleared 46 of 48 simulated repairs. An independent model tester found that 
 | Case | Expected failure in `StepInNewBaselineTest` |
 |---|---|
 | Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
-| A step in a session's first 0.1 s is not flagged, and its later reversal can be | `stepInFirstTwoBlocksIsFlaggedAndCorrected` |
+| A step in a session's first eight probes counts as an error at the logon, and is not flagged | `stepInFirstEightProbesIsFlaggedAndCorrected` |
+| A jump of the monotonic clock in a session's first 0.1 s is taken for a step | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
 | The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
 
-The 48 markets in the third row above were not traced. Most have several steps or jumps within seconds.
+The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.
 
 **Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.
+`stepFollowedBySlewIsFlaggedAndCorrected`, `partlyReversedStepOfJitteryClockIsFlaggedAndCorrected`, `stepUnderOscillatingMarketTimeIsFlaggedAndCorrected` and `stepInFirstTwoBlocksIsFlaggedAndCorrected` show the lost flag.

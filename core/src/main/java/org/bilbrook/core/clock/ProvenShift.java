@@ -150,11 +150,6 @@ final class ProvenShift {
     commonShiftNs = 0;
   }
 
-  /** Returns whether there is an offset from which a movement can be proven. */
-  boolean hasOffset() {
-    return blockCount > 0;
-  }
-
   /** Returns the movement against the worker's other firms. */
   double getShiftNs() {
     return shiftNs;

@@ -76,7 +76,6 @@ final class ShiftTracker {
   /** The sum of the steps that were deferred, and are now part of a significant shift. */
   private double releasedStepNs;
 
-  private double minDeferredStepNs;
   private boolean isDeferredStepContradicted;
   private double lastDelayNs;
   private double delayChangeNs;
@@ -125,10 +124,7 @@ final class ShiftTracker {
    */
   void setLocalOffset(long timeNs, double totalOffsetNs, double maxReportedStepNs) {
     double stepNs = totalOffsetNs - deferredStepNs - localOffsetNs;
-    minDeferredStepNs = deferredStepNs == 0 ? maxReportedStepNs : minDeferredStepNs;
-    // Without an earlier offset, the transits cannot show which of the host's clocks has stepped.
-    if (proven.hasOffset()
-        && Math.abs(stepNs) > (deferredStepNs == 0 ? maxReportedStepNs : MIN_SHIFT_NS)) {
+    if (Math.abs(stepNs) > (deferredStepNs == 0 ? maxReportedStepNs : MIN_SHIFT_NS)) {
       deferredStepNs += stepNs;
     }
     boolean isResolvable =
@@ -138,7 +134,8 @@ final class ShiftTracker {
                     > Math.max(thresholdNs, 2 * (noiseNs + delayChangeNs))
                         + MIN_SHIFT_NS
                         + Math.abs(getShiftNs()));
-    if (isResolvable || isDeferredStepContradicted || Math.abs(deferredStepNs) < 2 * MIN_SHIFT_NS) {
+    boolean isNegligible = isSettled() && Math.abs(deferredStepNs) < 2 * MIN_SHIFT_NS;
+    if (isResolvable || isDeferredStepContradicted || isNegligible) {
       releasedStepNs = isDeferredStepContradicted ? 0 : releasedStepNs + deferredStepNs;
       deferredStepNs = 0;
       isDeferredStepContradicted = false;
@@ -227,7 +224,7 @@ final class ShiftTracker {
       addBlock(timeNs, common);
     }
     if (!isSettled()) {
-      reduceDeferredStep();
+      updateDeferredStep();
       proven.clearShift();
     } else if (wasBlockAccepted && !isSignificant) {
       proven.decayShift(getShiftNs(), 2 * ownNoiseNs);
@@ -236,17 +233,17 @@ final class ShiftTracker {
   }
 
   /**
-   * Subtracts a proven opposite movement, which the unsettled baseline would absorb, from the
-   * deferred step. Its cause is a slew, or a step that was the monotonic clock's.
+   * Adds a proven movement, which the unsettled baseline would absorb, to the deferred step. Its
+   * cause is a slew, or a step that was the monotonic clock's.
    */
-  private void reduceDeferredStep() {
-    double reversedNs = Numbers.clampToward(-proven.getShiftNs(), deferredStepNs, 0);
-    if (reversedNs != 0 && Math.abs(deferredStepNs - reversedNs) < minDeferredStepNs) {
-      reversedNs = deferredStepNs;
+  private void updateDeferredStep() {
+    double movementNs = proven.getShiftNs();
+    if (deferredStepNs == 0) {
+      return;
     }
-    deferredStepNs -= reversedNs;
-    localOffsetNs += reversedNs;
-    if (Math.abs(reversedNs) > 2 * MIN_SHIFT_NS) {
+    deferredStepNs += movementNs;
+    localOffsetNs -= movementNs;
+    if (Math.abs(movementNs) > 2 * MIN_SHIFT_NS) {
       reset(nowNs);
     }
   }

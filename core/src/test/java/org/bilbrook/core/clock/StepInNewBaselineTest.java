@@ -24,9 +24,18 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void stepInFirstTwoBlocksIsFlaggedAndCorrected() {
     SimulatedMarket market = createMarket(1, 1);
+    market.gateways.get(0).offsetUs = timeS -> timeS < 0.05 ? 0 : 500;
+
+    assertFinalState(market, ClockStatus.BOUND_REFUTED);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
+  void stepInFirstEightProbesIsFlaggedAndCorrected() {
+    SimulatedMarket market = createMarket(1, 1);
+    market.gateways.get(0).frameIntervalUs = 20_000;
     market.gateways.get(0).offsetUs = timeS -> timeS < 0.05 ? 0 : 500;
 
     assertFinalState(market, ClockStatus.BOUND_REFUTED);
@@ -116,7 +125,8 @@ class StepInNewBaselineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.05, 500, 0",
+    "0.05, 500, 10",
+    "0.1, 500, 0",
     "0.3, 500, 0",
     "0.3, -500, 0",
     "0.3, 500, 2",
@@ -133,6 +143,58 @@ class StepInNewBaselineTest {
         ClockStatus.HEALTHY);
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
+  void monotonicJumpInFirstTwoBlocksLeavesNoCorrection() {
+    assertFinalState(runReversedStep(createMarket(1, 1), 0.05, 500, 0), ClockStatus.HEALTHY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.05, -800, 200, 8",
+    "0.3, -800, 200, 8",
+    "0.3, 800, -400, 16",
+    "0.3, 800, -650, 26",
+    "0.3, -500, 350, 0",
+    "0.3, 400, -800, 3",
+    "0.3, -800, 1600, 60",
+    "0.3, 500, 250, 3"
+  })
+  void stepFollowedBySlewIsFlaggedAndCorrected(
+      double stepTimeS, double stepUs, double slewUs, int slewBlockCount) {
+    assertFinalState(
+        runStepAndSlew(createMarket(1, 1), stepTimeS, stepUs, slewUs, slewBlockCount),
+        ClockStatus.BOUND_REFUTED);
+  }
+
+  @Test
+  void partlyReversedStepOfJitteryClockIsFlaggedAndCorrected() {
+    SimulatedMarket market = createMarket(2, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.jitterUs = timeS -> 20;
+    gateway.reportedBoundUs = timeS -> 100;
+    gateway.uplinkQueueingUs = timeS -> 200;
+    gateway.downlinkQueueingUs = timeS -> 200;
+
+    assertFinalState(runStepAndSlew(market, 0.3, 800, -400, 16), ClockStatus.BOUND_REFUTED);
+  }
+
+  /** Proven movements of both signs must cancel, and not add up to a reversal. */
+  @ParameterizedTest
+  @ValueSource(doubles = {-800, 800})
+  void stepUnderOscillatingMarketTimeIsFlaggedAndCorrected(double errorUs) {
+    SimulatedMarket market = createMarket(1, 1);
+    market.gateways.forEach(each -> each.nodeBoundNs = 50_000);
+    market.gateways.get(0).offsetUs = timeS -> timeS < 0.3 ? 0 : errorUs;
+    for (int index = 0; index <= 40; index++) {
+      long nodeErrorNs = index % 2 == 0 ? 0 : 50_000;
+      market.gateways.forEach(each -> each.nodeErrorNs = nodeErrorNs);
+      market.runFor(0.2);
+    }
+
+    assertFinalState(market, ClockStatus.BOUND_REFUTED);
+  }
+
   /** The reversal restarts the baseline, whose next vote enters a median of only two firms. */
   @Test
   void reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow() {
@@ -143,19 +205,24 @@ class StepInNewBaselineTest {
     market.gateways.forEach(each -> assertEquals(0, each.getMeanBoundUs(), 2_000));
   }
 
-  /**
-   * Steps the stamping clock and slews both of the host's clocks back, which only the transits
-   * show. A {@code slewBlockCount} of 0 equals a jump of the monotonic clock alone.
-   */
   private static SimulatedMarket runReversedStep(
       SimulatedMarket market, double stepTimeS, double errorUs, int slewBlockCount) {
+    return runStepAndSlew(market, stepTimeS, errorUs, -errorUs, slewBlockCount);
+  }
+
+  /**
+   * Steps the stamping clock by {@code stepUs} and slews both of the host's clocks by {@code
+   * slewUs}, which only the transits show. A {@code slewBlockCount} of 0 applies both at once.
+   */
+  private static SimulatedMarket runStepAndSlew(
+      SimulatedMarket market, double stepTimeS, double stepUs, double slewUs, int slewBlockCount) {
     SimulatedGateway gateway = market.gateways.get(0);
     long originNs = gateway.monotonicOriginNs;
     market.runFor(stepTimeS);
     for (int remainingCount = slewBlockCount; remainingCount >= 0; remainingCount--) {
-      double offsetUs = errorUs * remainingCount / Math.max(1, slewBlockCount);
-      gateway.offsetUs = timeS -> offsetUs;
-      gateway.monotonicOriginNs = originNs + Math.round(1e3 * (offsetUs - errorUs));
+      double slewedUs = slewUs - slewUs * remainingCount / Math.max(1, slewBlockCount);
+      gateway.offsetUs = timeS -> stepUs + slewedUs;
+      gateway.monotonicOriginNs = originNs + Math.round(1e3 * slewedUs);
       market.runFor(0.05);
     }
     return market;
