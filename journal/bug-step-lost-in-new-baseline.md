@@ -68,16 +68,19 @@ Found by an independent model tester of the clocks. The fix of the reversed step
 
 **Symptom.** On a path of 1 ms, a clock stepped by 800 µs 0.3 s after its logon, and slewed back by 200 or 400 µs. On an overloaded host it was flagged for 2 s, and then stayed healthy and uncorrected with a declared bound of 21 µs.
 Orders were inverted beyond their declared bounds. So they were on a quiet host after a slew that overshot true time, or a lasting step in the session's first 0.1 s.
+With exponential path jitter of 2.5 ms, 6 of 14 steps lost their flag, with or without a slew.
 
 **Causes.**
 
 - Only movements against the step were counted. Movements of both signs, such as those of market time, therefore added up to a reversal, and the baseline absorbed an overshoot.
+- While every block is queued, the least delay is not the path's, and queueing passes for a proven movement.
 - A remainder under the least deferred step was discarded. That is over twice the reported bound.
 - A step before the second block was not deferred.
 
 Simulation shows each cause. The tester's partial reversal did not recur in an instrumented run, so which cause acted there is not established.
 
 **Fix.** While the baseline is unsettled, every proven movement is added to the deferred step, with its sign, and no remainder is discarded. The steps of the first two blocks are deferred again.
+A movement is ignored if the interdecile range of the recent delays exceeds both 300 µs and half the movement.
 
 Simulated markets of six firms. The first count is of wrong clocks that ended healthy and over 100 µs out, and the second of all that ended with the wrong status or over 100 µs out:
 
@@ -86,15 +89,18 @@ Simulated markets of six firms. The first count is of wrong clocks that ended he
 | A lasting step, 0.05 to 1.5 s after the logon | 84 | 13, 13 | 17, 17 | 13, 13 |
 | The same, then a slew that reverses it | 336 | 0, 233 | 0, 1 | 0, 5 |
 | The same, then a slew that reverses a part, overshoots or adds to it | 1,344 | 190, 1,035 | 475, 702 | 190, 224 |
-| A step and a slew, with jitter and queues of 200 or 600 µs | 240 | 0, 240 | 50, 61 | 0, 17 |
+| A step and a slew, with jitter and mean queueing of 200 or 600 µs | 240 | 0, 240 | 50, 61 | 0, 21 |
+| A step, with or without a partial reversal, under mean queueing of 1.2 to 5 ms | 432 | 0, 303 | 156, 309 | 0, 277 |
 | A step, with or without a slew, while market time moves by up to ±300 µs | 192 | 0, 144 | 99, 121 | 0, 28 |
 | A lasting step under queues of up to 1 ms | 480 | 0, 0 | 0, 0 | 0, 0 |
-| A lasting step under queues of up to 8 ms | 240 | 26, 30 | 12, 21 | 4, 12 |
+| A lasting step under queues of up to 8 ms | 240 | 26, 30 | 12, 21 | 4, 11 |
 
 No market is in the first count now that was not in it before the fix of the reversed step. Outside the last row, all of those have a probe every 10 or 20 ms, and stepped within their first eight.
-On real processes, the tester's script showed no inversion in five runs of seven clocks each, and every wrong clock ended flagged.
+On real processes of a loaded host, the tester's script showed no final inversion in four runs of seven clocks, two of them with the path jitter. Every wrong clock ended flagged, but those with a slew were up to 811 µs out, within their declared bounds.
 
-**Cost.** A jump of the monotonic clock in a session's first 0.1 s leaves an exact clock flagged and miscorrected, as before the fix of the reversed step. Its declared bound covers the error.
+**Failed attempts.** Without the test of the delays' range, 9 of the 432 markets with heavy queueing lost the flag, and 2 of 28 clocks on real processes. Comparing the median delay with the least one instead left 10 of 432.
+
+**Cost.** A jump of the monotonic clock in a session's first 0.1 s, or a reversal under heavy queueing, leaves an exact clock flagged and miscorrected, as before the fix of the reversed step. Its declared bound covers the error.
 A movement of market time that no settled peer shows enters a deferred step: 100 µs of it left a flagged clock 101 µs out.
 
 ## A repaired clock stays flagged
@@ -114,9 +120,10 @@ That cleared 46 of 48 simulated repairs. An independent model tester found that 
 | Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
 | A step in a session's first eight probes counts as an error at the logon, and is not flagged | `stepInFirstEightProbesIsFlaggedAndCorrected` |
 | A jump of the monotonic clock in a session's first 0.1 s is taken for a step | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
+| Under mean queueing of over 1 ms, a slew that follows a step in a new baseline is not corrected | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
 | The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
 
 The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.
 
 **Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.
-`stepFollowedBySlewIsFlaggedAndCorrected`, `partlyReversedStepOfJitteryClockIsFlaggedAndCorrected`, `stepUnderOscillatingMarketTimeIsFlaggedAndCorrected` and `stepInFirstTwoBlocksIsFlaggedAndCorrected` show the lost flag.
+`stepFollowedBySlewIsFlaggedAndCorrected`, `partlyReversedStepOfJitteryClockIsFlaggedAndCorrected`, `stepUnderOscillatingMarketTimeIsFlaggedAndCorrected`, `stepUnderHeavyQueueingStaysFlagged` and `stepInFirstTwoBlocksIsFlaggedAndCorrected` show the lost flag.

@@ -37,6 +37,9 @@ final class ShiftTracker {
   /** A delay above this multiple of the least one is a queue's or a much longer route's. */
   private static final double MIN_QUEUED_DELAY_RATIO = 1.5;
 
+  /** Up to this interdecile range of the delays, every proven movement changes a deferred step. */
+  private static final double MAX_QUIET_DELAY_SPREAD_NS = 300_000;
+
   private static final double MIN_NOISE_GAIN = 1.0 / 150;
   private static final int SETTLING_BLOCK_COUNT = 16;
   private static final int MATURE_BLOCK_COUNT = 5 * SETTLING_BLOCK_COUNT;
@@ -238,7 +241,7 @@ final class ShiftTracker {
    */
   private void updateDeferredStep() {
     double movementNs = proven.getShiftNs();
-    if (deferredStepNs == 0) {
+    if (deferredStepNs == 0 || canDelaySpreadExplain(movementNs)) {
       return;
     }
     deferredStepNs += movementNs;
@@ -246,6 +249,12 @@ final class ShiftTracker {
     if (Math.abs(movementNs) > 2 * MIN_SHIFT_NS) {
       reset(nowNs);
     }
+  }
+
+  /** A proof takes the least delay for the path's, which is false while every block is queued. */
+  private boolean canDelaySpreadExplain(double movementNs) {
+    double spreadNs = recentDelaysNs.getQuantile(0.9) - recentDelaysNs.getQuantile(0.1);
+    return spreadNs > Math.max(MAX_QUIET_DELAY_SPREAD_NS, Math.abs(movementNs) / 2);
   }
 
   /** Returns whether the last block was complete and took a known route. */

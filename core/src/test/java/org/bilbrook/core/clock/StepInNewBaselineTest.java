@@ -179,6 +179,34 @@ class StepInNewBaselineTest {
     assertFinalState(runStepAndSlew(market, 0.3, 800, -400, 16), ClockStatus.BOUND_REFUTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2500, -200", "12, 5000, 0", "10, 5000, -200"})
+  void stepUnderHeavyQueueingStaysFlagged(long seed, double queueingUs, double slewUs) {
+    SimulatedMarket market = createMarket(seed, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.frameIntervalUs = 10_000;
+    gateway.uplinkQueueingUs = timeS -> queueingUs;
+    gateway.downlinkQueueingUs = timeS -> queueingUs;
+    runStepAndSlew(market, 0.3, 800, slewUs, 16).runFor(8);
+    gateway.clearStatistics();
+    market.runFor(1);
+
+    assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
+    assertEquals(0, gateway.violationCount);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
+  void reversedStepUnderHeavyQueueingLeavesNoCorrection() {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.frameIntervalUs = 10_000;
+    gateway.uplinkQueueingUs = timeS -> 2_500;
+    gateway.downlinkQueueingUs = timeS -> 2_500;
+
+    assertFinalState(runReversedStep(market, 0.3, 500, 10), ClockStatus.HEALTHY);
+  }
+
   /** Proven movements of both signs must cancel, and not add up to a reversal. */
   @ParameterizedTest
   @ValueSource(doubles = {-800, 800})
