@@ -11,6 +11,9 @@ restore and 20 new records, and delivered from 41 without an error. Java, `tail`
 **Fix.** The first `LocateReply` turns the live end into a start sequence number, which a new epoch locates and the first batch must hold.
 If the restored log ends before it, the feed ends with `HISTORY_CHANGED`.
 
+If a restore lost records and the log has since grown past that number, the client starts there, as one with `withStartSequence` does.
+It has received nothing that the new history could contradict.
+
 **Cost.** None.
 
 **Tests.** `ChangedHistoryTest.keepsLiveEndAcrossLosslessRestoreBeforeFirstBatch` and

@@ -24,5 +24,14 @@ ingress only every 1.5 s. In a simulation, 8 of 24 outages of 11 to 22.5 s ended
 
 A fix probably needs concurrent attempts at every node.
 
+An independent model tester of the fix also got session ends with every host reachable, when seven nodes shared two cores. The probable
+cause is that handshakes saturate the ingresses, which the shorter backoff can worsen. That case has no test of its own.
+
+| Gateways; their cores | Session ends in each run, before the fix | After it |
+|---|---|---|
+| 300; 2 | 0, 0 | 0, 0 |
+| 600; 2 | 351, 283 | 0, 0 |
+| 600; 4 | 788, 740 | 1,340, 1,069, 0 |
+
 **Test.** `SessionEndTest.publishesNoEndForClientWithSlowHandshakesAfterLongOutage` failed for 3 of its 6 durations before the fix.
 `publishesNoEndAfterLongOutageWhileOtherIngressIsUnreachable` is expected to fail.
