@@ -39,6 +39,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   /** An own thread polls instead of blocking when a held batch is due within this time. */
   private static final long POLLING_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** The relay applies the same limit to the time at which it sends a key. */
+  private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final Credentials credentials;
   private final ParticipantSettings settings;
   private final Network network;
@@ -60,6 +63,12 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
   /** The state by the relay's flags alone. It decides moves, which cannot help a slow listener. */
   private FeedState relayState = FeedState.CONNECTING;
+
+  /**
+   * The remaining lag that the {@code LIVE} callback has caused. If it counted, a slow callback
+   * would end the state {@code LIVE} each time.
+   */
+  private long callbackLagNs;
 
   private @Nullable RelaySession session;
   private @Nullable RelaySession candidate;
@@ -466,7 +475,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
 
     @Override
-    public void onStreaming(RelaySession streaming, boolean isReplaying, boolean isLagging) {
+    public void onStreaming(RelaySession streaming, boolean isReplaying, long lagNs) {
       if (session != null && streaming.equals(candidate)) {
         if (isReplaying && relayState == FeedState.LIVE && !session.isDegraded()) {
           streaming.close("the relay is behind " + getRelayName());
@@ -493,11 +502,20 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         return;
       }
       relayState = isReplaying ? FeedState.REPLAYING : FeedState.LIVE;
-      FeedState newState = isLagging ? FeedState.REPLAYING : relayState;
+      if (state != FeedState.LIVE) {
+        callbackLagNs = 0;
+      } else if (lagNs != RelayClock.UNKNOWN_LAG) {
+        callbackLagNs = Math.min(callbackLagNs, lagNs);
+      }
+      FeedState newState =
+          lagNs - callbackLagNs > MAX_LIVE_LAG_NS ? FeedState.REPLAYING : relayState;
       if (newState != state) {
+        long startTimeNs = network.getClock().nanoTime();
         setState(
             newState,
             (newState == FeedState.LIVE ? "live on " : "replaying from ") + getRelayName());
+        // The factor 2 is hysteresis: after a backlog, lagNs is just below MAX_LIVE_LAG_NS.
+        callbackLagNs = 2 * (network.getClock().nanoTime() - startTimeNs);
       }
     }
 

@@ -23,8 +23,7 @@ final class RelayClock {
   /** The echo of an older probe is ignored; it would give a wider bound than any spread target. */
   private static final int RECENT_PROBE_COUNT = 64;
 
-  /** The relay applies the same limit to the time at which it sends a key. */
-  private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long UNKNOWN_LAG = -1;
 
   private final FeedCodec codec = new FeedCodec();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
@@ -41,6 +40,9 @@ final class RelayClock {
   private long echoTransitNs;
   private boolean hasFreshEcho;
   private long maxLagNs;
+
+  /** The minimum width of {@link #marketTime}, which a backlog does not increase. */
+  private long minRoundTripNs = Long.MAX_VALUE;
 
   RelayClock(ClockSource clockSource, NanoClock clock, NanoClock unslewedClock) {
     this.unslewedClock = unslewedClock.equals(clock) ? null : unslewedClock;
@@ -59,9 +61,14 @@ final class RelayClock {
       echoTransitNs = transitNs;
       probeSampler.recordServiceTime(time.sendTimeNs(), receiveTimeNs);
     }
-    marketTime.addRelayTime(time.sendTimeNs(), readBracketTimeNs(receiveTimeNs));
+    long timeNs = readBracketTimeNs(receiveTimeNs);
+    marketTime.addRelayTime(time.sendTimeNs(), timeNs);
     if (time.probeReceiveTimeNs() != 0) {
       recordProbeArrival(time.probeMonotonicNs(), time.probeReceiveTimeNs());
+    }
+    if (marketTime.isKnown()) {
+      long widthNs = marketTime.getUpperBoundNs(timeNs) - marketTime.getLowerBoundNs(timeNs);
+      minRoundTripNs = Math.min(minRoundTripNs, Math.max(0, widthNs));
     }
   }
 
@@ -111,14 +118,15 @@ final class RelayClock {
   }
 
   /**
-   * Returns whether {@code marketTimeNs}, which is 0 if unknown, is too old for a live feed. Under
-   * a lasting backlog the lower bound drifts back to the messages' times, so this uses the
-   * estimate.
+   * Returns the age of {@code marketTimeNs} beyond the path delay, or {@link #UNKNOWN_LAG}. Under a
+   * lasting backlog the lower bound drifts back to the messages' times, so this uses the estimate.
    */
-  boolean exceedsLiveLag(long marketTimeNs, long nowNs) {
-    return marketTimeNs != 0
-        && marketTime.isKnown()
-        && marketTime.getEstimateNs(readBracketTimeNs(nowNs)) - marketTimeNs > MAX_LIVE_LAG_NS;
+  long measureLagNs(long marketTimeNs, long nowNs) {
+    if (marketTimeNs == 0 || !marketTime.isKnown()) {
+      return UNKNOWN_LAG;
+    }
+    long ageNs = marketTime.getEstimateNs(readBracketTimeNs(nowNs)) - marketTimeNs;
+    return Math.max(0, ageNs - minRoundTripNs / 2);
   }
 
   /** The lower bound trails market time by the path delay, which the relay has measured. */

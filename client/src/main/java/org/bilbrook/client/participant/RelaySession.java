@@ -47,9 +47,9 @@ final class RelaySession implements ConnectionHandler {
      * The session is level with the client's position, or replays toward it.
      *
      * @param isReplaying the relay's flag, as of the time at which it sent the message
-     * @param isLagging whether the message has since become too old for a live feed
+     * @param lagNs the message's age beyond the path delay, or {@link RelayClock#UNKNOWN_LAG}
      */
-    void onStreaming(RelaySession session, boolean isReplaying, boolean isLagging);
+    void onStreaming(RelaySession session, boolean isReplaying, long lagNs);
 
     void onLocated(long startSequence);
 
@@ -338,10 +338,9 @@ final class RelaySession implements ConnectionHandler {
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
-        // The listener may have run since receiveTimeNs, which lastProgressTimeNs includes.
-        boolean isLagging =
-            relayClock.exceedsLiveLag(heartbeat.relayTime().sendTimeNs(), lastProgressTimeNs);
-        context.observer().onStreaming(this, isReplaying, isLagging);
+        // The listener may have run since receiveTimeNs.
+        long lagNs = relayClock.measureLagNs(heartbeat.relayTime().sendTimeNs(), clock.nanoTime());
+        context.observer().onStreaming(this, isReplaying, lagNs);
       }
     }
   }
@@ -364,10 +363,10 @@ final class RelaySession implements ConnectionHandler {
         relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
       }
       boolean isReplayed = batch.isReplayed;
-      boolean isLagging = relayClock.exceedsLiveLag(batch.releaseTimeNs, nowNs);
+      long lagNs = relayClock.measureLagNs(batch.releaseTimeNs, nowNs);
       pending.removeBatch(streamBatchNumber++);
       if (isReplayed || streamBatchNumber == history.getNextBatchNumber()) {
-        context.observer().onStreaming(this, isReplayed, isLagging);
+        context.observer().onStreaming(this, isReplayed, lagNs);
       }
     }
   }
