@@ -13,6 +13,7 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +133,26 @@ class CutOffRelayTest {
     assertEquals("relay-2", participant.client.getRelayName());
     assertTrue(participant.getLastBatchNumber() > tree.log.getLastBatchNumber() - 50);
     tree.assertPromisesHold();
+  }
+
+  /** The leader excludes relay-2 as slow. The firm cannot reach the healthy relay-3. */
+  @Test
+  @ExpectedFailure("journal/bug-feed-stays-on-cut-off-relay.md")
+  void movesToSlowRelayThatStillDelivers(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
+    tree.simulation.partitionHosts("relay-3", "participant-0");
+    tree.addLiveParticipants(1);
+    RecordingParticipant participant = tree.participants.getFirst();
+    tree.simulation.setDelay("replica-1", "relay-2", 50 * MILLISECOND_NS, 0);
+    tree.simulation.setDelay("relay-2", "replica-1", 50 * MILLISECOND_NS, 0);
+    tree.runBatches(6000);
+    long batchNumberAtPartition = tree.log.getLastBatchNumber();
+
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(8000);
+
+    assertEquals("relay-2", participant.client.getRelayName());
+    assertTrue(participant.getLastBatchNumber() > batchNumberAtPartition);
   }
 
   @Test
