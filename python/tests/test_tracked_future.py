@@ -32,6 +32,26 @@ def test_keeps_confirming_after_gather_rejects_argument(is_resolved_first: bool)
     run_script_in_virtual_time(script)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-python-wait-rejects-argument.md"
+)
+def test_keeps_confirming_after_wait_rejects_argument(monkeypatch: pytest.MonkeyPatch) -> None:
+    # `wait` iterates over a set, in which the future must precede the invalid argument 1.
+    monkeypatch.setattr(OutcomeFuture, "__hash__", lambda _: 0)
+
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        with pytest.raises(AttributeError):
+            await asyncio.wait([future, 1])
+        cluster.active.send_acknowledgement(1, 70)
+
+        await asyncio.sleep(4)
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
 # These two functions have the qualified names of functions in `asyncio.tasks`.
 def gather(future: asyncio.Future) -> bool:
     return future.done()
