@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -221,6 +222,27 @@ class TimeSynchronizerTest {
         String message = "errorNs " + errorNs + ", phaseMs " + phaseMs + ", elapsedMs " + elapsedMs;
         assertTrue(node.isSynchronized(), message);
         assertTrue(errorNs <= Math.min(maxErrorNs, node.clock.getBoundNs()), message);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-end-of-link-delay-loses-market-time.md")
+  void endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized() {
+    startNodes();
+    Node node = nodes.get(3);
+
+    for (int phaseMs = 0; phaseMs < 100; phaseMs += 10) {
+      node.network.close();
+      delayLinks(node.index, 10_000, 10_000, 0);
+      node.start();
+      simulation.runFor((3000 + phaseMs) * MILLISECOND_NS);
+      delayLinks(node.index, 10_000, 0, 0);
+      simulation.runFor(10 * MILLISECOND_NS);
+      delayLinks(node.index, 0, 0, 0);
+      for (int elapsedMs = 0; elapsedMs < 400; elapsedMs++) {
+        simulation.runFor(MILLISECOND_NS);
+        assertTrue(node.isSynchronized(), "phaseMs " + phaseMs + ", elapsedMs " + elapsedMs);
       }
     }
   }

@@ -1,0 +1,13 @@
+# A node that started behind a delay can lose market time when the delay ends
+
+Open. Found by a model, with the script of an independent model tester of the clocks.
+
+**Symptom.** An ingress started while its time links had delays of 9.6 and 10.4 ms. When the delays ended, it briefly lost market time in 1 of 10 runs. Its six gateways logged on again,
+and 133 orders were refused. No orders were inverted.
+
+**Probable cause.** `OscillatorTracker` can close a block when only one direction has had an undelayed probe. That round trip is a new minimum, so the offset moves by half the delay.
+The node steps its clock, and is unsynchronized during the step back. The simulation shows the loss with and without the tracker's [step after a small jump](bug-small-ingress-jump-flags-good-clocks.md).
+
+**Untried fix.** Keep a block open for one more round trip after its minimum round trip has decreased sharply.
+
+**Test.** `TimeSynchronizerTest.endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized`, an expected failure.
