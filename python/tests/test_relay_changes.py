@@ -13,7 +13,7 @@ from test_changed_history import POSITION
 from test_timeouts import VirtualTimeSelector
 from test_vectors import read_vector
 
-from bilbrook import Gateway, read_feed, relay_session
+from bilbrook import Gateway, participant, read_feed, relay_session
 from bilbrook.credentials import Endpoint
 from bilbrook.relay_session import SCHEMA_ID, VERSION
 from bilbrook.wire import Connection, decode_message, encode_message, encode_text
@@ -34,6 +34,7 @@ class ScriptedRelay:
         self.next_batch_number = 0
         # None for a relay without a leader, which does not answer `Locate`.
         self.live_end_batch_number: int | None = None
+        self.is_locate_rejected = False
         self.reported_batch_numbers: set[int] = set()
         self.probe_receive_time_ns = 1
         self.corrupt_offset: int | None = None
@@ -61,6 +62,8 @@ class ScriptedRelay:
             self._send_reply(REJECT, bytes([self.reject_status]))
         elif request.template_id == LOGON:
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
+        elif request.template_id == LOCATE and self.is_locate_rejected:
+            asyncio.get_running_loop().call_later(1, self._send_reply, REJECT, bytes([UNAVAILABLE]))
         elif request.template_id == LOCATE and self.live_end_batch_number is not None:
             self._send_reply(LOCATE_REPLY, struct.pack("<qq", self.live_end_batch_number, 1))
         elif request.template_id == PROGRESS:
@@ -352,6 +355,8 @@ def test_moves_to_degraded_relay_once_it_has_later_batch(monkeypatch: pytest.Mon
 def test_moves_from_stalled_relay_to_degraded_relay_with_leader(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    # A return attempt would open a second session at the preferred ScriptedRelay.
+    monkeypatch.setattr(participant, "_RETURN_DELAY_RANGE_S", (100, 100))
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
@@ -361,5 +366,29 @@ def test_moves_from_stalled_relay_to_degraded_relay_with_leader(
         await asyncio.sleep(35)
 
         assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
+
+    read_batch_during(script)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-feed-stays-on-cut-off-relay.md"
+)
+def test_moves_to_relay_that_rejects_locate_once_it_supplies_next_batch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
+        backup.is_locate_rejected = True
+        with mock.patch.object(preferred, "_send_batch"):
+            with mock.patch.object(backup, "_send_batch"):
+                await asyncio.sleep(10)
+            assert (preferred.subscription_count, preferred.connection_count) == (1, 2)
+
+            preferred.reject_status = UNAVAILABLE
+            await asyncio.sleep(3)
+
+        assert (preferred.connection_count, backup.connection_count) == (0, 2)
 
     read_batch_during(script)
