@@ -103,6 +103,10 @@ On real processes of a loaded host, the tester's script showed no final inversio
 **Cost.** A jump of the monotonic clock in a session's first 0.1 s, or a reversal under heavy queueing, leaves an exact clock flagged and miscorrected, as before the fix of the reversed step. Its declared bound covers the error.
 A movement of market time that no settled peer shows enters a deferred step: 100 µs of it left a flagged clock 101 µs out.
 
+**A regression of that fix,** found by another independent model tester of the clocks. A step in a session's first 0.1 s was miscorrected, or lost its flag, in 7 of 8 clocks
+whose peers had moved together earlier. A new session took the worker's whole common movement for its own. Its first total is now only the origin, at no cost.
+`stepInFirstTwoBlocksExcludesMovementOfPeersBeforeLogon` shows it.
+
 ## A repaired clock stays flagged
 
 **Symptom.** A clock logs on 500 µs out with a true report, and is set right after its baseline has settled. On the long path it stays flagged, and is miscorrected by 500 µs.

@@ -76,6 +76,7 @@ final class ProvenShift {
 
   private double commonShiftNs;
   private double commonTotalNs;
+  private boolean hasCommonTotal;
   private double previousUplinkNs = Double.POSITIVE_INFINITY;
   private double previousDownlinkNs = Double.POSITIVE_INFINITY;
 
@@ -121,7 +122,9 @@ final class ProvenShift {
 
   /** Sets the sum of the movements that the worker's firms have shared, and removes its change. */
   void setCommonTotal(double totalNs) {
-    double distanceNs = totalNs - commonTotalNs;
+    // The first total precedes this session.
+    double distanceNs = hasCommonTotal ? totalNs - commonTotalNs : 0;
+    hasCommonTotal = true;
     commonTotalNs = totalNs;
     shiftNs -= distanceNs;
     commonShiftNs += distanceNs;

@@ -31,6 +31,23 @@ class StepInNewBaselineTest {
     assertFinalState(market, ClockStatus.BOUND_REFUTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-500, 500", "-500, -500", "500, 500", "500, -500"})
+  void stepInFirstTwoBlocksExcludesMovementOfPeersBeforeLogon(double peerErrorUs, double errorUs) {
+    var market = new SimulatedMarket(1, 1);
+    for (int index = 0; index < 5; index++) {
+      SimulatedGateway peer = market.addGateway(0, 0, 20, 30);
+      peer.offsetUs = SimulatedGateway.createRamp(peerErrorUs, 0, 6, 2.5);
+      peer.reportedBoundUs = timeS -> timeS < 10 ? 520 : 20;
+      peer.isMonotonicDisciplined = true;
+    }
+    market.runFor(16);
+    SimulatedGateway gateway = market.addGateway(0, 0, 20, 1_500);
+    gateway.offsetUs = timeS -> timeS < 16.05 ? 0 : errorUs;
+
+    assertFinalState(market, gateway, ClockStatus.BOUND_REFUTED);
+  }
+
   @Test
   @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void stepInFirstEightProbesIsFlaggedAndCorrected() {
@@ -294,7 +311,11 @@ class StepInNewBaselineTest {
   }
 
   private static void assertFinalState(SimulatedMarket market, ClockStatus expectedStatus) {
-    SimulatedGateway gateway = market.gateways.get(0);
+    assertFinalState(market, market.gateways.get(0), expectedStatus);
+  }
+
+  private static void assertFinalState(
+      SimulatedMarket market, SimulatedGateway gateway, ClockStatus expectedStatus) {
     market.runFor(8);
     gateway.clearStatistics();
     market.runFor(1);
