@@ -15,8 +15,6 @@ from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, Rel
 from bilbrook.wire import CONNECTION_ERRORS, ServiceError
 
 _RETRY_DELAY_S = 0.1
-# Limits the logons while every relay is degraded.
-_DEGRADED_RETRY_DELAY_S = 0.5
 # Away from its preferred relay, a client tries to return after each delay in this range.
 _RETURN_DELAY_RANGE_S = (10.0, 20.0)
 
@@ -109,7 +107,6 @@ class _RelayConnector:
         rotation = EndpointRotation(self._endpoints)
         while self._candidate is None and active.should_move():
             index = rotation.select_next_index(index)
-            delay_s = _RETRY_DELAY_S
             if self._endpoints[index].node != active_node:
                 with (
                     contextlib.suppress(*CONNECTION_ERRORS, ServiceError),
@@ -117,14 +114,8 @@ class _RelayConnector:
                 ):
                     session = RelaySession(cleanup)
                     await session.connect(self._credentials, self._endpoints[index])
-                    if await session.check_health(probe_count=1):
-                        self._offer_candidate(session, index, cleanup)
-                    elif live_end_batch_number := await session.probe_live_end():
-                        # The relay is slow but has a leader, while `active` may be cut off.
-                        if active.should_move() and active.is_behind(live_end_batch_number):
-                            self._offer_candidate(session, index, cleanup)
-                        delay_s = _DEGRADED_RETRY_DELAY_S
-            await asyncio.sleep(delay_s)
+                    self._offer_candidate(session, index, cleanup)
+            await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _connect_candidate(self) -> None:
         while self._candidate is None:

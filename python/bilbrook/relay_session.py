@@ -153,26 +153,12 @@ class RelaySession:
             await self._process_message()
         return self._next_batch_number, self._located_sequence
 
-    async def check_health(self, probe_count: int = _CLOCK_SAMPLE_COUNT) -> bool:
-        """Waits for `probe_count` echoed probes, and returns whether the relay is not degraded."""
+    async def check_health(self) -> bool:
+        """Waits until the path is measured, and returns whether the relay is not degraded."""
         async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while len(self._probe_arrivals_ns) < probe_count and not self._is_degraded:
+            while len(self._probe_arrivals_ns) < _CLOCK_SAMPLE_COUNT and not self._is_degraded:
                 await self._process_message()
         return not self._is_degraded
-
-    async def probe_live_end(self) -> int:
-        """Returns the number of a degraded relay's next batch, or 0 if the relay recovers first.
-
-        After 0 the `Locate` is still pending, so the session cannot subscribe. A relay without a
-        leader rejects the request after 1 s, which raises ConnectionError.
-        """
-        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", 0)))
-        async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while not self._next_batch_number and self._is_degraded:
-                await self._process_message()
-        # The result is not this session's position, which Progress and locate_sequence read.
-        batch_number, self._next_batch_number = self._next_batch_number, 0
-        return batch_number
 
     async def check_liveness(self) -> bool:
         """Waits for the subscription's first key or live heartbeat; False if it is a replay."""
@@ -212,10 +198,6 @@ class RelaySession:
             return True
         lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
         return bool(key.max_lead_ns + lag_ns > self._spread_target_ns)
-
-    def is_behind(self, live_end_batch_number: int) -> bool:
-        """Returns whether this session is stalled, or lacks a batch before the given live end."""
-        return self.is_stalled or self._next_batch_number < live_end_batch_number
 
     def should_move(self) -> bool:
         """Returns whether the relay asks its participants to move, and names another."""

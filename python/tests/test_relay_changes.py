@@ -13,13 +13,12 @@ from test_changed_history import POSITION
 from test_timeouts import VirtualTimeSelector
 from test_vectors import read_vector
 
-from bilbrook import Gateway, participant, read_feed, relay_session
+from bilbrook import Gateway, read_feed, relay_session
 from bilbrook.credentials import Endpoint
 from bilbrook.relay_session import SCHEMA_ID, VERSION
 from bilbrook.wire import Connection, decode_message, encode_message, encode_text
 
 LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
-LOCATE, LOCATE_REPLY = 9, 10
 UNAVAILABLE, UNAUTHORIZED = 1, 2
 FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED = 2, 4, 8
 SECRET = bytes(16)
@@ -32,10 +31,6 @@ class ScriptedRelay:
         self.reject_status = 0
         self.heartbeat_flags = 0
         self.next_batch_number = 0
-        # None for a relay without a leader, which does not answer `Locate`.
-        self.live_end_batch_number: int | None = None
-        self.is_locate_rejected = False
-        self.reported_batch_numbers: set[int] = set()
         self.probe_receive_time_ns = 1
         self.corrupt_offset: int | None = None
         self.key = bytearray(read_vector("feed", "Key"))
@@ -62,12 +57,7 @@ class ScriptedRelay:
             self._send_reply(REJECT, bytes([self.reject_status]))
         elif request.template_id == LOGON:
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
-        elif request.template_id == LOCATE and self.is_locate_rejected:
-            asyncio.get_running_loop().call_later(1, self._send_reply, REJECT, bytes([UNAVAILABLE]))
-        elif request.template_id == LOCATE and self.live_end_batch_number is not None:
-            self._send_reply(LOCATE_REPLY, struct.pack("<qq", self.live_end_batch_number, 1))
         elif request.template_id == PROGRESS:
-            self.reported_batch_numbers.update(request.unpack_fields("q"))
             block = struct.pack(
                 "<qqqBq",
                 1,
@@ -318,6 +308,9 @@ def test_keeps_degraded_relay_until_another_accepts_logon(monkeypatch: pytest.Mo
     read_batch_during(script)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-python-moves-to-degraded-relay.md"
+)
 def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
@@ -334,61 +327,14 @@ def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.Monkey
     read_batch_during(script)
 
 
-def test_moves_to_degraded_relay_once_it_has_later_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_moves_to_degraded_relay_that_has_later_batch(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
-        backup.live_end_batch_number = POSITION.next_batch_number + 1
+        backup.next_batch_number = POSITION.next_batch_number + 2
         await asyncio.sleep(10)
-        assert (preferred.subscription_count, backup.subscription_count) == (1, 0)
 
-        backup.live_end_batch_number += 1
-        await asyncio.sleep(0.8)
-
-        assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
-        assert backup.reported_batch_numbers == {0, POSITION.next_batch_number + 1}
-
-    read_batch_during(script)
-
-
-def test_moves_from_stalled_relay_to_degraded_relay_with_leader(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    # A return attempt would open a second session at the preferred ScriptedRelay.
-    monkeypatch.setattr(participant, "_RETURN_DELAY_RANGE_S", (100, 100))
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
-    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
-        backup.heartbeat_flags = FLAG_DEGRADED
-        backup.live_end_batch_number = POSITION.next_batch_number + 1
-        await asyncio.sleep(35)
-
-        assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
-
-    read_batch_during(script)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-feed-stays-on-cut-off-relay.md"
-)
-def test_moves_to_relay_that_rejects_locate_once_it_supplies_next_batch(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
-    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
-        backup.is_locate_rejected = True
-        with mock.patch.object(preferred, "_send_batch"):
-            with mock.patch.object(backup, "_send_batch"):
-                await asyncio.sleep(10)
-            assert (preferred.subscription_count, preferred.connection_count) == (1, 2)
-
-            preferred.reject_status = UNAVAILABLE
-            await asyncio.sleep(3)
-
-        assert (preferred.connection_count, backup.connection_count) == (0, 2)
+        assert backup.subscription_count > 0
 
     read_batch_during(script)
