@@ -11,3 +11,6 @@ The node steps its clock, and is unsynchronized during the step back. The simula
 **Untried fix.** Keep a block open for one more round trip after its minimum round trip has decreased sharply.
 
 **Test.** `TimeSynchronizerTest.endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized`, an expected failure.
+
+An independent model tester compared the tracker before and after [its last changes](bug-small-ingress-jump-flags-good-clocks.md), with delays of 20 ms on real processes. When both directions
+recovered together, 0 and 1 of 20 trials lost market time. When the outbound one recovered 30 ms later, 6 and 3 of 10 did.

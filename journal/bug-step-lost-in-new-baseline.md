@@ -107,6 +107,12 @@ A movement of market time that no settled peer shows enters a deferred step: 100
 whose peers had moved together earlier. A new session took the worker's whole common movement for its own. Its first total is now only the origin, at no cost.
 `stepInFirstTwoBlocksExcludesMovementOfPeersBeforeLogon` shows it.
 
+**A second regression is open.** That tester also had the peers repair a common error of 500 µs just after a distant clock's step in its new baseline. The peers' movement
+is subtracted from the deferred step, although the clock's own transits did not move. It ended healthy and 500 µs out in 5 of 10 runs, against 0 of 5 before the fix of the reversed step, and
+one long run had 193 inversions. Limiting the cancellation to the clock's own movement has not been tried.
+
+The fixes were kept. Undoing them fails 23 cases of `StepInNewBaselineTest`, and restores a loss of the flag that needs only one step and congestion: 26 of 240 markets instead of 4.
+
 ## A repaired clock stays flagged
 
 **Symptom.** A clock logs on 500 µs out with a true report, and is set right after its baseline has settled. On the long path it stays flagged, and is miscorrected by 500 µs.
@@ -122,9 +128,10 @@ That cleared 46 of 48 simulated repairs. An independent model tester found that 
 | Case | Expected failure in `StepInNewBaselineTest` |
 |---|---|
 | Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
+| A common step of the peers cancels a step in a new baseline | `commonRepairOfPeersDoesNotCancelStepInNewBaseline` |
 | A step in a session's first eight probes counts as an error at the logon, and is not flagged | `stepInFirstEightProbesIsFlaggedAndCorrected` |
-| A jump of the monotonic clock in a session's first 0.1 s is taken for a step | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
-| Under mean queueing of over 1 ms, a slew that follows a step in a new baseline is not corrected | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
+| A jump of the monotonic clock in a session's first 0.1 s is taken for a step; on a loaded host, so was one at 0.3 s | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
+| Under queueing, a slew that follows a step in a new baseline is not corrected: in 3 of 20 markets at a mean of 0.6 ms, in 16 of 20 at 1 ms, and from 0.3 ms on a loaded host | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
 | The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
 
 The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.
