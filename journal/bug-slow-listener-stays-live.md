@@ -22,6 +22,7 @@ the first batch that the relay does not replay, since it would otherwise never e
 **Cost.** A client is `LIVE` while it processes the backlog from its `LIVE` callback. A path whose round trip grows by over 500 ms during a session looks like a backlog.
 A client that was paused for over 250 ms reports `REPLAYING` and then `LIVE`, even in an idle market. A batch can have a release
 time while the state is `REPLAYING`. An estimate that is over 250 ms too high, as after a forward jump of the client's or the relay's clock, gives `REPLAYING`
-until it recovers. The late mark already rests on the same bounds.
+until it recovers. That took 7 s for a jump of 1 s. The late mark already rests on the same bounds.
+The limit has no hysteresis: a downlink that grew to about 250 ms gave 74 to 182 state changes in 8 s. Each stall of over 250 ms runs the `LIVE` callback again.
 
 **Test.** `FeedReplayTest.reportsReplayingWhileBatchesWaitInSocket`, `SlowListenerStateTest` and `LiveStateStabilityTest`.
