@@ -10,3 +10,30 @@
 Idle time alone does not count, and neither does the mere absence of an overlap, which a sparse backdater rarely shows.
 
 **Tests.** `ClockPenaltyTest.backdatingFlagEndsAtLowOrderRate` and `idleTimeAndOneFreshOrderDoNotEndBackdatingFlag`.
+
+## With a frame interval above the excess
+
+The tester's script still failed in 4 of 9 runs. In seven of them, recovery took 7 to 18 s.
+
+**Cause.** The market's frame interval was 4 ms. An honest order waits up to that long, so only a quarter were younger than the excess of 1 ms. The others fit
+a backdater as well, so no rule in the detector alone can help: even one young order is missing for 10 s in about 1% of such runs.
+
+**Fix.** A flagged gateway with few orders gets a linger time of 0, so each of its orders is evidence. Its window does not change. The script then passed 6 of 6 runs, with recovery after 2.4 to 4.3 s.
+
+**Failed attempt.** With that change alone, a gateway that kept backdating lost its flag in 2 of 4 simulated cases. The excess is an upper bound of the shift, so
+a backdated order that is sent at once can be younger. An order now has to be younger than the median overlap, which is a lower bound.
+
+Simulated markets with a frame interval of 4 ms, shifts of 300 and 1,000 µs, and then two orders a second:
+
+| Result | Markets | Before | After |
+|---|---|---|---|
+| Still flagged after six honest orders | 24 | 24 | 0 |
+| A backdater loses its flag within 40 orders | 48 | 5 | 0 |
+| The same, after a new logon | 48 | 14 | 2 |
+
+**Cost.** Such a gateway sends one more frame for each order, and no datagrams, until its flag ends.
+
+**Open.** A clock summary has no overlaps, so a new session takes half of the excess as the lower bound. That is wrong if the excess is overestimated more than twofold.
+Accepting only fresh orders there would keep a repaired client with over 50 µs between stamp and frame flagged for 120 orders. Storing the overlap changes the log's format, and was not tried.
+
+**Tests.** `BackdatingRecoveryTest`, in which `continuedBackdatingKeepsFlagAfterLogonWithOverestimatedExcess` is expected to fail.

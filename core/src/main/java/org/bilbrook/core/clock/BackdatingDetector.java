@@ -29,6 +29,9 @@ final class BackdatingDetector {
   /** The age of the youngest order in each recent interval without a fresh one. */
   private final SampleWindow recentAgesNs = new SampleWindow(16);
 
+  /** The overlaps of recent suspect intervals. Each is a lower bound of the shift. */
+  private final SampleWindow recentOverlapsNs = new SampleWindow(16);
+
   private final double[] recentExcessesNs = new double[8];
   private int excessIndex;
   private long intervalStartNs;
@@ -81,6 +84,9 @@ final class BackdatingDetector {
   void restoreState(double restoredExcessNs) {
     excessNs = restoredExcessNs;
     Arrays.fill(recentExcessesNs, restoredExcessNs);
+    // A summary has no overlaps, and its excess is an upper bound of the shift.
+    recentOverlapsNs.clear();
+    recentOverlapsNs.addValue(restoredExcessNs / 2);
   }
 
   private void closeInterval() {
@@ -93,7 +99,9 @@ final class BackdatingDetector {
     } else {
       if (suspectCount == 0 && excessNs == 0) {
         recentAgesNs.clear();
+        recentOverlapsNs.clear();
       }
+      recentOverlapsNs.addValue(maxOverlapNs);
       recentAgesNs.addValue(minAgeNs);
       recoveryScore = 0;
       contradictionTimeNs = Long.MAX_VALUE;
@@ -113,9 +121,10 @@ final class BackdatingDetector {
   }
 
   private void addRecoveryScore(int score) {
-    // An order that is younger than the excess also speaks for the time since the last such order.
+    // An order that is younger than the shift also speaks for the time since the last such order.
     double weight = 1;
-    if (minAgeNs < excessNs - TOLERANCE_NS) {
+    if (excessNs > 0
+        && minAgeNs < Math.max(TOLERANCE_NS, recentOverlapsNs.getMedian() - TOLERANCE_NS)) {
       double elapsedNs = (double) intervalStartNs - (double) contradictionTimeNs;
       weight = Math.max(1, elapsedNs / INTERVAL_NS);
       contradictionTimeNs = intervalStartNs;

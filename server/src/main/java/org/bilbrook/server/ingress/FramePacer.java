@@ -112,6 +112,14 @@ final class FramePacer {
     return pace.isOnDemand ? Math.max(0, intervalNs - marginNs) : intervalNs;
   }
 
+  /**
+   * Returns the linger time to announce. An order that has waited for a frame resembles a backdated
+   * one, so a flagged gateway with few orders sends each at once, as evidence for its recovery.
+   */
+  long selectAnnouncedLingerNs(SessionPace pace) {
+    return pace.isLightBackdater ? 0 : selectLingerNs(pace);
+  }
+
   /** Returns how long a slot waits for a gateway on demand, or 0 if it waits for the watermark. */
   long computeAllowanceNs(SessionPace pace) {
     if (!pace.isOnDemand) {
@@ -152,7 +160,12 @@ final class FramePacer {
     pace.isOnDemand =
         lightHeartbeatIntervalNs > intervalNs
             && !pace.stampPosition.isLow()
-            && busyNs <= (pace.isOnDemand ? LIGHT_BURST_COUNT : 1) * costNs;
+            && isLight(pace, pace.isOnDemand, nowNs);
+  }
+
+  /** Records whether the gateway is flagged as a backdater, after the arrivals of its frame. */
+  void recordBackdating(SessionPace pace, boolean isBackdating, long nowNs) {
+    pace.isLightBackdater = isBackdating && isLight(pace, pace.isLightBackdater, nowNs);
   }
 
   /** Returns whether outcomes may be sent now, instead of after their gateway's next frame. */
@@ -172,6 +185,11 @@ final class FramePacer {
     }
     return ++pace.frameCount % Math.max(framesPerReply, hasOutcomes ? 1 : MIN_FRAMES_PER_TIMESTAMP)
         == 0;
+  }
+
+  private boolean isLight(SessionPace pace, boolean wasLight, long nowNs) {
+    return pace.busyEndNs - nowNs
+        <= (wasLight ? LIGHT_BURST_COUNT : 1) * INTERVALS_PER_LIGHT_ARRIVAL * intervalNs;
   }
 
   private boolean isIntervalMuchShorter(SessionPace pace) {

@@ -138,6 +138,8 @@ final class FrameProcessor {
     session.estimator.setBacklogged(
         !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);
     pacer.recordArrivals(session.pace, frame.stampCount, receiveTimeNs);
+    pacer.recordBackdating(
+        session.pace, session.estimator.getStatus() == ClockStatus.BACKDATING, receiveTimeNs);
     if (session.estimator.getStatus().isBeyondWindow()) {
       session.window.isAwaited = false;
       session.window.minOpenNs = 0;

@@ -155,7 +155,7 @@ final class ReplyWriter {
       pace.announcedLingerNs = FramePacer.PUBLISHER_LINGER_NS;
     } else {
       pace.announcedIntervalNs = pacer.selectHeartbeatIntervalNs(pace);
-      pace.announcedLingerNs = pacer.selectLingerNs(pace);
+      pace.announcedLingerNs = pacer.selectAnnouncedLingerNs(pace);
       session.window.extendAllowance(pacer.computeAllowanceNs(pace));
     }
     statusEncoder

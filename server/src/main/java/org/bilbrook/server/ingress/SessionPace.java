@@ -19,6 +19,9 @@ final class SessionPace {
   /** True if the gateway is to send when it has orders, and only rarely otherwise. */
   boolean isOnDemand;
 
+  /** True if the gateway is flagged as a backdater, and has few orders. */
+  boolean isLightBackdater;
+
   /** True if the last frame was a datagram. */
   boolean isUsingDatagrams;
 

@@ -1,0 +1,94 @@
+package org.bilbrook.server.ingress;
+
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
+import static org.bilbrook.server.ingress.OrderEntryFixture.SETTINGS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A flagged gateway with few orders, and a frame interval longer than its excess. */
+class BackdatingRecoveryTest {
+  private OrderEntryFixture fixture;
+  private SimulatedGateway gateway;
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 1000", "2, 4, 1000", "3, 4, 300", "4, 2, 300"})
+  void sixHonestOrdersEndFlag(long seed, int frameIntervalMs, int backdatingUs) {
+    flagGateway(seed, frameIntervalMs, backdatingUs, 3);
+
+    submitOrders(6, 500, 0);
+
+    assertEquals(List.of(ClockStatus.BACKDATING, ClockStatus.HEALTHY), gateway.clockNotices);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 1000, 3", "2, 4, 300, 3", "3, 4, 1000, 100", "4, 4, 300, 100"})
+  void continuedBackdatingKeepsFlag(
+      long seed, int frameIntervalMs, int backdatingUs, int initialOrderIntervalMs) {
+    flagGateway(seed, frameIntervalMs, backdatingUs, initialOrderIntervalMs);
+
+    submitOrders(40, 500, backdatingUs);
+
+    assertEquals(List.of(ClockStatus.BACKDATING), gateway.clockNotices);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1000, 3", "2, 300, 3", "3, 1000, 100", "4, 300, 100", "5, 300, 100"})
+  void continuedBackdatingKeepsFlagAfterLogon(
+      long seed, int backdatingUs, int initialOrderIntervalMs) {
+    flagGateway(seed, 4, backdatingUs, initialOrderIntervalMs);
+    gateway.network.close();
+    fixture.runMilliseconds(100);
+    gateway = fixture.logOn(0);
+    fixture.runMilliseconds(1500);
+
+    submitOrders(40, 500, backdatingUs);
+
+    assertEquals(List.of(ClockStatus.BACKDATING), gateway.clockNotices);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
+  void continuedBackdatingKeepsFlagAfterLogonWithOverestimatedExcess() {
+    continuedBackdatingKeepsFlagAfterLogon(103, 300, 3);
+  }
+
+  private void flagGateway(long seed, int frameIntervalMs, int backdatingUs, int orderIntervalMs) {
+    var settings =
+        new IngressSettings(
+            SETTINGS.slotNs(),
+            frameIntervalMs * MILLISECOND_NS,
+            SETTINGS.maxFramesPerSecond(),
+            SETTINGS.slackNs(),
+            SETTINGS.maxSharedStallNs(),
+            SETTINGS.silenceTimeoutNs(),
+            SETTINGS.maxRetainedBytes(),
+            SETTINGS.datagrams());
+    fixture = new OrderEntryFixture(seed, 1, settings);
+    fixture.startTrading(3, 200);
+    gateway = fixture.gateways.getFirst();
+    fixture.runMilliseconds(1000);
+    gateway.setOrderRate(0);
+    fixture.runMilliseconds(100);
+    for (int count = 0; count < 1000 && gateway.clockNotices.isEmpty(); count++) {
+      submitOrders(1, orderIntervalMs, backdatingUs);
+    }
+    assertEquals(List.of(ClockStatus.BACKDATING), gateway.clockNotices);
+    fixture.runMilliseconds(600);
+  }
+
+  /** Each order has a random phase relative to the frames. */
+  private void submitOrders(int orderCount, int intervalMs, int backdatingUs) {
+    for (int count = 0; count < orderCount; count++) {
+      gateway.submitOrder(-1000L * backdatingUs);
+      fixture.simulation.runFor(
+          intervalMs * MILLISECOND_NS
+              + fixture.simulation.getRandom().nextLong(4 * MILLISECOND_NS));
+    }
+  }
+}
