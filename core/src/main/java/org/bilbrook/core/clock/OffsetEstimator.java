@@ -361,6 +361,9 @@ final class OffsetEstimator {
     if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
       inferredBaselineId = PathEvidence.NO_BASELINE;
     }
+    if (fit.isFitted() && newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
+      shift.addMarketOffsetChange((double) (newFit.getMarketOffsetNs() - fit.getMarketOffsetNs()));
+    }
     if (shift.getDeferredStepNs() != 0
         && (newFit.getMarketOffsetNs() - fit.getMarketOffsetNs()) / shift.getDeferredStepNs()
             > 0.5) {

@@ -158,6 +158,11 @@ final class ProvenShift {
     return shiftNs;
   }
 
+  /** Returns the movement of the worker's firms that {@link #getShiftNs()} is net of. */
+  double getCommonShiftNs() {
+    return commonShiftNs;
+  }
+
   /** Returns the offset from market time on the shortest path, less the shift. */
   double getUnshiftedOffsetNs() {
     return (shortestPath.minOffsetNs + shortestPath.maxOffsetNs) / 2 - shiftNs;

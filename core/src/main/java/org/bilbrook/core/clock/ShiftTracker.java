@@ -57,6 +57,7 @@ final class ShiftTracker {
   private final TrendFilter delayFilter = new TrendFilter();
   private final SampleWindow recentDelaysNs = new SampleWindow(16);
   private final StandbyFlow standby = new StandbyFlow();
+  private final ExcludedMovement excluded = new ExcludedMovement();
 
   private int settlingRestartCount;
   private long startTimeNs;
@@ -142,6 +143,7 @@ final class ShiftTracker {
       releasedStepNs = isDeferredStepContradicted ? 0 : releasedStepNs + deferredStepNs;
       deferredStepNs = 0;
       isDeferredStepContradicted = false;
+      excluded.clearSums();
     }
     double offsetNs = totalOffsetNs - deferredStepNs;
     boolean isStep = Math.abs(offsetNs - localOffsetNs) > MIN_SHIFT_NS;
@@ -186,6 +188,15 @@ final class ShiftTracker {
   /** Makes the deferred steps part of the next local offset. */
   void releaseDeferredStep() {
     isDeferredStepContradicted = true;
+  }
+
+  /** Records a change of the market offset, which shows that the peers have a new consensus. */
+  void addMarketOffsetChange(double changeNs) {
+    // A fit can show the peers' step before their votes do, and before this clock steps.
+    excluded.addMarketOffsetChange(changeNs);
+    if (deferredStepNs != 0) {
+      applyExclusion();
+    }
   }
 
   /** Sets the error bound of the worker's market time. */
@@ -246,9 +257,20 @@ final class ShiftTracker {
     }
     deferredStepNs += movementNs;
     localOffsetNs -= movementNs;
+    excluded.addMovements(movementNs + proven.getCommonShiftNs(), proven.getCommonShiftNs());
+    applyExclusion();
     if (Math.abs(movementNs) > 2 * MIN_SHIFT_NS) {
       reset(nowNs);
     }
+  }
+
+  /** Removes the peers' repair of a common error from the deferred step, and keeps the shift. */
+  private void applyExclusion() {
+    double changeNs = excluded.updateExclusion(deferredStepNs);
+    deferredStepNs += changeNs;
+    localOffsetNs -= changeNs;
+    baseline.moveOffset(-changeNs);
+    envelope.baseline.moveOffset(-changeNs);
   }
 
   /** A proof takes the least delay for the path's, which is false while every block is queued. */

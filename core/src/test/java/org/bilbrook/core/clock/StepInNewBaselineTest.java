@@ -49,7 +49,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void commonRepairOfPeersDoesNotCancelStepInNewBaseline() {
     var market = new SimulatedMarket(1, 1);
     for (int index = 0; index < 5; index++) {
