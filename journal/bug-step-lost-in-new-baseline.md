@@ -107,11 +107,45 @@ A movement of market time that no settled peer shows enters a deferred step: 100
 whose peers had moved together earlier. A new session took the worker's whole common movement for its own. Its first total is now only the origin, at no cost.
 `stepInFirstTwoBlocksExcludesMovementOfPeersBeforeLogon` shows it.
 
-**A second regression is open.** That tester also had the peers repair a common error of 500 µs just after a distant clock's step in its new baseline. The peers' movement
-is subtracted from the deferred step, although the clock's own transits did not move. It ended healthy and 500 µs out in 5 of 10 runs, against 0 of 5 before the fix of the reversed step, and
-one long run had 193 inversions. Limiting the cancellation to the clock's own movement has not been tried.
-
 The fixes were kept. Undoing them fails 23 cases of `StepInNewBaselineTest`, and restores a loss of the flag that needs only one step and congestion: 26 of 240 markets instead of 4.
+
+## The peers' repair cancelled a step
+
+Found by the same model tester. The fix of the reversed step caused it.
+
+**Symptom.** The peers repaired a common error of 500 µs just after a distant clock's step in its new baseline. The clock ended healthy and 500 µs out in 5 of 10 runs, against 0 of 5 before the fix of the reversed step.
+One long run had 193 inversions.
+
+**Cause.** The peers' movement was taken for that of market time and subtracted from the deferred step, although the clock's own transits did not move.
+
+**Fix.** The peers' movement reduces a deferred step only as far as the clock's own transits or the market offset have moved the same way (`ExcludedMovement`).
+
+On real processes, with seven peers and three distant clocks, all three ended healthy and about 500 µs out in 5 of 6 runs before the fix. After it, all were flagged and within 81 µs in 6 of 6.
+One run of each build without the repair was right.
+
+9,000 seeded markets of six firms combine steps, slews, monotonic jumps, movements of market time and of the peers, queues, and one or two workers. *Wrong* is over 100 µs from the peers at the end:
+
+| The peers | Markets | Wrong and healthy: before, after | Wrong: before, after |
+|---|---|---|---|
+| Do not move | 2,242 | 115, 112 | 412, 418 |
+| Repair an error in the step's direction, by a step | 1,136 | 252, 149 | 877, 748 |
+| The same, by a slew | 1,155 | 304, 194 | 987, 843 |
+| Repair an error against the step's direction | 2,300 | 258, 257 | 1,922, 1,924 |
+| Step away from true time, in the step's direction | 1,097 | 496, 496 | 633, 638 |
+| The same, against it | 1,070 | 199, 189 | 457, 458 |
+| All | 9,000 | 1,624, 1,397 | 5,288, 5,029 |
+
+The first count rose for no kind of movement of the clock or of market time, no kind of queue and no worker count. The same 72 markets, all with peers that step away from true time, had disjoint declared intervals before and after.
+
+**Cost.** 231 markets left the first count and 4 entered it. Two of those were wrong but flagged before. In the other two the peers' corrections [oscillate](#still-open); one is a lasting step without queues or a movement of market time, a class
+that went from 15 to 16 of 51. 20 markets entered the second count, 16 of them while market time moved.
+
+**Failed attempts.** Each count is of markets that became wrong and healthy.
+
+- Limiting the peers' movement to the clock's own, and nothing else: 61 of 3,000. Most had peers that stepped to a new consensus.
+- Also counting the market offset, but letting the limit make the step smaller: 26 of 3,000. A slew during an opposite movement of market time looks like the peers' repair.
+- One signed sum of the clock's movements: 10 of 15,000, and 121 became wrong, since a reversal hid a later jump of market time.
+- Subtracting the common movement from each proven shift a block earlier, against the oscillation: 85 of 4,000, and 29 more had disjoint declared intervals.
 
 ## A repaired clock stays flagged
 
@@ -128,13 +162,21 @@ That cleared 46 of 48 simulated repairs. An independent model tester found that 
 | Case | Expected failure in `StepInNewBaselineTest` |
 |---|---|
 | Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
-| A common step of the peers cancels a step in a new baseline | `commonRepairOfPeersDoesNotCancelStepInNewBaseline` |
 | A step in a session's first eight probes counts as an error at the logon, and is not flagged | `stepInFirstEightProbesIsFlaggedAndCorrected` |
 | A jump of the monotonic clock in a session's first 0.1 s is taken for a step; on a loaded host, so was one at 0.3 s | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
 | Under queueing, a slew that follows a step in a new baseline is not corrected: in 3 of 20 markets at a mean of 0.6 ms, in 16 of 20 at 1 ms, and from 0.3 ms on a loaded host | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
 | The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
 
+A model found three more in the sweep of 9,000 markets. They occur with and without the last fix, and have been seen only in simulation:
+
+| Case | Expected failure in `CommonMovementTest` |
+|---|---|
+| The peers' repair against the direction of a step in a new baseline is added to it. The clock is flagged, and miscorrected by the repair | `oppositeRepairOfPeersDoesNotEnlargeStep` |
+| After a distant clock's baseline has settled, the peers' repair counts as its own shift. An exact clock stays healthy, and is miscorrected by the repair | `repairOfPeersAfterSettledBaselineLeavesNoCorrection` |
+| When a worker's firms step in adjacent blocks, their steps can be released and deferred again in turn, so their corrections alternate by the step in every block. In one market that lasted to the end of a run of 90 s | `staggeredStepOfPeersDoesNotOscillateCorrections` |
+
 The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.
 
 **Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.
 `stepFollowedBySlewIsFlaggedAndCorrected`, `partlyReversedStepOfJitteryClockIsFlaggedAndCorrected`, `stepUnderOscillatingMarketTimeIsFlaggedAndCorrected`, `stepUnderHeavyQueueingStaysFlagged` and `stepInFirstTwoBlocksIsFlaggedAndCorrected` show the lost flag.
+`commonRepairOfPeersDoesNotCancelStepInNewBaseline` and `CommonMovementTest` show the cancelled step.

@@ -99,7 +99,7 @@ class CommonMovementTest {
     long previousNs = peer.estimator.getCorrectionNs();
     market.runFor(0.05);
 
-    assertEquals(previousNs, peer.estimator.getCorrectionNs(), 100_000);
+    assertEquals(0, (peer.estimator.getCorrectionNs() - previousNs) / 1e3, 100);
   }
 
   private void addRepairedPeers(double errorUs, double repairTimeS, double durationS) {
