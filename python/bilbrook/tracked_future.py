@@ -14,7 +14,8 @@ from typing import Any, Self, TypeVar, cast
 
 _Result = TypeVar("_Result")
 _GATHER_PREFIXES = ("gather.",)
-_WITHHOLDING_PREFIXES = (*_GATHER_PREFIXES, "_wait.")
+_WAIT_PREFIXES = ("_wait.",)
+_WITHHOLDING_PREFIXES = (*_GATHER_PREFIXES, *_WAIT_PREFIXES)
 
 
 class TrackedFuture(asyncio.Future[_Result]):
@@ -31,6 +32,8 @@ class TrackedFuture(asyncio.Future[_Result]):
     _combinator_count = 0
     # Each holds the future of one `gather`, which exists only after its callbacks were added.
     _gather_cells: tuple[CellType, ...] = ()
+    # Each holds the future on which the task of one `wait` is suspended.
+    _wait_cells: tuple[CellType, ...] = ()
     _reading_gather: "weakref.ref[TrackedFuture[Any]] | None" = None
 
     @property
@@ -48,6 +51,9 @@ class TrackedFuture(asyncio.Future[_Result]):
         # A cell still holds None if `gather` raised for a later argument.
         gather_futures = (cell.cell_contents for cell in self._gather_cells)
         failed_count = sum(future is None or future.done() for future in gather_futures)
+        # If `wait` raised for an argument, it neither awaits its future nor removes its callback.
+        waiters = (cell.cell_contents for cell in self._wait_cells)
+        failed_count += sum(not (waiter._callbacks or waiter.cancelled()) for waiter in waiters)
         return self.is_withheld and self._combinator_count > failed_count
 
     def done(self) -> bool:
@@ -98,6 +104,8 @@ class TrackedFuture(asyncio.Future[_Result]):
         # `wait` removes its callback when it returns or raises, even if that has already run.
         if _has_prefix(callback, _WITHHOLDING_PREFIXES):
             self._combinator_count -= 1
+            ended_cells = _find_cells(callback, "waiter")
+            self._wait_cells = tuple(cell for cell in self._wait_cells if cell not in ended_cells)
             self.is_observed |= self.done() and sys.exception() is None
         return super().remove_done_callback(self._wrap_callback(callback))
 
@@ -114,14 +122,20 @@ class TrackedFuture(asyncio.Future[_Result]):
         elif _is_combinator_callback(callback):
             self._combinator_count += _has_prefix(callback, _WITHHOLDING_PREFIXES)
             if _has_prefix(callback, _GATHER_PREFIXES):
-                cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
-                self._gather_cells += tuple(cell for name, cell in cells if name == "outer")
+                self._gather_cells += _find_cells(callback, "outer")
+            elif _has_prefix(callback, _WAIT_PREFIXES):
+                self._wait_cells += _find_cells(callback, "waiter")
         else:
             self._has_application_callback = True
             self._missed_reports = None
 
     def _wrap_callback(self, callback: Callable[[Self], object]) -> Callable[[Self], object]:
         return callback
+
+
+def _find_cells(function: Callable[..., object], variable_name: str) -> tuple[CellType, ...]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    return tuple(cell for name, cell in cells if name == variable_name)
 
 
 def _has_prefix(callback: object, prefixes: tuple[str, ...]) -> bool:

@@ -32,9 +32,6 @@ def test_keeps_confirming_after_gather_rejects_argument(is_resolved_first: bool)
     run_script_in_virtual_time(script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-python-wait-rejects-argument.md"
-)
 def test_keeps_confirming_after_wait_rejects_argument(monkeypatch: pytest.MonkeyPatch) -> None:
     # `wait` iterates over a set, in which the future must precede the invalid argument 1.
     monkeypatch.setattr(OutcomeFuture, "__hash__", lambda _: 0)
@@ -46,6 +43,36 @@ def test_keeps_confirming_after_wait_rejects_argument(monkeypatch: pytest.Monkey
         cluster.active.send_acknowledgement(1, 70)
 
         await asyncio.sleep(4)
+
+        assert await read_confirmation_after_delivery(cluster) == 1
+
+    run_script_in_virtual_time(script)
+
+
+@pytest.mark.parametrize("return_when", [asyncio.ALL_COMPLETED, asyncio.FIRST_COMPLETED])
+@pytest.mark.parametrize("is_gathered", [False, True])
+def test_running_wait_withholds_outcome_after_another_rejects_argument(
+    return_when: str, is_gathered: bool
+) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        future = cluster.gateway.submit(b"order")
+        future = asyncio.gather(future) if is_gathered else future
+        # A list replaces the set of `wait`, so that the future precedes the invalid argument.
+        with (
+            mock.patch.object(asyncio.tasks, "set", list, create=True),
+            pytest.raises(AttributeError),
+        ):
+            await asyncio.wait([future, None], return_when=return_when)
+        await asyncio.wait([future], timeout=0.01)
+        other = asyncio.get_running_loop().create_future()
+        waiter = asyncio.create_task(asyncio.wait([future, other]))
+        cluster.active.send_acknowledgement(1, 70)
+        await asyncio.sleep(4)
+        assert await read_confirmation_after_delivery(cluster) == 0
+
+        other.set_result(None)
+        await waiter
+        await asyncio.sleep(0.1)
 
         assert await read_confirmation_after_delivery(cluster) == 1
 
