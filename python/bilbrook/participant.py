@@ -15,6 +15,8 @@ from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, Rel
 from bilbrook.wire import CONNECTION_ERRORS, ServiceError
 
 _RETRY_DELAY_S = 0.1
+# Limits the logons while no other relay is better than the degraded one in use.
+_MOVE_RETRY_DELAY_S = 0.5
 # Away from its preferred relay, a client tries to return after each delay in this range.
 _RETURN_DELAY_RANGE_S = (10.0, 20.0)
 
@@ -107,6 +109,7 @@ class _RelayConnector:
         rotation = EndpointRotation(self._endpoints)
         while self._candidate is None and active.should_move():
             index = rotation.select_next_index(index)
+            delay_s = _RETRY_DELAY_S
             if self._endpoints[index].node != active_node:
                 with (
                     contextlib.suppress(*CONNECTION_ERRORS, ServiceError),
@@ -114,8 +117,10 @@ class _RelayConnector:
                 ):
                     session = RelaySession(cleanup)
                     await session.connect(self._credentials, self._endpoints[index])
-                    self._offer_candidate(session, index, cleanup)
-            await asyncio.sleep(_RETRY_DELAY_S)
+                    if await session.check_takeover(active, self._find_subscription):
+                        self._offer_candidate(session, index, cleanup)
+                    delay_s = _MOVE_RETRY_DELAY_S
+            await asyncio.sleep(delay_s)
 
     async def _connect_candidate(self) -> None:
         while self._candidate is None:

@@ -5,7 +5,7 @@ import contextlib
 import struct
 import time
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidTag
@@ -32,6 +32,7 @@ _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
 _RETRYABLE_STATUSES = (1, 5)
 _BEYOND_END, _HISTORY_CHANGED = 7, 8
 _FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED, _FLAG_REPLAYED, _FLAG_MODEL_ONLY = 1, 2, 4, 8, 16
+_FLAG_NO_LEADER = 32
 _KEY_FORMAT = "24xqQqii16s32sBi"
 _HEARTBEAT_FORMAT = "24xBq"
 _SILENCE_TIMEOUT_S = 1.0
@@ -109,6 +110,8 @@ class RelaySession:
         self._prober = Prober(None)
         self._start_time_ns = time.monotonic_ns()
         self._is_degraded = False
+        self._is_leader_lost = False
+        self._rejection: ServiceError | None = None
         self._stalled_heartbeat_count = 0
         # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
         self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
@@ -167,6 +170,24 @@ class RelaySession:
                 await self._process_message()
         return not any(key.is_replayed for key in self._keys.values())
 
+    async def check_takeover(
+        self, active: "RelaySession", find_subscription: Callable[[int], tuple[int, int] | None]
+    ) -> bool:
+        """Returns whether this new session should replace `active`.
+
+        It waits for a key or the live end, since a relay that trails the leader also notices the
+        leader's failure late. After a final rejection it returns True, and the next read raises.
+        """
+        await self._process_message()  # The first heartbeat has the relay's flags.
+        if self._is_better_than(active) and (subscription := find_subscription(self.epoch)):
+            self.send_subscription(*subscription)
+            try:
+                while self._is_better_than(active) and not self._keys and not self.is_live:
+                    await self._process_message()
+            except ServiceError as error:
+                self._rejection = error
+        return self._is_better_than(active)
+
     def send_subscription(self, batch_number: int, previous_hash: int) -> None:
         self.is_subscribed = True
         self._next_batch_number = batch_number
@@ -206,6 +227,11 @@ class RelaySession:
             and len({endpoint.node for endpoint in self.endpoints}) > 1
             and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
         )
+
+    def _is_better_than(self, active: "RelaySession") -> bool:
+        if self._is_degraded:
+            return active._is_leader_lost and not self._is_leader_lost
+        return active._is_degraded
 
     def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
         return _compute_lower_bound_ns(*self._relay_time_ns, now_ns)
@@ -254,7 +280,7 @@ class RelaySession:
         self._discard_refuted_probes(now_ns)
 
     async def _process_message(self) -> None:
-        received = await self._messages.get()
+        received = self._rejection or await self._messages.get()
         if isinstance(received, Exception):
             raise received
         message, is_from_data_connection = received
@@ -288,6 +314,7 @@ class RelaySession:
 
     def _record_relay_state(self, message: Message, flags: int) -> None:
         self._is_degraded = bool(flags & _FLAG_DEGRADED)
+        self._is_leader_lost = bool(flags & _FLAG_NO_LEADER)
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)

@@ -13,14 +13,15 @@ from test_changed_history import POSITION
 from test_timeouts import VirtualTimeSelector
 from test_vectors import read_vector
 
-from bilbrook import Gateway, read_feed, relay_session
+from bilbrook import Gateway, HistoryChangedError, read_feed, relay_session
 from bilbrook.credentials import Endpoint
 from bilbrook.relay_session import SCHEMA_ID, VERSION
 from bilbrook.wire import Connection, decode_message, encode_message, encode_text
 
 LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
-UNAVAILABLE, UNAUTHORIZED = 1, 2
-FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED = 2, 4, 8
+UNAVAILABLE, UNAUTHORIZED, HISTORY_CHANGED = 1, 2, 8
+FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED, FLAG_NO_LEADER = 2, 4, 8, 32
+CUT_OFF_FLAGS = FLAG_DEGRADED | FLAG_NO_LEADER
 SECRET = bytes(16)
 
 
@@ -308,9 +309,6 @@ def test_keeps_degraded_relay_until_another_accepts_logon(monkeypatch: pytest.Mo
     read_batch_during(script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-python-moves-to-degraded-relay.md"
-)
 def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
@@ -331,10 +329,71 @@ def test_moves_to_degraded_relay_that_has_later_batch(monkeypatch: pytest.Monkey
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
+        preferred.heartbeat_flags, backup.heartbeat_flags = CUT_OFF_FLAGS, FLAG_DEGRADED
         backup.next_batch_number = POSITION.next_batch_number + 2
         await asyncio.sleep(10)
 
         assert backup.subscription_count > 0
 
     read_batch_during(script)
+
+
+@pytest.mark.parametrize(
+    ("preferred_flags", "backup_flags", "is_move_expected"),
+    [
+        (CUT_OFF_FLAGS, FLAG_DEGRADED, True),
+        (CUT_OFF_FLAGS, CUT_OFF_FLAGS, False),
+        (FLAG_DEGRADED, CUT_OFF_FLAGS, False),
+        # These backups trail a leader that has failed, so they never confirm the live end.
+        (CUT_OFF_FLAGS, FLAG_DEGRADED | FLAG_REPLAYED, False),
+        (CUT_OFF_FLAGS, FLAG_REPLAYED, False),
+    ],
+)
+def test_moves_only_to_relay_that_has_leader(
+    monkeypatch: pytest.MonkeyPatch, preferred_flags: int, backup_flags: int, is_move_expected: bool
+) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        await asyncio.sleep(1)
+        preferred.heartbeat_flags, backup.heartbeat_flags = preferred_flags, backup_flags
+        await asyncio.sleep(25)
+        assert preferred.subscription_count == 1
+
+        (backup if is_move_expected else preferred).heartbeat_flags = 0
+        await asyncio.sleep(1)
+
+        expected_counts = (0, 2) if is_move_expected else (2, 0)
+        assert (preferred.connection_count, backup.connection_count) == expected_counts
+        assert preferred.subscription_count == 1
+
+    read_batch_during(script)
+
+
+def test_moves_to_trailing_relay_at_its_first_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags = CUT_OFF_FLAGS
+        backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
+        with mock.patch.object(ScriptedRelay, "_send_batch"):
+            await asyncio.sleep(8)
+        assert (preferred.connection_count, backup.subscription_count) == (2, 1)
+
+        backup._send_batch()
+        await asyncio.sleep(1)
+
+    assert read_batch_during(script) == pytest.approx(8, abs=0.2)
+
+
+def test_reports_changed_history_at_move(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags, backup.heartbeat_flags = CUT_OFF_FLAGS, FLAG_REPLAYED
+        await asyncio.sleep(1)
+        backup._send_reply(REJECT, bytes([HISTORY_CHANGED]))
+        await asyncio.sleep(1)
+
+    with pytest.raises(HistoryChangedError):
+        read_batch_during(script)

@@ -18,6 +18,7 @@
       <choice name="relayDegraded">2</choice>
       <choice name="replayed">3</choice>
       <choice name="modelOnly">4</choice>
+      <choice name="noLeader">5</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>

@@ -268,8 +268,13 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         && isUndoingMove
         && (relayState == FeedState.LIVE || (isStalled && active.isDegraded()))) {
       candidate.close("the move is no longer the cause of a lag");
-    } else if (candidate != null && !isUndoingMove && candidate.isDegraded()) {
-      candidate.close("the relay is slow or has no leader");
+    } else if (candidate != null && candidate.isLeaderLost()) {
+      candidate.close("the relay has no leader");
+    } else if (candidate != null
+        && !isUndoingMove
+        && candidate.isDegraded()
+        && !active.isLeaderLost()) {
+      candidate.close("the relay is slow");
     }
     return candidate == null ? RETURN_DELAY_NS : candidate.runTimers(nowNs);
   }

@@ -112,6 +112,7 @@ final class RelaySession implements ConnectionHandler {
   private long lastCiphertextTimeNs;
 
   private boolean isDegraded;
+  private boolean isLeaderLost;
   private boolean isRejected;
   private boolean isWorkerFull;
   private boolean isTimeoutSuspected;
@@ -158,6 +159,11 @@ final class RelaySession implements ConnectionHandler {
   /** Returns whether the relay asks its participants to move. */
   boolean isDegraded() {
     return isDegraded;
+  }
+
+  /** Returns whether the relay is degraded because it has no leader, and not merely slow. */
+  boolean isLeaderLost() {
+    return isLeaderLost;
   }
 
   /** Returns whether the relay fell silent or rejected the session. */
@@ -315,6 +321,7 @@ final class RelaySession implements ConnectionHandler {
   private void onKey(KeyDecoder key, boolean followsCiphertext, long receiveTimeNs) {
     relayClock.recordRelayTime(key.relayTime(), receiveTimeNs);
     isDegraded = key.flags().relayDegraded();
+    isLeaderLost = key.flags().noLeader();
     pending.addKey(key);
     PendingBatch batch = pending.findCompleteBatch(key.batchNumber());
     if (batch == null && followsCiphertext) {
@@ -330,6 +337,7 @@ final class RelaySession implements ConnectionHandler {
   private void onHeartbeat(HeartbeatDecoder heartbeat, long receiveTimeNs) {
     relayClock.recordRelayTime(heartbeat.relayTime(), receiveTimeNs);
     isDegraded = heartbeat.flags().relayDegraded();
+    isLeaderLost = heartbeat.flags().noLeader();
     // A key that stays undeliverable or absent means that a message was lost, so it must time out.
     if (!pending.hasKeys() && heartbeat.nextBatchNumber() <= streamBatchNumber) {
       recordProgress(receiveTimeNs);

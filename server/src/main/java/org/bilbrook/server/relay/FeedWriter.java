@@ -124,7 +124,12 @@ final class FeedWriter {
   void sendHeartbeatIfIdle(boolean isCaughtUp, long nextBatchNumber) {
     if (!hasSentKey && data != null && isWritable()) {
       HeartbeatEncoder message = context.codec.startMessage(context.heartbeatEncoder);
-      message.flags().clear().relayDegraded(context.state.isDegraded).replayed(!isCaughtUp);
+      message
+          .flags()
+          .clear()
+          .relayDegraded(context.state.isDegraded)
+          .noLeader(context.state.isLeaderLost)
+          .replayed(!isCaughtUp);
       message.nextBatchNumber(nextBatchNumber);
       encodeRelayTime(message.relayTime(), context.node.marketClock().getTimeNs());
       writeSealed(data, message);
@@ -242,7 +247,8 @@ final class FeedWriter {
         .late(wasLastKeyLate)
         .replayed(wasLastKeyReplayed)
         .hold(settings.trustedHold() && clock.isSynchronized() && !wasLastKeyReplayed)
-        .relayDegraded(context.state.isDegraded);
+        .relayDegraded(context.state.isDegraded)
+        .noLeader(context.state.isLeaderLost);
     encodeRelayTime(message.relayTime(), marketTimeNs);
     return message;
   }

@@ -24,6 +24,9 @@ final class RelayState {
   /** Whether participants should move: the leader has excluded this relay, or is out of reach. */
   volatile boolean isDegraded;
 
+  /** Whether the leader has been silent for longer than an election takes. */
+  volatile boolean isLeaderLost;
+
   volatile boolean hasLeader;
 
   volatile String leaderName = "";

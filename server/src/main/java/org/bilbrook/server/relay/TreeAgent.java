@@ -260,7 +260,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     }
     long silenceNs = leader.getSilenceNs(nowNs);
     state.hasLeader = silenceNs < LeaderTracker.LEADER_TIMEOUT_NS;
-    state.isDegraded = isExcluded || silenceNs > MAX_LEADER_SILENCE_NS;
+    state.isLeaderLost = silenceNs > MAX_LEADER_SILENCE_NS;
+    state.isDegraded = isExcluded || state.isLeaderLost;
     Spool spool = state.spool;
     long arrivalLagNs = 0;
     if (spool != null) {

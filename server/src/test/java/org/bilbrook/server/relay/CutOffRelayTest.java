@@ -13,11 +13,11 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients whose preferred relay, relay-1, is reachable but has no leader. */
@@ -137,7 +137,6 @@ class CutOffRelayTest {
 
   /** The leader excludes relay-2 as slow. The firm cannot reach the healthy relay-3. */
   @Test
-  @ExpectedFailure("journal/bug-feed-stays-on-cut-off-relay.md")
   void movesToSlowRelayThatStillDelivers(@TempDir Path directory) throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
     tree.simulation.partitionHosts("relay-3", "participant-0");
@@ -155,6 +154,44 @@ class CutOffRelayTest {
     assertTrue(participant.getLastBatchNumber() > batchNumberAtPartition);
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, false", "1500, false", "50, true", "1500, true"})
+  void staysOnSlowRelayUntilPartitionEnds(int delayMs, boolean isIdle, @TempDir Path directory)
+      throws IOException {
+    RecordingParticipant participant = startTreeWithSlowBackup(directory, delayMs);
+
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    if (isIdle) {
+      tree.simulation.runFor(6 * SECOND_NS);
+    } else {
+      tree.runBatches(6000);
+    }
+
+    long batchNumber = tree.log.getLastBatchNumber();
+    for (int count = 0; count < 120; count++) {
+      assertEquals("relay-2", participant.client.getRelayName());
+      tree.runBatches(100);
+    }
+    assertTrue(participant.getLastBatchNumber() > batchNumber);
+    tree.simulation.healPartitions();
+    tree.simulation.runUntil(
+        () -> participant.client.getRelayName().equals("relay-1"), 30 * SECOND_NS);
+  }
+
+  /** relay-2 reports a leader for {@code delayMs} longer than relay-1. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 1500})
+  void keepsRelayDuringLeaderOutage(int delayMs, @TempDir Path directory) throws IOException {
+    RecordingParticipant participant = startTreeWithSlowBackup(directory, delayMs);
+
+    tree.leader.onLeadershipLost();
+
+    for (int count = 0; count < 60; count++) {
+      tree.simulation.runFor(100 * MILLISECOND_NS);
+      assertEquals("relay-1", participant.client.getRelayName());
+    }
+  }
+
   @Test
   void timesOutIfNoRelayCanConfirmLiveEnd() {
     tree.leader.onLeadershipLost();
@@ -168,5 +205,16 @@ class CutOffRelayTest {
     assertEquals(FeedException.Reason.TIMEOUT, participant.error.getReason());
     assertTrue(
         participant.error.getMessage().contains("has no leader"), participant.error::getMessage);
+  }
+
+  /** Returns a participant on relay-1 that can reach only the excluded relay-2 besides. */
+  private RecordingParticipant startTreeWithSlowBackup(Path directory, int delayMs)
+      throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
+    tree.simulation.partitionHosts("relay-3", "participant-0");
+    tree.addLiveParticipants(1);
+    tree.simulation.setDelay("replica-1", "relay-2", delayMs * MILLISECOND_NS, 0);
+    tree.runBatches(6000);
+    return tree.participants.getFirst();
   }
 }
