@@ -116,7 +116,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     }
     Leadership current = leadership;
     if (current != null) {
-      current.runTimers(nowNs, connectedSourceIds::contains);
+      current.runTimers(nowNs, connectedSourceIds);
       workCount += current.proposeEntry(nowNs);
     }
     workCount += services.distributor().doWork();

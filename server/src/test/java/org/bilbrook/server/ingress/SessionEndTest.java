@@ -106,6 +106,37 @@ class SessionEndTest {
     assertEquals("orders", describeFeed(0));
   }
 
+  /**
+   * Only an ingress can reveal a rollback, after which the end would take a lost order's number.
+   */
+  @Test
+  void restartedReplicaPublishesEndOnlyAfterIngressHasConnected() {
+    fixture.gateways.forEach(gateway -> gateway.network.close());
+    fixture.runMilliseconds(300);
+    fixture.leader.crash();
+    fixture.workerNetworks[0].close();
+    fixture.workerNetworks[1].close();
+    fixture.startNextLeader();
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+    assertEquals("orders", describeFeed(0));
+
+    fixture.startWorker(0);
+    fixture.runMilliseconds(AFTER_TIMEOUT_MS);
+
+    assertEquals("orders end", describeFeed(0));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-no-session-end-without-ingress.md")
+  void publishesEndWhileEveryIngressIsSilent() {
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.workerNetworks[1].setPaused(true);
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(5000 + AFTER_TIMEOUT_MS);
+
+    assertEquals("orders end", describeFeed(0));
+  }
+
   @Test
   void publishesEndOfClientThatDiesInLongOutage() {
     fixture.gateways.forEach(gateway -> gateway.setOrderRate(0));
