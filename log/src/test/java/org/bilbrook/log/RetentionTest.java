@@ -97,6 +97,36 @@ class RetentionTest {
   }
 
   @Test
+  void replacementOfEveryReplicaLosesNoUnexportedSegment() {
+    // The backfill is slow enough for retention to run during it.
+    var settings =
+        new LogSettings(200, 1000, 0, 0, RETAINED_COUNT * SEGMENT_LENGTH, "", 20 * SEGMENT_LENGTH);
+    var cluster = new SimulatedLogCluster(1, 3, settings);
+    MemoryDisk failingExport = cluster.replicas.getFirst().createEmptyDisk();
+    failingExport.setFailing(true);
+    cluster.replicas.forEach(each -> each.setExportDisk(failingExport));
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(1000);
+    cluster.setProposalIntervalMs(0);
+
+    MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
+    for (SimulatedReplica replica : cluster.replicas) {
+      cluster.wipeDisk(replica);
+      replica.setExportDisk(export);
+      cluster.startReplica(replica);
+      cluster.runUntil(() -> cluster.getStatus(replica).restored());
+    }
+    cluster.runForMs(10_000);
+
+    long[] exportedNumbers = listSegments(export);
+    assertEquals(0, exportedNumbers[0]);
+    for (SimulatedReplica replica : cluster.replicas) {
+      assertEquals(exportedNumbers.length, listSegments(replica.getDisk())[0]);
+    }
+    assertTrue(cluster.history.verifyReader(openOffline(export)) > 800);
+  }
+
+  @Test
   void keepsSegmentWhoseNameAnotherLogHasInExportDirectory() {
     SimulatedLogCluster otherCluster = new SimulatedLogCluster(2, 1, SimulatedLogCluster.SETTINGS);
     otherCluster.startReplica(otherCluster.replicas.getFirst());

@@ -64,6 +64,10 @@ public final class Retention {
       deleteSegment(context, number);
       return HistoryTask.Progress.DONE;
     }
+    // A deletion would end the backfill, and the segments below may not have been exported.
+    if (history.isBackfilling() && number == history.getFirstCompleteNumber()) {
+      return HistoryTask.Progress.WAITING;
+    }
     // A damaged segment is exported after its repair.
     if (history.isServable(number)) {
       export = exporter.startExport(number, history.findLastChecksum(number));

@@ -1,0 +1,20 @@
+# Replacing every replica lost segments that were never exported
+
+Found by an independent model tester of the operator's tools.
+
+**Symptom.** Three replicas with an export directory were replaced one at a time. The new hosts had a lower `retention_bytes`, or the export mount had been missing on the old ones.
+Every command succeeded, but four segments with about 130,000 acknowledged orders were then neither on a replica nor in the export.
+
+**Cause.** Retention ran during the backfill, which goes from the newest segment down. It exported and deleted the oldest segment fetched so far, and that ended the backfill.
+The replica then counted as restored, so `log replace` let the last copy of the older segments go.
+
+**Fix.** With an export directory, retention leaves the fetched segments alone until the backfill has ended: at the first segment, or where a peer has deleted, and so exported, the next one.
+The tester's script passes with both triggers.
+
+**Rejected.** A comparison of first segments in `log replace` would refuse whenever one replica's retention is ahead of another's.
+
+**Cost.** A new replica with an export directory briefly needs room for all that its peers hold, whatever its own limit.
+
+**Limit.** By reading, the old segments of a replica that returns from a long outage are still exported and deleted at once. If that outage interrupted its first backfill, it does not fetch the segments below them.
+
+**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment`.
