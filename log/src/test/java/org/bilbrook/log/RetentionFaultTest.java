@@ -74,6 +74,30 @@ class RetentionFaultTest {
     assertArrayEquals(hasExport ? expected : null, export.readAll(FIRST_NAME));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaIsReadyAfterOutageInWhichItsSizeLimitWasRaised(boolean hasExport) {
+    var cluster =
+        SimulatedLogCluster.startCluster(
+            3, new LogSettings(200, 1000, 0, 0, 10 * SEGMENT_LENGTH, "", 1 << 20));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    byte[] expected = hasExport ? follower.getDisk().readAll(FIRST_NAME) : null;
+    cluster.awaitCommits(500);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(2000);
+    MemoryDisk export = follower.createEmptyDisk();
+    follower.setExportDisk(hasExport ? export : null);
+    follower.setSettings(new LogSettings(200, 1000, 0, 0, 1000 * SEGMENT_LENGTH, "", 1 << 20));
+
+    cluster.startReplica(follower);
+    cluster.runForMs(3000);
+
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
+    StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
+    assertArrayEquals(expected, export.readAll(FIRST_NAME));
+  }
+
   @Test
   void exportKeepsFileThatAppearsDuringCopy() {
     var cluster =

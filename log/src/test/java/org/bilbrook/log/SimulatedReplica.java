@@ -31,7 +31,7 @@ public final class SimulatedReplica {
 
   private final Simulation simulation;
   private final Random random;
-  private final LogSettings settings;
+  private LogSettings settings;
   private final int segmentLength;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
 
@@ -194,6 +194,11 @@ public final class SimulatedReplica {
   /** Applies from the next start. */
   public void setLimits(ConsensusLimits limits) {
     this.limits = limits;
+  }
+
+  /** Takes effect at the next start. */
+  void setSettings(LogSettings settings) {
+    this.settings = settings;
   }
 
   /** Changes the replica set in this host's cluster file, from the next start. */

@@ -109,7 +109,12 @@ public final class Retention {
         settings.retentionAgeNs() > 0
             && (number < context.history().getFirstCompleteNumber()
                 || context.history().hasDamage(number, majorityUnexpiredNumber));
-    return (settings.retentionBytes() > 0 && size > settings.retentionBytes())
+    // A limit above the peers' would keep the segments below a gap that they can no longer fill.
+    long firstCompleteNumber = context.history().getFirstCompleteNumber();
+    boolean isBelowExpiredGap =
+        number < firstCompleteNumber && firstCompleteNumber <= majorityUnexpiredNumber;
+    return (settings.retentionBytes() > 0
+            && (size > settings.retentionBytes() || isBelowExpiredGap))
         || ((isTooOld || isBelowGap) && number < majorityUnexpiredNumber);
   }
 
