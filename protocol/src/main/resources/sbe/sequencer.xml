@@ -87,7 +87,7 @@
     <field name="recordsLength" id="11" type="int32"/>
     <field name="maxLatenessNs" id="12" type="int32" description="How far below the horizon a time can be although its window is open; for ORDERS the leader adds the model's shift. The leader refuses a run with an earlier time"/>
   </sbe:message>
-  <sbe:message name="Confirmations" id="7" description="When an idle or closing session has confirmed all outcomes, and while fragments are backlogged. The confirmations in their runs are then as old as the backlog, and every replica would hold, and copy into each snapshot, all outcomes since">
+  <sbe:message name="Confirmations" id="7" description="When an idle session has confirmed all outcomes, when a session closes, and while fragments are backlogged. The confirmations in their runs are then as old as the backlog, and every replica would hold, and copy into each snapshot, all outcomes since">
     <group name="gateways" id="1">
       <field name="gatewayId" id="2" type="uint16"/>
       <field name="confirmedGatewaySequence" id="3" type="int64"/>

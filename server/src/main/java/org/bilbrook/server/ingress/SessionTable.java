@@ -268,13 +268,30 @@ final class SessionTable {
 
   /** Tells the leader if {@code session} has confirmed all outcomes, since no run may follow. */
   void reportFinalConfirmation(GatewaySession session) {
+    if (session.confirmedGatewaySequence == session.nextGatewaySequence - 1) {
+      reportConfirmation(session);
+    }
+  }
+
+  private void reportConfirmation(GatewaySession session) {
     long confirmedSequence = session.confirmedGatewaySequence;
-    if (confirmedSequence == session.nextGatewaySequence - 1
-        && confirmedSequence - session.reportedConfirmationSequence
-            >= MIN_REPORTED_CONFIRMATION_COUNT) {
+    if (confirmedSequence - session.reportedConfirmationSequence
+        >= MIN_REPORTED_CONFIRMATION_COUNT) {
       session.reportedConfirmationSequence = confirmedSequence;
       leader.sendConfirmations(List.of(session));
     }
+  }
+
+  /** Returns whether another client has requested a logon for the gateway of {@code session}. */
+  private boolean hasSuccessor(GatewaySession session) {
+    for (int index = 0; index < sessions.size(); index++) {
+      GatewaySession other = sessions.get(index);
+      if (other.gatewayId == session.gatewayId
+          && other.logon.clientInstanceId() != session.logon.clientInstanceId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Closes the session that the log closed or rejected, if it is still open. */
@@ -376,7 +393,10 @@ final class SessionTable {
       establishedByGatewayId[session.gatewayId] = null;
       reportAllowance(session, leader.getNowNs());
       session.limits.endSession(session.nextGatewaySequence);
-      reportFinalConfirmation(session);
+      // A successor is owed every outcome from the one that its LogonAccepted names.
+      if (!hasSuccessor(session)) {
+        reportConfirmation(session);
+      }
     }
     if (session.cancelsOnDisconnect) {
       admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());
@@ -425,12 +445,17 @@ final class SessionTable {
     }
   }
 
-  /** Unconfirmed outcomes occupy memory on every replica, so a gateway must confirm them. */
+  /**
+   * Unconfirmed outcomes occupy memory on every replica, so a gateway must confirm at least one in
+   * each interval. The rest may still be in transit, and the leader's quota bounds their memory.
+   */
   private void checkConfirmation(GatewaySession session, long nowNs) {
     if (session.confirmedGatewaySequence + 1 < session.requiredConfirmationSequence) {
       disconnectAfterTimeout(session, "did not confirm its outcomes", nowNs);
     } else {
-      session.requiredConfirmationSequence = session.nextOutcomeSequence;
+      long firstUnconfirmedSequence = session.confirmedGatewaySequence + 1;
+      session.requiredConfirmationSequence =
+          Math.min(session.nextOutcomeSequence, firstUnconfirmedSequence + 1);
       session.confirmationDueTimeNs = nowNs + GATEWAY_TIMEOUT_NS;
     }
   }

@@ -23,6 +23,9 @@ final class OutcomeQuota {
   /** A confirmation that releases less is not worth its own record. */
   private static final long MIN_RELEASED_LENGTH = 1024;
 
+  /** The orders whose outcomes, at 2 bytes each, occupy {@link #MIN_RELEASED_LENGTH}. */
+  private static final long MIN_RELEASED_ORDER_COUNT = MIN_RELEASED_LENGTH / Short.BYTES;
+
   /**
    * A gateway's blocks in two generations. The older is released once all of it is confirmed, so
    * their sum is an upper bound that needs no state for each block.
@@ -33,6 +36,7 @@ final class OutcomeQuota {
     long olderLastSequence;
     long newerLength;
     long lastSequence;
+    long confirmedSequence;
   }
 
   private final GatewayUsage[] usages = new GatewayUsage[Limits.MAX_GATEWAY_COUNT];
@@ -68,6 +72,7 @@ final class OutcomeQuota {
 
   void releaseBlocks(int gatewayId, long confirmedSequence) {
     GatewayUsage usage = usages[gatewayId];
+    usage.confirmedSequence = Math.max(usage.confirmedSequence, confirmedSequence);
     if (confirmedSequence >= usage.olderLastSequence) {
       long remainingLength = confirmedSequence >= usage.lastSequence ? 0 : usage.newerLength;
       addLength(usage, remainingLength - usage.olderLength - usage.newerLength);
@@ -81,7 +86,8 @@ final class OutcomeQuota {
   boolean shouldLogConfirmation(int gatewayId, long confirmedSequence) {
     GatewayUsage usage = usages[gatewayId];
     return confirmedSequence >= usage.lastSequence
-        && usage.olderLength + usage.newerLength >= MIN_RELEASED_LENGTH;
+        ? usage.olderLength + usage.newerLength >= MIN_RELEASED_LENGTH
+        : confirmedSequence - usage.confirmedSequence >= MIN_RELEASED_ORDER_COUNT;
   }
 
   private void addLength(GatewayUsage usage, long length) {

@@ -300,8 +300,13 @@ final class SourceManager {
         () -> request.link().sendSessionClosed(request.gatewayId(), request.sessionId(), reason));
   }
 
-  void onConfirmations(ConfirmationsDecoder message) {
+  void onConfirmations(SourceLink link, ConfirmationsDecoder message) {
     for (var gateway : message.gateways()) {
+      Source source = sessions.getSourceOf(gateway.gatewayId());
+      if (source != null && source.sourceId != link.getSourceId()) {
+        // The current session is owed every outcome from the one that its LogonAccepted names.
+        continue;
+      }
       merger.confirmOutcomes(gateway.gatewayId(), gateway.confirmedGatewaySequence());
       OutcomeQuota quota = dispatcher.getQuota();
       if (quota.shouldLogConfirmation(gateway.gatewayId(), gateway.confirmedGatewaySequence())) {

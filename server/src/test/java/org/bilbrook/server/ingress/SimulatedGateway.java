@@ -42,6 +42,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   long firstGatewaySequence;
   long backpressureCount;
   long maxLatencyNs;
+  long confirmationLimit = Long.MAX_VALUE;
 
   private final OrderEntryFixture fixture;
   private final int gatewayId;
@@ -143,6 +144,11 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   public void onRefused(long gatewaySequence, RefusalReason reason) {
     recordOutcome(gatewaySequence);
     refusals.put(gatewaySequence, reason);
+  }
+
+  @Override
+  public long getConfirmationLimit() {
+    return confirmationLimit;
   }
 
   @Override
