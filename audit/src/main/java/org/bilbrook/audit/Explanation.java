@@ -24,8 +24,9 @@ public record Explanation(
     List<Long> cycle) {
 
   /**
-   * An order or a publisher's result as it was logged.
+   * An order, a publisher's result or a session end as it was logged.
    *
+   * @param isResult also true for a session end
    * @param stampNs empty for a result, and in a recording, because stamps are not public. Also
    *     empty if the log has not kept the stamp
    * @param utcOffsetNs UTC minus market time; empty in a recording
@@ -36,6 +37,7 @@ public record Explanation(
       long modelVersion,
       int gatewayId,
       boolean isResult,
+      boolean isSessionEnd,
       OptionalLong stampNs,
       OptionalLong utcOffsetNs,
       long correctedTimeNs,
@@ -49,7 +51,9 @@ public record Explanation(
 
   /** The rule that decided a pair. */
   public enum Rule {
-    RESULT("results take no part in fair ordering; each follows the orders of its batch"),
+    RESULT(
+        "results and session ends take no part in fair ordering; each follows the orders of its"
+            + " batch"),
     GATEWAY_SEQUENCE("one gateway's orders keep the sequence in which it submitted them"),
     DISJOINT_BOUNDS("the declared bounds do not overlap, so this is the true order"),
     PENALTY("the second order has the earlier corrected time, but its gateway has a race penalty"),

@@ -77,6 +77,7 @@ public final class OrderExplainer {
         batch.getModelVersion(),
         batch.getGatewayId(index),
         isResult,
+        isResult && batch.isSessionEnd(index),
         isResult ? OptionalLong.empty() : cursor.getStampNs(index),
         cursor.getUtcOffsetNs(),
         batch.getCorrectedTimeNs(index),

@@ -111,7 +111,7 @@ final class ExplainCommand implements Callable<Integer> {
   private static String describeGateway(SequencedRecord record) {
     int flags = record.entry().getFlags();
     if (record.isResult()) {
-      return record.gatewayId() + " (publisher)";
+      return record.gatewayId() + (record.isSessionEnd() ? " (session end)" : " (publisher)");
     }
     if ((flags & GatewayModel.FLAG_BACKDATING) != 0) {
       return record.gatewayId() + " (backdating)";

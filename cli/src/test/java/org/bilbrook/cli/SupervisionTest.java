@@ -124,6 +124,21 @@ class SupervisionTest {
   }
 
   @Test
+  void explainsSessionEndAsSessionEnd() {
+    List<String[]> rows = readRows("orders", logDirectory, "--firm=bulk");
+    String endSequence =
+        rows.stream().filter(row -> row[4].equals("session_end")).findFirst().orElseThrow()[5];
+    String orderSequence =
+        rows.stream().filter(row -> row[4].equals("acknowledged")).findFirst().orElseThrow()[5];
+
+    String output =
+        runSuccessfully("explain", "--source", logDirectory, orderSequence, endSequence);
+
+    assertTrue(output.contains("(session end)"), output);
+    assertFalse(output.contains("(publisher)"), output);
+  }
+
+  @Test
   void findsTheSameOrdersAsScanningAll() {
     List<String[]> all = findRows(logDirectory);
     Instant from = Instant.parse(all.get(all.size() * 2 / 3)[0]);
