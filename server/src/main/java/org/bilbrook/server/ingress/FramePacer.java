@@ -189,7 +189,7 @@ final class FramePacer {
 
   private boolean isLight(SessionPace pace, boolean wasLight, long nowNs) {
     return pace.busyEndNs - nowNs
-        <= (wasLight ? LIGHT_BURST_COUNT : 1) * INTERVALS_PER_LIGHT_ARRIVAL * intervalNs;
+        <= intervalNs * INTERVALS_PER_LIGHT_ARRIVAL * (wasLight ? LIGHT_BURST_COUNT : 1);
   }
 
   private boolean isIntervalMuchShorter(SessionPace pace) {
