@@ -8,7 +8,8 @@ and 133 orders were refused. No orders were inverted.
 **Probable cause.** `OscillatorTracker` can close a block when only one direction has had an undelayed probe. That round trip is a new minimum, so the offset moves by half the delay.
 The node steps its clock, and is unsynchronized during the step back. The simulation shows the loss with and without the tracker's [step after a small jump](bug-small-ingress-jump-flags-good-clocks.md).
 
-**Untried fix.** Keep a block open for one more round trip after its minimum round trip has decreased sharply.
+**Attempt.** Keeping a block open for one more block's duration after its minimum half round trip has fallen by over 0.5 ms passed `TimeSynchronizerTest`, with directions that recover 30 or 70 ms apart.
+It still failed at 500 ms apart. It had no system simulation and no run on real processes, and was not kept.
 
 **Test.** `TimeSynchronizerTest.endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized`, an expected failure.
 
