@@ -70,6 +70,7 @@ class Gateway:
             credentials.create_tls_context(),
             lambda: Prober(reported_bound_ns, self._clock),
             callbacks,
+            logon_timeout_s,
         )
         self._logon_attempts = itertools.count(1)
         self._instance_id = secrets.randbits(63)

@@ -9,7 +9,14 @@ from typing import NamedTuple
 from bilbrook import gateway_messages as messages
 from bilbrook.credentials import Endpoint
 from bilbrook.endpoint_rotation import EndpointRotation
-from bilbrook.wire import CONNECTION_ERRORS, Connection, Message, Prober, ServiceError
+from bilbrook.wire import (
+    CONNECT_TIMEOUT_S,
+    CONNECTION_ERRORS,
+    Connection,
+    Message,
+    Prober,
+    ServiceError,
+)
 
 _PREFERRED_INDEX = 0
 _RETRY_DELAY_S = 0.1
@@ -59,7 +66,9 @@ class IngressConnector:
         tls_context: ssl.SSLContext,
         create_prober: Callable[[], Prober],
         callbacks: SessionCallbacks,
+        logon_timeout_s: float,
     ) -> None:
+        self._first_standby_delay_s = logon_timeout_s / 2
         self._endpoints = endpoints
         self._rotation = EndpointRotation(endpoints)
         self._tls_context = tls_context
@@ -76,7 +85,11 @@ class IngressConnector:
     async def run_links(self) -> None:
         """Runs until it is cancelled, or raises the error that a retry cannot cure."""
         self._fatal_error = asyncio.get_running_loop().create_future()
+        self._has_logged_on = False
         self._active = self._start_link(_PREFERRED_INDEX, 0)
+        # A silent node must not use all of `logon_timeout_s`. The link that connects first logs on.
+        if self._first_standby_delay_s < CONNECT_TIMEOUT_S:
+            self._restart_standby(_PREFERRED_INDEX, self._first_standby_delay_s)
         try:
             await self._fatal_error
         finally:
@@ -101,6 +114,9 @@ class IngressConnector:
                 messages.SCHEMA_ID, endpoint.host, endpoint.port, (self._tls_context, endpoint.node)
             )
             link.is_connected = True
+            is_backup_attempt = link is self._standby and not self._has_logged_on
+            if is_backup_attempt and self._active and not self._active.is_connected:
+                self._active, self._standby = link, self._active
             if link is self._active:
                 self._send_logon(link)
             else:
@@ -169,7 +185,9 @@ class IngressConnector:
         self._rotation.clear_failures()
         self._is_move_requested = False
         self._callbacks.start_session(link, message)
-        if not self._standby or not self._is_standby_candidate(self._standby.endpoint_index):
+        standby = self._standby if self._has_logged_on else None
+        self._has_logged_on = True
+        if not standby or not self._is_standby_candidate(standby.endpoint_index):
             self._restart_standby(_PREFERRED_INDEX)
 
     def _accept_standby(self, link: IngressLink) -> None:

@@ -12,7 +12,7 @@ from bilbrook.batch import Batch, Record, compute_hash, decode_batch
 from bilbrook.credentials import Credentials
 from bilbrook.endpoint_rotation import EndpointRotation
 from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, RelaySession
-from bilbrook.wire import CONNECTION_ERRORS, ServiceError
+from bilbrook.wire import CONNECT_TIMEOUT_S, CONNECTION_ERRORS, ServiceError
 
 _RETRY_DELAY_S = 0.1
 # Limits the logons while no other relay is better than the degraded one in use.
@@ -47,11 +47,15 @@ class _RelayConnector:
     """Opens sessions at the endpoints in turn, and in the background for a move or a return."""
 
     def __init__(
-        self, credentials: Credentials, find_subscription: Callable[[int], tuple[int, int] | None]
+        self,
+        credentials: Credentials,
+        find_subscription: Callable[[int], tuple[int, int] | None],
+        timeout_s: float,
     ) -> None:
         """`find_subscription` maps an epoch to the next batch number and its previous hash."""
         self._credentials = credentials
         self._find_subscription = find_subscription
+        self._backup_delay_s = timeout_s / 2
         self._endpoints = list(credentials.relays)
         self._rotation = EndpointRotation(self._endpoints)
         self._endpoint_index: int | None = None
@@ -75,7 +79,12 @@ class _RelayConnector:
                 0 if last_index is None else self._rotation.select_next_index(last_index)
             )
             session = RelaySession(cleanup)
-            await session.connect(self._credentials, self._endpoints[self._endpoint_index])
+            async with asyncio.timeout(None) as attempt_timeout:
+                backup_task = asyncio.create_task(self._connect_backup(attempt_timeout))
+                try:
+                    await session.connect(self._credentials, self._endpoints[self._endpoint_index])
+                finally:
+                    backup_task.cancel()
         cleanup.callback(self._cancel_move)
         self._rotation.clear_failures()
         known = {(endpoint.node, endpoint.host) for endpoint in self._endpoints}
@@ -102,6 +111,25 @@ class _RelayConnector:
         if self._candidate is None:
             self._candidate, self._candidate_index = session, index
             self._candidate_cleanup = cleanup.pop_all()
+
+    async def _connect_backup(self, attempt_timeout: asyncio.Timeout) -> None:
+        """Tries another node beside an attempt that could use over half of `timeout_s`.
+
+        If that node accepts the logon first, it is the candidate and `attempt_timeout` expires.
+        """
+        attempt_index = self._endpoint_index or 0
+        index = EndpointRotation(self._endpoints).select_next_index(attempt_index)
+        if self._backup_delay_s >= CONNECT_TIMEOUT_S or index == attempt_index:
+            return
+        await asyncio.sleep(self._backup_delay_s)
+        with (
+            contextlib.suppress(*CONNECTION_ERRORS, ServiceError),
+            contextlib.ExitStack() as cleanup,
+        ):
+            session = RelaySession(cleanup)
+            await session.connect(self._credentials, self._endpoints[index])
+            self._offer_candidate(session, index, cleanup)
+            attempt_timeout.reschedule(asyncio.get_running_loop().time())
 
     async def _connect_other_relay(self, active: RelaySession) -> None:
         index = self._endpoint_index or 0
@@ -170,7 +198,9 @@ async def read_feed(
         batch_number = start_batch_numbers_by_epoch.get(epoch)
         return None if batch_number is None else (batch_number, 0)
 
-    with contextlib.closing(_RelayConnector(credentials, find_subscription)) as connector:
+    with contextlib.closing(
+        _RelayConnector(credentials, find_subscription, timeout_s)
+    ) as connector:
         while True:
             try:
                 with contextlib.ExitStack() as cleanup:

@@ -332,7 +332,7 @@ class RelaySession:
         flags, next_batch_number = message.unpack_fields(_HEARTBEAT_FORMAT)
         self._record_relay_state(message, flags)
         is_batch_missing = next_batch_number > self._next_batch_number
-        self.is_live = not flags & _FLAG_REPLAYED and not is_batch_missing
+        self.is_live = not flags & (_FLAG_REPLAYED | _FLAG_NO_LEADER) and not is_batch_missing
         self.is_stalled = not self.is_live
         if is_batch_missing or self._next_batch_number in self._keys:
             self._stalled_heartbeat_count += 1

@@ -355,3 +355,31 @@ def test_returns_to_preferred_worker_within_node(monkeypatch: pytest.MonkeyPatch
         await cluster.accept_standby("b1")
 
     run_script(script)
+
+
+@pytest.mark.parametrize(
+    ("delays_s", "expected_host", "standby_host"),
+    [({"a1": 5}, "b1", "a1"), ({"a1": 3, "b1": 3}, "a1", "b1"), ({}, "a1", "b1")],
+)
+def test_logs_on_at_first_node_that_answers_within_short_timeout(
+    delays_s: dict[str, int], expected_host: str, standby_host: str
+) -> None:
+    cluster = ScriptedCluster()
+    endpoints = [Endpoint(host[0], host, 1) for host in ["a1", "a2", "b1"]]
+    credentials = mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints)
+
+    async def open_connection(schema_id: int, host: str, *_: object) -> ScriptedConnection:
+        await asyncio.sleep(delays_s.pop(host, 0))
+        return await cluster.open_connection(schema_id, host)
+
+    async def accept_logon() -> None:
+        assert await (await cluster.accept_connection(expected_host)).accept_logon() == (1, False)
+
+    async def log_on() -> None:
+        logon = asyncio.create_task(accept_logon())
+        async with Gateway(credentials, logon_timeout_s=4), asyncio.timeout(1):
+            await logon
+            await cluster.accept_standby(standby_host)
+
+    with mock.patch.object(ingress_connector.Connection, "open", open_connection):
+        VirtualTimeSelector().run_coroutine(log_on())

@@ -2,6 +2,7 @@ package org.bilbrook.client.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +73,13 @@ final class IngressConnector {
 
   private final List<Endpoint> endpoints;
   private final boolean hasOneNode;
+
+  /**
+   * Whether half of {@code logonTimeout} ends before the first attempt does. The standby link then
+   * starts at that time, and the link that connects first sends the logon.
+   */
+  private final boolean isLogonTimeoutShort;
+
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
@@ -119,6 +127,9 @@ final class IngressConnector {
     candidate = new IngressLink(settings, network, linkListener);
     dueNs = clock.nanoTime();
     candidateEndNs = dueNs;
+    Duration standbyDelay = settings.logonTimeout().dividedBy(2);
+    isLogonTimeoutShort = standbyDelay.compareTo(Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)) < 0;
+    standbyStartNs = dueNs + (isLogonTimeoutShort ? standbyDelay.toNanos() : 0);
   }
 
   /** Returns the active link's connection, or null. */
@@ -158,7 +169,9 @@ final class IngressConnector {
     if (failure != null) {
       replaceActiveIngress(failure);
     }
-    return active.doWork() + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
+    return active.doWork()
+        + (hasLoggedOn || isLogonTimeoutShort ? maintainStandby(nowNs) : 0)
+        + (hasLoggedOn ? maintainCandidate(nowNs) : 0);
   }
 
   void close() {
@@ -317,6 +330,9 @@ final class IngressConnector {
   private final class LinkListener implements IngressLink.Listener {
     @Override
     public void onConnected(IngressLink link) {
+      if (!hasLoggedOn && link.equals(standby) && active.getConnection() == null) {
+        swapLinks();
+      }
       if (link.equals(active)) {
         sendLogon(link);
       } else {
@@ -384,6 +400,7 @@ final class IngressConnector {
       if (!hasLoggedOn) {
         hasLoggedOn = true;
         active.shortenConnectTimeout();
+        standby.disconnect("another ingress accepted the first logon");
         postponeStandby();
       }
       state = State.LOGGED_ON;

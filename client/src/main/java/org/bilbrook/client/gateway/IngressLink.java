@@ -34,7 +34,7 @@ final class IngressLink implements ConnectionHandler {
   private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
 
   /** For a handshake or a first reply between processes that may just have started. */
-  private static final long COLD_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
+  static final long COLD_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
 
   private static final long RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(1000);
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;

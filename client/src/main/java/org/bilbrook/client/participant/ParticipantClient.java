@@ -328,12 +328,20 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     if (!hasLoggedOn) {
       timeoutFactor = Math.max(timeoutFactor, FIRST_LOGON_TIMEOUT_FACTOR);
     }
-    return new RelaySession(
-        context, endpoint, timeoutFactor * settings.idleTimeout().toNanos(), isCandidate);
+    long timeoutNs = timeoutFactor * settings.idleTimeout().toNanos();
+    // A backup gets half of connectTimeout, while the first attempt continues as overdueSession.
+    if (!hasLoggedOn && !isCandidate && !settings.connectTimeout().isZero()) {
+      timeoutNs = Math.min(timeoutNs, settings.connectTimeout().toNanos() / 2);
+    }
+    return new RelaySession(context, endpoint, timeoutNs, isCandidate);
   }
 
   private boolean isLoggedOn() {
     return session != null && session.isLoggedOn();
+  }
+
+  private boolean isLeaderLost() {
+    return session != null && session.isLeaderLost();
   }
 
   private void setState(FeedState newState, String reason) {
@@ -385,7 +393,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
   private FeedException createTimeoutError() {
     long timeoutMs = settings.connectTimeout().toMillis();
     String lastError =
-        relayState == FeedState.REPLAYING
+        relayState == FeedState.REPLAYING || isLeaderLost()
             ? getRelayName() + ": the relay has no leader, or cannot read the next batch"
             : lastCloseReason;
     String problem =
@@ -442,10 +450,16 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       }
     }
 
-    /** A candidate's relay may be out of date. If it is right, the active relay follows. */
+    /**
+     * A candidate's relay may be out of date. If it is right, the active relay follows, unless that
+     * has no leader from which to learn of a changed history.
+     */
     @Override
     public void onRejected(RelaySession rejected, FeedException error) {
-      if (!rejected.equals(candidate)) {
+      if (!rejected.equals(candidate)
+          || (error.getReason() == FeedException.Reason.HISTORY_CHANGED
+              && isLeaderLost()
+              && !rejected.isLeaderLost())) {
         onError(error);
       }
     }

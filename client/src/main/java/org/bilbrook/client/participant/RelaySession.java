@@ -342,7 +342,7 @@ final class RelaySession implements ConnectionHandler {
     if (!pending.hasKeys() && heartbeat.nextBatchNumber() <= streamBatchNumber) {
       recordProgress(receiveTimeNs);
       boolean isReplaying = heartbeat.flags().replayed();
-      context.observer().onStallChanged(this, isReplaying);
+      context.observer().onStallChanged(this, isReplaying || isLeaderLost);
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {

@@ -3,6 +3,7 @@ package org.bilbrook.client.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.RefusalReason;
@@ -12,6 +13,7 @@ import org.bilbrook.transport.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The endpoints are in the order of a firm's second gateway: both workers of node b come first. */
 class IngressSelectionTest implements GatewayListener {
@@ -24,6 +26,7 @@ class IngressSelectionTest implements GatewayListener {
           new Endpoint("a", "a", "a", 3));
 
   private final Simulation simulation = new Simulation(1);
+  private Duration logonTimeout = Duration.ofSeconds(15);
 
   static List<Endpoint> getEndpoints() {
     return ENDPOINTS;
@@ -45,6 +48,34 @@ class IngressSelectionTest implements GatewayListener {
     assertLogonWithin(SECOND_NS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5})
+  void logsOnWithinShortTimeoutWhileFirstNodeIsSilent(int timeoutS) {
+    ENDPOINTS.forEach(this::startWorker);
+    simulation.isolateHost("b");
+    logonTimeout = Duration.ofSeconds(timeoutS);
+
+    assertLogonWithin(logonTimeout.toNanos());
+  }
+
+  @Test
+  void completesHandshakeThatTakesMostOfShortTimeout() {
+    ENDPOINTS.forEach(this::startWorker);
+    simulation.isolateHost("a");
+    simulation.setDelay("b", "gateway", 3 * SECOND_NS, 0);
+    logonTimeout = Duration.ofSeconds(4);
+    EmbeddedGatewayClient client = startClient();
+    simulation.runFor(SECOND_NS);
+
+    // Only the handshake that has started keeps the delay.
+    simulation.setDelay("b", "gateway", 0, 0);
+    simulation.runFor(3 * SECOND_NS / 2);
+    assertEquals(GatewayState.CONNECTING, client.getState());
+    simulation.runFor(SECOND_NS);
+
+    assertEquals(GatewayState.LOGGED_ON, client.getState());
+  }
+
   @Override
   public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
 
@@ -61,11 +92,18 @@ class IngressSelectionTest implements GatewayListener {
   }
 
   private void assertLogonWithin(long durationNs) {
-    SimulatedNetwork network = simulation.createAnonymousNetwork("gateway");
-    var settings = GatewaySettings.create("acme", "token", 7, ENDPOINTS, ignored -> Security.PLAIN);
-    var client = new EmbeddedGatewayClient(settings, network, this, simulation.getRandom());
-    network.addAgent(client);
+    EmbeddedGatewayClient client = startClient();
     simulation.runFor(durationNs);
     assertEquals(GatewayState.LOGGED_ON, client.getState());
+  }
+
+  private EmbeddedGatewayClient startClient() {
+    SimulatedNetwork network = simulation.createAnonymousNetwork("gateway");
+    var settings =
+        GatewaySettings.create("acme", "token", 7, ENDPOINTS, ignored -> Security.PLAIN)
+            .withLogonTimeout(logonTimeout);
+    var client = new EmbeddedGatewayClient(settings, network, this, simulation.getRandom());
+    network.addAgent(client);
+    return client;
   }
 }

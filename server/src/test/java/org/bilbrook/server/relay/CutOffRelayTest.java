@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -13,6 +14,7 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -205,6 +207,98 @@ class CutOffRelayTest {
     assertEquals(FeedException.Reason.TIMEOUT, participant.error.getReason());
     assertTrue(
         participant.error.getMessage().contains("has no leader"), participant.error::getMessage);
+  }
+
+  @Test
+  void liveFeedTimesOutOnCutOffRelay() {
+    tree.simulation.partitionHosts("relay-2", "participant-0");
+    RecordingParticipant participant = addParticipantWithTimeout(2);
+    tree.simulation.runFor(5 * SECOND_NS);
+    assertEquals(FeedState.LIVE, participant.client.getState());
+
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(20);
+    tree.simulation.runFor(3500 * MILLISECOND_NS);
+
+    assertEquals(FeedState.CLOSED, participant.client.getState());
+    assertEquals(FeedException.Reason.TIMEOUT, participant.error.getReason());
+    assertTrue(
+        participant.error.getMessage().contains("has no leader"), participant.error::getMessage);
+  }
+
+  @Test
+  void idleFeedSurvivesOutagesShorterThanTimeout() {
+    RecordingParticipant participant = addParticipantWithTimeout(3);
+    tree.simulation.runFor(SECOND_NS);
+
+    for (int count = 0; count < 3; count++) {
+      tree.simulation.partitionHosts("relay-1", "replica-1");
+      tree.simulation.partitionHosts("relay-2", "replica-1");
+      tree.simulation.runFor(2 * SECOND_NS);
+      tree.simulation.healPartitions();
+      tree.simulation.runFor(5 * SECOND_NS);
+      assertEquals(FeedState.LIVE, participant.client.getState());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5})
+  void reachesBackupWithinShortTimeoutIfPreferredHostIsSilent(int timeoutS) {
+    tree.simulation.isolateHost("relay-1");
+
+    RecordingParticipant participant = addParticipantWithTimeout(timeoutS);
+    tree.simulation.runFor((timeoutS + 1) * SECOND_NS);
+
+    assertEquals(FeedState.LIVE, participant.client.getState());
+  }
+
+  @Test
+  void completesLogonThatTakesMostOfShortTimeout() {
+    tree.simulation.isolateHost("relay-2");
+    tree.setPaused("relay-1", true);
+
+    RecordingParticipant participant = addParticipantWithTimeout(4);
+    tree.simulation.runFor(3 * SECOND_NS);
+    tree.setPaused("relay-1", false);
+    tree.simulation.runFor(2 * SECOND_NS);
+
+    assertEquals(FeedState.LIVE, participant.client.getState());
+  }
+
+  /** The new history ends before the client's position, or has other batches up to it. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 40})
+  void reportsChangedHistoryWhileOwnRelayIsCutOff(int newBatchCount) {
+    RecordingParticipant participant = tree.addParticipant(tree.addFirm(), FROM_START);
+    tree.awaitLive();
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.simulation.partitionHosts("relay-1", "relay-2");
+
+    tree.restoreLog(30);
+    tree.runBatches(newBatchCount);
+    tree.simulation.runFor(10 * SECOND_NS);
+
+    assertEquals(FeedState.CLOSED, participant.client.getState());
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, participant.error.getReason());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-live-end-on-trailing-relay.md")
+  void startsAtLiveEndOnRelayThatTrailsLeader() {
+    tree.simulation.partitionHosts("relay-2", "participant-0");
+    tree.simulation.setDelay("replica-1", "relay-1", 1500 * MILLISECOND_NS, 0);
+    tree.runBatches(6000);
+    RecordingParticipant participant =
+        tree.addParticipant(tree.addFirm(), ParticipantSettings.createDefault());
+
+    tree.runBatches(10_000);
+
+    assertFalse(participant.deliveries.isEmpty());
+  }
+
+  private RecordingParticipant addParticipantWithTimeout(int timeoutS) {
+    return tree.addParticipant(
+        tree.addFirm(), FROM_START.withConnectTimeout(Duration.ofSeconds(timeoutS)));
   }
 
   /** Returns a participant on relay-1 that can reach only the excluded relay-2 besides. */
