@@ -1,6 +1,6 @@
 # A Java feed on a cut-off relay did not report a restore
 
-Suspected by a model from reading the code, and shown in simulation only.
+Suspected by a model, and shown in simulation only.
 
 **Symptom.** The log was restored to before a client's position while its relay was cut off. The client stayed `LIVE` on that relay, with no batch and no error.
 
