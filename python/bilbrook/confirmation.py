@@ -38,12 +38,19 @@ class ConfirmationTracker:
     have theirs. Those orders exist when it observes that outcome's future, so the confirmation
     waits for the last order that is outstanding then: its barrier. A combinator that also waits for
     something else delays the confirmation until it ends, even if the ingress disconnects meanwhile.
+
+    The outcomes before `first_own_sequence` have no future, and so no barrier. Above the firm's
+    quota, the service accepts no order of this client until they are confirmed.
     """
 
     def __init__(
-        self, confirmed_sequence: int, outstanding: dict[int, tuple[Order, OutcomeFuture]]
+        self,
+        confirmed_sequence: int,
+        first_own_sequence: int,
+        outstanding: dict[int, tuple[Order, OutcomeFuture]],
     ) -> None:
         self.confirmed_sequence = confirmed_sequence
+        self._last_inherited_sequence = first_own_sequence - 1
         self._outstanding = outstanding
         self._observed_sequence = confirmed_sequence
         self._scanned_sequence = 0
@@ -62,6 +69,8 @@ class ConfirmationTracker:
         """`delivered_sequence` is the last order that has an outcome."""
         observed_sequence = self._find_observed_sequence(delivered_sequence)
         if observed_sequence > self._observed_sequence:
+            if self._observed_sequence < self._last_inherited_sequence:
+                self.confirm_outcomes(min(observed_sequence, self._last_inherited_sequence))
             self._observed_sequence = observed_sequence
             self._advance_barrier()
             self._pending.append(_PendingConfirmation(observed_sequence, self._barrier_sequence))

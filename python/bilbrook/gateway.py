@@ -77,7 +77,7 @@ class Gateway:
         self._outstanding: dict[int, tuple[Order, OutcomeFuture]] = {}
         self._next_sequence = 0
         self._delivered_sequence = 0
-        self._confirmation = ConfirmationTracker(0, self._outstanding)
+        self._confirmation = ConfirmationTracker(0, 1, self._outstanding)
         self._epoch = 0
         self._link: IngressLink | None = None
         self._sender: asyncio.Task[None] | None = None
@@ -191,7 +191,9 @@ class Gateway:
         if self._next_sequence == 0:
             self._next_sequence = next_sequence
             self._delivered_sequence = first_unconfirmed_sequence - 1
-            self._confirmation = ConfirmationTracker(self._delivered_sequence, self._outstanding)
+            self._confirmation = ConfirmationTracker(
+                self._delivered_sequence, next_sequence, self._outstanding
+            )
             self._epoch = epoch
             self._has_logged_on.set()
         elif epoch != self._epoch:
