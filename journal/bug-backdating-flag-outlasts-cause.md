@@ -18,7 +18,7 @@ The tester's script still failed in 4 of 9 runs. In seven of them, recovery took
 **Cause.** The market's frame interval was 4 ms. An honest order waits up to that long, so only a quarter were younger than the excess of 1 ms. The others fit
 a backdater as well, so no rule in the detector alone can help: even one young order is missing for 10 s in about 1% of such runs.
 
-**Fix.** A flagged gateway with few orders gets a linger time of 0, so each of its orders is evidence. Its window does not change. The script then passed 6 of 6 runs, with recovery after 2.4 to 4.3 s.
+**Fix.** A flagged gateway with few orders gets a linger time of 1 ns, so each of its orders is evidence. Its window does not change. The script then passed 6 of 6 runs, with recovery after 2.4 to 4.3 s.
 
 **Failed attempt.** With that change alone, a gateway that kept backdating lost its flag in 2 of 4 simulated cases. The excess is an upper bound of the shift, so
 a backdated order that is sent at once can be younger. An order now has to be younger than the median overlap, which is a lower bound.
@@ -31,7 +31,15 @@ Simulated markets with a frame interval of 4 ms, shifts of 300 and 1,000 µs, an
 | A backdater loses its flag within 40 orders | 48 | 5 | 0 |
 | The same, after a new logon | 48 | 14 | 2 |
 
-**Cost.** Such a gateway sends one more frame for each order, and no datagrams, until its flag ends.
+**Two regressions,** found by an independent model tester of this fix:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A flagged `GatewayClient` returned `BACKPRESSURE` for up to 73% of a basket's orders | With a linger time of 0, the client dates its frame's deadline back to the previous frame, so `SendLimit` took it for late | The linger time is 1 ns, which also helps clients of 0.2.0. The tester's script then had none in 3 of 3 runs on its own CPUs, like the code before the fix. It failed 2 of 2 on shared CPUs at a load average of over 100, where that code was not run |
+| A backdater with 50 µs of jitter won up to 54% of six-way races | The least age includes the latest jitter, so it understates the shift. The wait for a frame had hidden that | The excess includes the jitter's tail. It won 0 to 2% in two runs |
+
+**Cost.** Such a gateway sends one more frame for each order, and no datagrams, until its flag ends. A backdater's penalty is higher by its jitter's tail.
+One that reduces its shift from 1,000 to 200 or 300 µs loses its flag until it is detected again: in 5 of 5 runs, against 3 of 5 before.
 
 **Open.** A clock summary has no overlaps, so a new session takes half of the excess as the lower bound. That is wrong if the excess is overestimated more than twofold.
 Accepting only fresh orders there would keep a repaired client with over 50 µs between stamp and frame flagged for 120 orders. Storing the overlap changes the log's format, and was not tried.

@@ -37,6 +37,7 @@ final class BackdatingDetector {
   private long intervalStartNs;
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
+  private double jitterTailNs;
   private int suspectCount;
   private double recoveryScore;
 
@@ -63,6 +64,7 @@ final class BackdatingDetector {
     if (Double.isInfinite(minAgeNs)) {
       intervalStartNs = nowNs;
     }
+    this.jitterTailNs = jitterTailNs;
     minAgeNs = Math.min(minAgeNs, ageNs);
     if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
       maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
@@ -110,7 +112,8 @@ final class BackdatingDetector {
           Math.min(minAgeNs, maxOverlapNs + TOLERANCE_NS) + TOLERANCE_NS / 2;
       if (++suspectCount >= FLAG_INTERVAL_COUNT || excessNs > 0) {
         // With few orders every gap can be long, and only the ages limit the shift from above.
-        excessNs = recentAgesNs.getQuantile(0) + TOLERANCE_NS / 2;
+        // The least age is that of the stamp with the latest jitter.
+        excessNs = recentAgesNs.getQuantile(0) + jitterTailNs + TOLERANCE_NS / 2;
         for (int age = 1; age <= FLAG_INTERVAL_COUNT; age++) {
           excessNs = Math.max(excessNs, recentExcessesNs[(excessIndex - age) & 7]);
         }
@@ -124,7 +127,8 @@ final class BackdatingDetector {
     // An order that is younger than the shift also speaks for the time since the last such order.
     double weight = 1;
     if (excessNs > 0
-        && minAgeNs < Math.max(TOLERANCE_NS, recentOverlapsNs.getMedian() - TOLERANCE_NS)) {
+        && minAgeNs
+            < Math.max(TOLERANCE_NS, recentOverlapsNs.getMedian() - jitterTailNs - TOLERANCE_NS)) {
       double elapsedNs = (double) intervalStartNs - (double) contradictionTimeNs;
       weight = Math.max(1, elapsedNs / INTERVAL_NS);
       contradictionTimeNs = intervalStartNs;

@@ -14,6 +14,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class FramePacer {
   static final long PUBLISHER_LINGER_NS = MICROSECONDS.toNanos(100);
 
+  /** Not 0, for which a Java client takes every frame for late, and lowers its send limit. */
+  private static final long BACKDATER_LINGER_NS = 1;
+
   /** Keeps the clock model of a gateway without orders current. */
   static final long MAX_HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
@@ -117,7 +120,7 @@ final class FramePacer {
    * one, so a flagged gateway with few orders sends each at once, as evidence for its recovery.
    */
   long selectAnnouncedLingerNs(SessionPace pace) {
-    return pace.isLightBackdater ? 0 : selectLingerNs(pace);
+    return pace.isLightBackdater ? BACKDATER_LINGER_NS : selectLingerNs(pace);
   }
 
   /** Returns how long a slot waits for a gateway on demand, or 0 if it waits for the watermark. */

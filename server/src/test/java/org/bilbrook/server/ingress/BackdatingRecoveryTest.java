@@ -3,13 +3,16 @@ package org.bilbrook.server.ingress;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.bilbrook.server.ingress.OrderEntryFixture.SETTINGS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flagged gateway with few orders, and a frame interval longer than its excess. */
 class BackdatingRecoveryTest {
@@ -55,7 +58,42 @@ class BackdatingRecoveryTest {
   @Test
   @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
   void continuedBackdatingKeepsFlagAfterLogonWithOverestimatedExcess() {
-    continuedBackdatingKeepsFlagAfterLogon(103, 300, 3);
+    continuedBackdatingKeepsFlagAfterLogon(105, 300, 100);
+  }
+
+  /** {@code GatewayClient} lowers its send limit after a frame that leaves after its deadline. */
+  @Test
+  void frameOfFlaggedGatewayIsNotDueBeforeItsOrder() {
+    flagGateway(1, 4, 1000, 3);
+
+    for (int count = 0; count < 10; count++) {
+      submitOrders(1, 100, 1000);
+      gateway.submitOrder(-MILLISECOND_NS);
+      long delayNs = gateway.client.getNextDeadlineNs() - gateway.network.getClock().nanoTime();
+      assertTrue(delayNs >= 0 && delayNs < 50_000, "delayNs " + delayNs);
+      fixture.runMilliseconds(100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void penaltyOfJitteryClockCoversShift(long seed) {
+    flagGateway(seed, 4, 500, 3);
+    gateway.reportedBoundNs = 200_000;
+    gateway.maxJitterNs = 90_000;
+    fixture.runMilliseconds(3000);
+    submitOrders(200, 50, 500);
+    long startTimeNs = fixture.marketClock.getTimeNs();
+
+    submitOrders(100, 50, 500);
+
+    double meanPenaltyNs =
+        fixture.leader.readFeed().stream()
+            .filter(order -> order.gatewayId() == 0 && order.correctedTimeNs() > startTimeNs)
+            .mapToInt(Committed::penaltyNs)
+            .average()
+            .orElseThrow();
+    assertTrue(meanPenaltyNs >= 500_000 + gateway.maxJitterNs, "meanPenaltyNs " + meanPenaltyNs);
   }
 
   private void flagGateway(long seed, int frameIntervalMs, int backdatingUs, int orderIntervalMs) {
@@ -86,6 +124,10 @@ class BackdatingRecoveryTest {
   private void submitOrders(int orderCount, int intervalMs, int backdatingUs) {
     for (int count = 0; count < orderCount; count++) {
       gateway.submitOrder(-1000L * backdatingUs);
+      // The client's next duty cycle follows sooner than the fixture's tick.
+      fixture.simulation.setTickNs(10_000);
+      fixture.simulation.runFor(100_000);
+      fixture.simulation.setTickNs(100_000);
       fixture.simulation.runFor(
           intervalMs * MILLISECOND_NS
               + fixture.simulation.getRandom().nextLong(4 * MILLISECOND_NS));
