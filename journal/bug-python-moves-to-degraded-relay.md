@@ -30,8 +30,8 @@ The longest interruption, with real processes on loopback:
 | The same, by 1.5 s | 2.1, 2.2 s | 1.5 s |
 
 **Cost.** While no other relay is better, a client of a degraded relay logs on elsewhere about every 0.7 s, where it moved every 2 s.
-Of two slow relays it keeps the one in use, even if that is the slower.
+Of two slow relays it kept the one in use, which was [a regression](bug-feed-stays-on-slower-relay.md).
 
 **Tests.** In `python/tests/test_relay_changes.py`: `test_keeps_degraded_relay_while_other_is_degraded`, `test_moves_only_to_relay_that_has_leader`,
 `test_moves_to_trailing_relay_at_its_first_batch` and `test_reports_changed_history_at_move`. `test_moves_to_degraded_relay_that_has_later_batch` shows the failed attempts'
-regression, and its cut-off relay now sets `noLeader`, like a real one.
+regression, with and without `noLeader` on the relay in use.

@@ -111,6 +111,9 @@ class RelaySession:
         self._start_time_ns = time.monotonic_ns()
         self._is_degraded = False
         self._is_leader_lost = False
+        self._is_replaying = False
+        # Whether this candidate may have batches that the active session's slow relay lacks.
+        self._may_be_ahead = False
         self._rejection: ServiceError | None = None
         self._stalled_heartbeat_count = 0
         # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
@@ -179,6 +182,11 @@ class RelaySession:
         leader's failure late. After a final rejection it returns True, and the next read raises.
         """
         await self._process_message()  # The first heartbeat has the relay's flags.
+        if self._is_degraded and not self._is_leader_lost and not active._is_leader_lost:
+            # A relay that trails the leader by over 1 s rejects Locate, so the flag comes first.
+            self._may_be_ahead = (
+                active._is_replaying or await self._locate_live_end() > active._next_batch_number
+            )
         if self._is_better_than(active) and (subscription := find_subscription(self.epoch)):
             self.send_subscription(*subscription)
             try:
@@ -228,9 +236,20 @@ class RelaySession:
             and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
         )
 
+    async def _locate_live_end(self) -> int:
+        """Returns the number of the relay's next batch, and leaves the session unsubscribed."""
+        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", 0)))
+        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+            while not self._next_batch_number:
+                await self._process_message()
+        batch_number, self._next_batch_number = self._next_batch_number, 0
+        return batch_number
+
     def _is_better_than(self, active: "RelaySession") -> bool:
-        if self._is_degraded:
-            return active._is_leader_lost and not self._is_leader_lost
+        if self._is_degraded and (
+            self._is_leader_lost or not (active._is_leader_lost or self._may_be_ahead)
+        ):
+            return False
         return active._is_degraded
 
     def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
@@ -315,6 +334,7 @@ class RelaySession:
     def _record_relay_state(self, message: Message, flags: int) -> None:
         self._is_degraded = bool(flags & _FLAG_DEGRADED)
         self._is_leader_lost = bool(flags & _FLAG_NO_LEADER)
+        self._is_replaying = bool(flags & _FLAG_REPLAYED)
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)

@@ -19,6 +19,7 @@ from bilbrook.relay_session import SCHEMA_ID, VERSION
 from bilbrook.wire import Connection, decode_message, encode_message, encode_text
 
 LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
+LOCATE, LOCATE_REPLY = 9, 10
 UNAVAILABLE, UNAUTHORIZED, HISTORY_CHANGED = 1, 2, 8
 FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED, FLAG_NO_LEADER = 2, 4, 8, 32
 CUT_OFF_FLAGS = FLAG_DEGRADED | FLAG_NO_LEADER
@@ -58,6 +59,9 @@ class ScriptedRelay:
             self._send_reply(REJECT, bytes([self.reject_status]))
         elif request.template_id == LOGON:
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
+        elif request.template_id == LOCATE:
+            live_end_batch_number = self.next_batch_number or POSITION.next_batch_number + 1
+            self._send_reply(LOCATE_REPLY, struct.pack("<qq", live_end_batch_number, 1))
         elif request.template_id == PROGRESS:
             block = struct.pack(
                 "<qqqBq",
@@ -90,9 +94,14 @@ class ScriptedRelay:
         self._data.feed_data(encode_message(SCHEMA_ID, SEALED, bytes(8), data, VERSION))
 
 
-def read_batch_during(script: Callable[[ScriptedRelay, ScriptedRelay], Awaitable[None]]) -> float:
+def read_batch_during(
+    script: Callable[[ScriptedRelay, ScriptedRelay], Awaitable[None]],
+    third_relay: ScriptedRelay | None = None,
+) -> float:
     """Returns the time of the only delivery, and checks that no connection outlives the feed."""
     relays = {"preferred": ScriptedRelay(), "backup": ScriptedRelay()}
+    if third_relay:
+        relays["third"] = third_relay
     delivery_times_s = []
 
     async def open_connection(_schema_id: int, host: str, _port: int, tls: object) -> Connection:
@@ -107,7 +116,7 @@ def read_batch_during(script: Callable[[ScriptedRelay, ScriptedRelay], Awaitable
 
     async def run_script() -> None:
         reader = asyncio.create_task(read_batches())
-        await script(*relays.values())
+        await script(relays["preferred"], relays["backup"])
         reader.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await reader
@@ -115,7 +124,7 @@ def read_batch_during(script: Callable[[ScriptedRelay, ScriptedRelay], Awaitable
     with mock.patch.object(Connection, "open", open_connection):
         VirtualTimeSelector().run_coroutine(run_script())
     assert len(delivery_times_s) == 1
-    assert [relay.connection_count for relay in relays.values()] == [0, 0]
+    assert [relay.connection_count for relay in relays.values()] == [0] * len(relays)
     return delivery_times_s[0]
 
 
@@ -325,15 +334,21 @@ def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.Monkey
     read_batch_during(script)
 
 
-def test_moves_to_degraded_relay_that_has_later_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("preferred_flags", [CUT_OFF_FLAGS, FLAG_DEGRADED])
+def test_moves_to_degraded_relay_that_has_later_batch(
+    monkeypatch: pytest.MonkeyPatch, preferred_flags: int
+) -> None:
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags, backup.heartbeat_flags = CUT_OFF_FLAGS, FLAG_DEGRADED
+        preferred.heartbeat_flags, backup.heartbeat_flags = preferred_flags, FLAG_DEGRADED
         backup.next_batch_number = POSITION.next_batch_number + 2
         await asyncio.sleep(10)
 
         assert backup.subscription_count > 0
+        backup.next_batch_number = 0  # The subscribed candidate now confirms the live end.
+        await asyncio.sleep(1)
+        assert (preferred.connection_count, preferred.subscription_count) == (0, 1)
 
     read_batch_during(script)
 
@@ -344,9 +359,11 @@ def test_moves_to_degraded_relay_that_has_later_batch(monkeypatch: pytest.Monkey
         (CUT_OFF_FLAGS, FLAG_DEGRADED, True),
         (CUT_OFF_FLAGS, CUT_OFF_FLAGS, False),
         (FLAG_DEGRADED, CUT_OFF_FLAGS, False),
+        (FLAG_DEGRADED | FLAG_REPLAYED, CUT_OFF_FLAGS, False),
         # These backups trail a leader that has failed, so they never confirm the live end.
         (CUT_OFF_FLAGS, FLAG_DEGRADED | FLAG_REPLAYED, False),
         (CUT_OFF_FLAGS, FLAG_REPLAYED, False),
+        (FLAG_DEGRADED | FLAG_REPLAYED, FLAG_DEGRADED | FLAG_REPLAYED, False),
     ],
 )
 def test_moves_only_to_relay_that_has_leader(
@@ -370,11 +387,14 @@ def test_moves_only_to_relay_that_has_leader(
     read_batch_during(script)
 
 
-def test_moves_to_trailing_relay_at_its_first_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("preferred_flags", [CUT_OFF_FLAGS, FLAG_DEGRADED | FLAG_REPLAYED])
+def test_moves_to_trailing_relay_at_its_first_batch(
+    monkeypatch: pytest.MonkeyPatch, preferred_flags: int
+) -> None:
     monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags = CUT_OFF_FLAGS
+        preferred.heartbeat_flags = preferred_flags
         backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
         with mock.patch.object(ScriptedRelay, "_send_batch"):
             await asyncio.sleep(8)
@@ -397,3 +417,20 @@ def test_reports_changed_history_at_move(monkeypatch: pytest.MonkeyPatch) -> Non
 
     with pytest.raises(HistoryChangedError):
         read_batch_during(script)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-move-waits-for-slow-relay.md"
+)
+def test_moves_to_healthy_relay_while_slow_one_lacks_batch(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+    healthy = ScriptedRelay()
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags = CUT_OFF_FLAGS
+        backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
+        await asyncio.sleep(2)
+
+    read_batch_during(script, healthy)
+
+    assert healthy.subscription_count == 1

@@ -296,6 +296,40 @@ class CutOffRelayTest {
     assertFalse(participant.deliveries.isEmpty());
   }
 
+  /** relay-1 falls behind the leader by 0.5 s a second, and relay-2 trails by only 50 ms. */
+  @Test
+  @ExpectedFailure("journal/bug-feed-stays-on-slower-relay.md")
+  void leavesSlowRelayThatFallsBehind(@TempDir Path directory) throws IOException {
+    RecordingParticipant participant = startTreeWithSlowBackup(directory, 50);
+
+    for (int delayMs = 500; delayMs <= 5000; delayMs += 500) {
+      tree.simulation.setDelay("replica-1", "relay-1", delayMs * MILLISECOND_NS, 0);
+      tree.runBatches(1000);
+    }
+
+    long backlogCount = tree.log.getLastBatchNumber() - participant.getLastBatchNumber();
+    assertTrue(backlogCount < 2000, "backlogCount is " + backlogCount);
+  }
+
+  /** relay-2 trails the leader by 4 s, and relay-3 is healthy. */
+  @Test
+  @ExpectedFailure("journal/bug-move-waits-for-slow-relay.md")
+  void movesToHealthyRelayWhileSlowOneLacksBatch(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
+    tree.addLiveParticipants(1);
+    for (int delayMs = 500; delayMs <= 4000; delayMs += 500) {
+      tree.simulation.setDelay("replica-1", "relay-2", delayMs * MILLISECOND_NS, 0);
+      tree.runBatches(1000);
+    }
+    long batchNumberAtPartition = tree.log.getLastBatchNumber();
+
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(3000);
+
+    long batchNumber = tree.participants.getFirst().getLastBatchNumber();
+    assertTrue(batchNumber > batchNumberAtPartition, "batchNumber is " + batchNumber);
+  }
+
   private RecordingParticipant addParticipantWithTimeout(int timeoutS) {
     return tree.addParticipant(
         tree.addFirm(), FROM_START.withConnectTimeout(Duration.ofSeconds(timeoutS)));
