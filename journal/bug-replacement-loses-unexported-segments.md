@@ -11,10 +11,14 @@ The replica then counted as restored, so `log replace` let the last copy of the 
 **Fix.** With an export directory, retention leaves the fetched segments alone until the backfill has ended: at the first segment, or where a peer has deleted, and so exported, the next one.
 The tester's script passes with both triggers.
 
+**A regression,** found by an independent model tester of the fix. If no replica had an intact copy of a segment, the backfill never ended, so retention stopped for good and the disks filled.
+Retention now also continues once every peer has answered without that segment. The tester's script passes after a flipped bit, and after a recovery from a replica that was still backfilling.
+
 **Rejected.** A comparison of first segments in `log replace` would refuse whenever one replica's retention is ahead of another's.
 
-**Cost.** A new replica with an export directory briefly needs room for all that its peers hold, whatever its own limit.
+**Cost.** A new replica with an export directory needs room for all that its peers hold until its backfill has ended, whatever its own limit.
 
-**Limit.** By reading, the old segments of a replica that returns from a long outage are still exported and deleted at once. If that outage interrupted its first backfill, it does not fetch the segments below them.
+**Limit.** By reading, the old segments of a replica that installs a snapshot are still exported and deleted at once. If that interrupts its first backfill, it does not fetch the segments below them.
+Nor does it if the only holder answers just after its own start, before it has listed its segments.
 
-**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment`.
+**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` and `RetentionFaultTest.retentionPassesSegmentThatNoReplicaCanSupply`.

@@ -19,10 +19,15 @@ Found by another independent model tester of the operator's tools. After every d
 **Cause.** The runbook starts the replicas first. They elected a leader in the old epoch, which logged two pending session ends under the lost orders' numbers
 before an ingress could reveal the rollback.
 
-**Fix.** A session end's timer runs only once an ingress has connected to that replica. The tester's script passes, also without its trigger.
+**Fix.** A session end's timer runs, but expires only once that replica has applied the last commit that some ingress has reported. The tester's script passed 8 of 8 runs, and without its trigger.
 
-**Cost.** After a restart of the replicas alone, a pending end comes 1 s after the first ingress has connected.
+**Failed attempts.**
+
+- Starting the timer at the first ingress's connection let 923 to 1,698 orders precede the end. An independent model tester of the fix found that. Its script now shows 0 or 1.
+- Counting an ingress's first heartbeat failed 2 of 3 runs. It is sent before the ingress knows the epoch, and so has no stored commit.
+
+**Cost.** After a restart of the replicas alone, a pending end waits for the first ingress.
 
 **Limit.** By reading, records that an ingress [without the evidence](bug-rollback-of-every-disk.md) adds before another reveals the rollback still count as kept.
 
-**Test.** `SessionEndTest.restartedReplicaPublishesEndOnlyAfterIngressHasConnected`.
+**Test.** `SessionEndTest.restartedReplicaPublishesEndOnlyAfterIngressHasConnected` and `UnconfirmedLogTest`.

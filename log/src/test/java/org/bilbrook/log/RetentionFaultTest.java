@@ -99,6 +99,35 @@ class RetentionFaultTest {
   }
 
   @Test
+  void retentionPassesSegmentThatNoReplicaCanSupply() {
+    var cluster =
+        new SimulatedLogCluster(
+            1, 3, new LogSettings(200, 1000, 0, 0, 20 * SEGMENT_LENGTH, "", 1 << 20));
+    MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
+    cluster.replicas.forEach(replica -> replica.setExportDisk(export));
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(100);
+    SimulatedReplica survivor = cluster.findLeader();
+    cluster.listFollowers().forEach(cluster::wipeDisk);
+    survivor.crash();
+    survivor.getDisk().flipBit(LogFiles.getSegmentName(1), 200);
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.assertNoLeader();
+    cluster.history.discardFromIndex(cluster.getStatus(survivor).lastIndex());
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(1));
+
+    cluster.awaitCommits(1000);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(30_000);
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
+      assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
+    }
+    assertTrue(export.hasFile(LogFiles.getSegmentName(2)));
+  }
+
+  @Test
   void exportKeepsFileThatAppearsDuringCopy() {
     var cluster =
         new SimulatedLogCluster(

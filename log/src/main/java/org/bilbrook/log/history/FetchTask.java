@@ -44,12 +44,16 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
   private boolean isExpiredOnPeer;
   private long replyDeadlineNs;
 
+  /** The peers that have not answered without an intact copy. */
+  private int possibleSourceCount;
+
   FetchTask(HistoryContext context, List<HistoryLink> links, long segmentNumber, int lastChecksum) {
     this.context = context;
     this.segmentNumber = segmentNumber;
     this.lastChecksum = lastChecksum;
     history = context.history();
     untriedLinks = new ArrayDeque<>(links);
+    possibleSourceCount = links.size();
   }
 
   @Override
@@ -107,6 +111,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
       receivedLength += context.getChunkLength();
     } else {
       isExpiredOnPeer |= segmentNumber < reply.firstRetainedNumber();
+      possibleSourceCount--;
       link = null;
     }
   }
@@ -131,6 +136,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     String name = LogFiles.getSegmentName(segmentNumber);
     if (!history.getBuffer().verifySegment(segmentNumber, lastChecksum)) {
       LOGGER.error("The copy of {} on {} is damaged", name, source.getName());
+      possibleSourceCount--;
       link = null;
       return Progress.ADVANCED;
     }
@@ -146,6 +152,9 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   /** Ends the backfill where the peers' retention has; older local segments stay until then. */
   private Progress giveUp() {
+    if (possibleSourceCount == 0) {
+      history.reportUnavailable(segmentNumber);
+    }
     if (!isExpiredOnPeer || history.getOldestNumber() < segmentNumber) {
       return Progress.FAILED;
     }

@@ -37,6 +37,7 @@ public final class History implements SegmentReader.Range {
   private volatile long firstRetainedNumber;
   private volatile boolean isCurrent;
   private long presenceCheckNumber;
+  private long unavailableNumber = -1;
   private @Nullable SegmentBuffer buffer;
 
   public History(Disk disk, LogTail tail) {
@@ -166,6 +167,16 @@ public final class History implements SegmentReader.Range {
     Long damagedNumber = damagedNumbers.lower(getEndNumber());
     long missingNumber = firstCompleteNumber > firstRetainedNumber ? firstCompleteNumber - 1 : -1;
     return damagedNumber == null ? missingNumber : Math.max(missingNumber, damagedNumber);
+  }
+
+  /** Records that every peer has answered a request for the segment without an intact copy. */
+  void reportUnavailable(long segmentNumber) {
+    unavailableNumber = segmentNumber;
+  }
+
+  /** Returns whether the backfill is running, and a peer may have the next segment. */
+  boolean canBackfillAdvance() {
+    return isBackfilling() && unavailableNumber != firstCompleteNumber - 1;
   }
 
   /** Returns whether a segment in {@code [firstNumber, endNumber)} awaits repair. */

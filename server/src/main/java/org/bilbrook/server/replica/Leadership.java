@@ -2,8 +2,8 @@ package org.bilbrook.server.replica;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.IntHashSet;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.protocol.EntryView;
@@ -197,7 +197,7 @@ final class Leadership {
   }
 
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
-  void runTimers(long nowNs, IntHashSet connectedSourceIds) {
+  void runTimers(long nowNs, IntPredicate hasConnected, boolean isLogConfirmed) {
     if (proposals.hasCapacity()) {
       sources.recordReadyCycle();
     }
@@ -210,7 +210,8 @@ final class Leadership {
     isMergeDue = true;
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);
     if (canPropose()) {
-      sources.evictStalledSources(elapsedNs, proposals.getUsualCommitNs(), connectedSourceIds);
+      sources.evictStalledSources(
+          elapsedNs, proposals.getUsualCommitNs(), hasConnected, isLogConfirmed);
     }
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;

@@ -77,6 +77,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
+  private long appliedIndex;
+
+  /** The least of the last commits that ingresses have reported without a contradiction. */
+  private long minReportedIndex = Long.MAX_VALUE;
 
   /** Holds the name of an ingress once for each of its connections. */
   private final Queue<String> ingressNames = new ConcurrentLinkedQueue<>();
@@ -116,7 +120,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     }
     Leadership current = leadership;
     if (current != null) {
-      current.runTimers(nowNs, connectedSourceIds);
+      current.runTimers(nowNs, connectedSourceIds::contains, appliedIndex >= minReportedIndex);
       workCount += current.proposeEntry(nowNs);
     }
     workCount += services.distributor().doWork();
@@ -137,6 +141,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   @Override
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
     entry.wrap(buffer, offset, length);
+    appliedIndex = index;
     state.sampleHorizon(services.log().getEpoch(), term, index, entry);
     state.applyEntry(entry);
     publishState();
@@ -355,16 +360,23 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     private void checkCommits(SourceHeartbeatDecoder heartbeat) {
       long epoch = services.log().getEpoch();
       hasSeenLostCommit = false;
+      long reportedIndex = 0;
       // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
       if (epoch == 0 || epoch == heartbeat.epoch()) {
         checkCommit(epoch, heartbeat.observedCommitIndex(), heartbeat.observedHorizonNs());
+        reportedIndex = heartbeat.observedCommitIndex();
       }
       // A new cluster has no epoch either, and may reuse the directory of an ingress.
       if (epoch != 0 && epoch == heartbeat.storedEpoch()) {
         checkCommit(epoch, heartbeat.storedCommitIndex(), heartbeat.storedHorizonNs());
+        reportedIndex = Math.max(reportedIndex, heartbeat.storedCommitIndex());
         if (heartbeat.hasStoredEpochEnded() == Flag.YES) {
           reportLostCommit(epoch);
         }
+      }
+      // An ingress's first heartbeat precedes its knowledge of the epoch, and so has no evidence.
+      if (!hasSeenLostCommit && (epoch == heartbeat.epoch() || epoch == heartbeat.storedEpoch())) {
+        minReportedIndex = Math.min(minReportedIndex, reportedIndex);
       }
     }
 

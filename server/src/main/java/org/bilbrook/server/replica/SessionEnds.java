@@ -24,12 +24,17 @@ final class SessionEnds {
   /**
    * Adds {@code waitedNs}, during which the leader could accept logons, to the timer of every
    * gateway that has no deferred logon.
+   *
+   * @param isLogConfirmed false while the log may be rolled back. No timer then expires, because
+   *     the end could take the sequence number of a lost order
    */
-  void recordWait(long waitedNs, IntPredicate hasDeferredLogon) {
+  void recordWait(long waitedNs, IntPredicate hasDeferredLogon, boolean isLogConfirmed) {
     for (int gatewayId = disconnectedGatewayIds.nextSetBit(0);
         gatewayId >= 0;
         gatewayId = disconnectedGatewayIds.nextSetBit(gatewayId + 1)) {
-      waitTimesNs[gatewayId] += hasDeferredLogon.test(gatewayId) ? 0 : waitedNs;
+      long remainingNs = Math.max(0, RECONNECT_TIMEOUT_NS - 1 - waitTimesNs[gatewayId]);
+      long addedNs = isLogConfirmed ? waitedNs : Math.min(waitedNs, remainingNs);
+      waitTimesNs[gatewayId] += hasDeferredLogon.test(gatewayId) ? 0 : addedNs;
     }
   }
 

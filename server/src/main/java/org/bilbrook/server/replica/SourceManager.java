@@ -4,12 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.protocol.FormatException;
@@ -468,9 +468,11 @@ final class SourceManager {
    * the deferred logons.
    *
    * @param waitedNs the time since the last call during which the leader was ready for fragments
-   * @param connectedSourceIds the sources that have ever connected to this replica
+   * @param hasConnected tells whether a source has ever connected to this replica
+   * @param isLogConfirmed whether the log has the last commit that some ingress has reported
    */
-  void evictStalledSources(long waitedNs, long usualCommitNs, IntHashSet connectedSourceIds) {
+  void evictStalledSources(
+      long waitedNs, long usualCommitNs, IntPredicate hasConnected, boolean isLogConfirmed) {
     health.updateSources(waitedNs, usualCommitNs, wasIdle);
     wasIdle = false;
     long marketTimeNs = marketClock.getTimeNs();
@@ -484,10 +486,7 @@ final class SourceManager {
     for (Source source : sessions.getSources()) {
       isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
     }
-    // Until an ingress has reported, the log may be rolled back, and an end would reuse a number.
-    if (!connectedSourceIds.isEmpty()) {
-      sessions.getEnds().recordWait(waitedNs, deferredLogonsByGateway::containsKey);
-    }
+    sessions.getEnds().recordWait(waitedNs, deferredLogonsByGateway::containsKey, isLogConfirmed);
     isAnySourceSuspected = false;
     boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {
@@ -510,8 +509,7 @@ final class SourceManager {
     evictionDelayNs = Math.max(0, evictionDelayNs - waitedNs);
     for (Source source : sessions.getSources()) {
       if (evictionDelayNs == 0
-          && source.isEvictionDue(
-              evictionTimeoutNs, connectedSourceIds.contains(source.sourceId))) {
+          && source.isEvictionDue(evictionTimeoutNs, hasConnected.test(source.sourceId))) {
         LOG.warn(
             "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,

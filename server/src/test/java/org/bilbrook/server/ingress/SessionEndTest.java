@@ -121,7 +121,8 @@ class SessionEndTest {
     assertEquals("orders", describeFeed(0));
 
     fixture.startWorker(0);
-    fixture.runMilliseconds(AFTER_TIMEOUT_MS);
+    fixture.runUntil(() -> fixture.workers[0].getStatus().isReady());
+    fixture.runMilliseconds(10);
 
     assertEquals("orders end", describeFeed(0));
   }

@@ -85,6 +85,21 @@ final class ScriptedSource implements ConnectionHandler {
     connection.send(message, 0, resume.limit());
   }
 
+  /** Reports a commit that the ingress stored before its start; epoch 0 reports none. */
+  void reportStoredCommit(long epoch, long index) {
+    var heartbeat =
+        new SourceHeartbeatEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .sourceId(sourceId)
+            .isDraining(Flag.NO)
+            .epoch(0)
+            .storedEpoch(epoch)
+            .hasStoredEpochEnded(Flag.NO)
+            .storedCommitIndex(index)
+            .storedHorizonNs(index == 0 ? 0 : Long.MAX_VALUE);
+    connection.send(message, 0, heartbeat.limit());
+  }
+
   boolean isAccepted() {
     return isAccepted;
   }

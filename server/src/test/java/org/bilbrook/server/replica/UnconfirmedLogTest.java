@@ -1,0 +1,32 @@
+package org.bilbrook.server.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A session end is pending when a replica starts, whose log may be rolled back. */
+class UnconfirmedLogTest {
+  private final SequencerFixture fixture = new SequencerFixture(1, 2);
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "1, 1000000000, false", "1, 0, true"})
+  void publishesEndOnlyIfLogHasCommitOfIngress(
+      long storedEpoch, long storedIndex, boolean isEndExpected) {
+    ScriptedSource stalled = fixture.sources.getFirst();
+    ScriptedSource healthy = fixture.sources.getLast();
+    stalled.cancelsOnDisconnect = true;
+    fixture.logOn(stalled, 0);
+    for (int elapsedMs = 0; elapsedMs < 600; elapsedMs += 10) {
+      healthy.closeThrough(fixture.getTimeNs());
+      fixture.runMilliseconds(10);
+    }
+    fixture.replaceLeader(false);
+    fixture.runMilliseconds(2000);
+
+    healthy.reportStoredCommit(storedEpoch, storedIndex);
+    fixture.runMilliseconds(10);
+
+    assertEquals(isEndExpected ? 1 : 0, fixture.sequencer.getCounters().committedSequence.get());
+  }
+}
