@@ -42,7 +42,7 @@ class Gateway:
         *,
         reported_bound_ns: int | None = None,
         is_publisher: bool = False,
-        logon_timeout_s: float = 30,
+        logon_timeout_s: float | None = 30,
         on_missed_outcome: Callable[[Outcome], None] = lambda _: None,
     ) -> None:
         if not credentials.gateway_ids or not credentials.ingresses:

@@ -1,6 +1,7 @@
 """Keeps a gateway logged on, with a standby connection so that a failover needs no handshake."""
 
 import asyncio
+import math
 import random
 import ssl
 from collections.abc import Callable, Sequence
@@ -66,9 +67,9 @@ class IngressConnector:
         tls_context: ssl.SSLContext,
         create_prober: Callable[[], Prober],
         callbacks: SessionCallbacks,
-        logon_timeout_s: float,
+        logon_timeout_s: float | None,
     ) -> None:
-        self._first_standby_delay_s = logon_timeout_s / 2
+        self._first_standby_delay_s = math.inf if logon_timeout_s is None else logon_timeout_s / 2
         self._endpoints = endpoints
         self._rotation = EndpointRotation(endpoints)
         self._tls_context = tls_context

@@ -19,6 +19,8 @@ _RETRY_DELAY_S = 0.1
 _MOVE_RETRY_DELAY_S = 0.5
 # Away from its preferred relay, a client tries to return after each delay in this range.
 _RETURN_DELAY_RANGE_S = (10.0, 20.0)
+# A session ends after this much silence, so a longer wait for a message is this client's own pause.
+_MAX_MESSAGE_WAIT_S = 1.0
 
 
 class FeedPosition(NamedTuple):
@@ -135,6 +137,9 @@ class _RelayConnector:
         index = self._endpoint_index or 0
         active_node = self._endpoints[index].node
         rotation = EndpointRotation(self._endpoints)
+        # A silent backup must not use all of `timeout_s` if there is another one.
+        has_second_backup = len({endpoint.node for endpoint in self._endpoints}) > 2
+        attempt_timeout_s = self._backup_delay_s if has_second_backup else None
         while self._candidate is None and active.should_move():
             index = rotation.select_next_index(index)
             delay_s = _RETRY_DELAY_S
@@ -144,7 +149,8 @@ class _RelayConnector:
                     contextlib.ExitStack() as cleanup,
                 ):
                     session = RelaySession(cleanup)
-                    await session.connect(self._credentials, self._endpoints[index])
+                    async with asyncio.timeout(attempt_timeout_s):
+                        await session.connect(self._credentials, self._endpoints[index])
                     if await session.check_takeover(active, self._find_subscription):
                         self._offer_candidate(session, index, cleanup)
                     delay_s = _MOVE_RETRY_DELAY_S
@@ -218,7 +224,12 @@ async def read_feed(
                     while not connector.has_candidate():
                         if session.should_move():
                             connector.start_move(session)
-                        batch = await session.receive_batch()
+                        wait_end_time = time.monotonic() + _MAX_MESSAGE_WAIT_S
+                        try:
+                            batch = await session.receive_batch()
+                        finally:
+                            if deadline is not None:
+                                deadline += max(0, time.monotonic() - wait_end_time)
                         # A candidate repeats the batches that its predecessor delivered meanwhile.
                         if batch and batch[0].batch_number >= subscription[0]:
                             delivery = _verify_delivery(session, *batch, position, start_sequence)

@@ -1,6 +1,7 @@
 """`read_feed` times out only if no relay supplies the feed."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from unittest import mock
 
 import pytest
@@ -103,3 +104,80 @@ def test_uses_first_relay_that_answers_within_short_timeout(
     monkeypatch.setattr(Connection, "open", open_connection)
     VirtualTimeSelector().run_coroutine(read_batch())
     assert [relay.connection_count for relay in relays.values()] == [0, 0]
+
+
+def read_with_short_timeout(
+    relays: dict[str, ScriptedRelay],
+    delays_s: dict[str, float],
+    script: Callable[[VirtualTimeSelector], Awaitable[None]],
+) -> tuple[int, BaseException | None]:
+    """Returns the delivery count and the error of a feed with `timeout_s=4` after `script`."""
+    selector = VirtualTimeSelector()
+    deliveries = []
+
+    async def open_connection(_schema_id: int, host: str, _port: int, tls: object) -> Connection:
+        delay_s = delays_s.get(host, 0) if tls else 0
+        await asyncio.sleep(delay_s)
+        if delay_s == CONNECT_TIMEOUT_S:
+            raise TimeoutError
+        return relays[host].open_connection(is_control=tls is not None)
+
+    async def read_batches() -> None:
+        endpoints = [Endpoint(name, name, 1) for name in relays]
+        credentials = mock.Mock(firm="acme", token="t0", relays=endpoints)
+        async for delivery in read_feed(credentials, position=POSITION, timeout_s=4):
+            deliveries.append(delivery)
+
+    async def run_script() -> BaseException | None:
+        reader = asyncio.create_task(read_batches())
+        await script(selector)
+        return reader.exception() if reader.done() else None
+
+    with (
+        mock.patch.object(Connection, "open", open_connection),
+        mock.patch.object(RelaySession, "should_move", lambda session: session._is_degraded),
+    ):
+        error = selector.run_coroutine(run_script())
+    return len(deliveries), error
+
+
+@pytest.mark.parametrize(("flags", "is_timeout_expected"), [(0, False), (CUT_OFF_FLAGS, True)])
+def test_own_pause_is_not_stall_time(flags: int, is_timeout_expected: bool) -> None:
+    relay = ScriptedRelay()
+
+    async def script(selector: VirtualTimeSelector) -> None:
+        await asyncio.sleep(1.05)
+        relay.heartbeat_flags = CUT_OFF_FLAGS
+        await asyncio.sleep(1)
+        selector.time_s += 10
+        await asyncio.sleep(0.2)  # The heartbeats that the socket buffered during the pause.
+        relay.heartbeat_flags = flags
+        await asyncio.sleep(3)
+
+    _, error = read_with_short_timeout({"preferred": relay}, {}, script)
+    assert isinstance(error, TimeoutError) if is_timeout_expected else error is None
+
+
+@pytest.mark.parametrize("delays_s", [{"backup": CONNECT_TIMEOUT_S, "third": 0}, {"backup": 3}])
+def test_moves_within_short_timeout(delays_s: dict[str, float]) -> None:
+    relays = {name: ScriptedRelay() for name in ["preferred", *delays_s]}
+
+    async def script(_selector: VirtualTimeSelector) -> None:
+        await asyncio.sleep(1.05)
+        relays["preferred"].heartbeat_flags = CUT_OFF_FLAGS
+        await asyncio.sleep(7)
+
+    assert read_with_short_timeout(relays, delays_s, script) == (1, None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cut-off-backup-displaces-slow-relay.md"
+)
+def test_keeps_slow_attempt_if_backup_has_no_leader() -> None:
+    relays = {"preferred": ScriptedRelay(), "backup": ScriptedRelay()}
+    relays["backup"].heartbeat_flags = CUT_OFF_FLAGS | FLAG_REPLAYED
+
+    with mock.patch.object(relays["backup"], "_send_batch"):
+        result = read_with_short_timeout(relays, {"preferred": 3}, lambda _: asyncio.sleep(7))
+
+    assert result == (1, None)

@@ -383,3 +383,20 @@ def test_logs_on_at_first_node_that_answers_within_short_timeout(
 
     with mock.patch.object(ingress_connector.Connection, "open", open_connection):
         VirtualTimeSelector().run_coroutine(log_on())
+
+
+def test_logs_on_without_logon_timeout() -> None:
+    cluster = ScriptedCluster()
+    endpoints = [Endpoint("a", "a1", 1)]
+    credentials = mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints)
+
+    async def accept_logon() -> None:
+        await (await cluster.accept_connection("a1")).accept_logon()
+
+    async def log_on() -> None:
+        logon = asyncio.create_task(accept_logon())
+        async with Gateway(credentials, logon_timeout_s=None):
+            await logon
+
+    with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+        VirtualTimeSelector().run_coroutine(log_on())

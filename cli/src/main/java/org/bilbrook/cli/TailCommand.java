@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tail",
     description = {
-      "Print the feed, one order or result a line, until interrupted.",
+      "Print the feed, one order or result a line, until interrupted or --timeout expires.",
       "A payload that is UTF-8 text is printed as text, and any other in Base64."
     })
 final class TailCommand implements Callable<Integer> {

@@ -330,7 +330,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     long timeoutNs = timeoutFactor * settings.idleTimeout().toNanos();
     // A backup gets half of connectTimeout, while the first attempt continues as overdueSession.
-    if (!hasLoggedOn && !isCandidate && !settings.connectTimeout().isZero()) {
+    // A silent candidate likewise leaves time for the next one.
+    if (!hasLoggedOn && !settings.connectTimeout().isZero()) {
       timeoutNs = Math.min(timeoutNs, settings.connectTimeout().toNanos() / 2);
     }
     return new RelaySession(context, endpoint, timeoutNs, isCandidate);

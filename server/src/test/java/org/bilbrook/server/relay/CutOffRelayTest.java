@@ -265,6 +265,25 @@ class CutOffRelayTest {
     assertEquals(FeedState.LIVE, participant.client.getState());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"relay-2", "relay-3"})
+  void movesWithinShortTimeoutIfOneBackupIsSilent(String silentHost, @TempDir Path directory)
+      throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
+    tree.runBatches(50);
+    RecordingParticipant participant = addParticipantWithTimeout(4);
+    tree.simulation.runFor(3 * SECOND_NS);
+    assertEquals("relay-1", participant.client.getRelayName());
+
+    tree.simulation.isolateHost(silentHost);
+    tree.simulation.partitionHosts("relay-1", "replica-1");
+    tree.runBatches(20);
+    tree.simulation.runFor(7 * SECOND_NS);
+
+    assertEquals(FeedState.LIVE, participant.client.getState());
+    assertEquals(70, participant.getLastBatchNumber());
+  }
+
   /** The new history ends before the client's position, or has other batches up to it. */
   @ParameterizedTest
   @ValueSource(ints = {5, 20, 40})
