@@ -12,7 +12,13 @@ The replica then counted as restored, so `log replace` let the last copy of the 
 The tester's script passes with both triggers.
 
 **A regression,** found by an independent model tester of the fix. If no replica had an intact copy of a segment, the backfill never ended, so retention stopped for good and the disks filled.
-Retention now also continues once every peer has answered without that segment. The tester's script passes after a flipped bit, and after a recovery from a replica that was still backfilling.
+Retention now also continues once every peer has answered without that segment, and one has exported all below it.
+
+**Failed attempt.** Without that last condition, another model tester lost the intact segment below a damaged one: the new replicas had a lower limit, and `log replace` then let its holder go.
+
+**Open.** Retention and export still stop, and the replicas stay not ready, if a segment is unavailable while a replica is down, or after a forced recovery from a replica that was still backfilling.
+A replica cannot tell those cases from a peer that has the only copy of older segments, so it waits. The disks then fill until the segment is restored from a backup; by reading, removing `export_directory` also ends the wait.
+The tester showed both cases on real processes. `retentionPassesUnavailableSegmentWhileReplicaIsDown` is expected to fail.
 
 **Rejected.** A comparison of first segments in `log replace` would refuse whenever one replica's retention is ahead of another's.
 
@@ -21,4 +27,4 @@ Retention now also continues once every peer has answered without that segment. 
 **Limit.** By reading, the old segments of a replica that installs a snapshot are still exported and deleted at once. If that interrupts its first backfill, it does not fetch the segments below them.
 Nor does it if the only holder answers just after its own start, before it has listed its segments.
 
-**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` and `RetentionFaultTest.retentionPassesSegmentThatNoReplicaCanSupply`.
+**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` and `RetentionFaultTest.retentionPassesSegmentThatNoReplicaCanSupply` and `backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage`.

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.StoredRange;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,31 +102,66 @@ class RetentionFaultTest {
 
   @Test
   void retentionPassesSegmentThatNoReplicaCanSupply() {
-    var cluster =
-        new SimulatedLogCluster(
-            1, 3, new LogSettings(200, 1000, 0, 0, 20 * SEGMENT_LENGTH, "", 1 << 20));
+    assertRetentionPassesDamagedSegment(true);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-replacement-loses-unexported-segments.md")
+  void retentionPassesUnavailableSegmentWhileReplicaIsDown() {
+    assertRetentionPassesDamagedSegment(false);
+  }
+
+  @Test
+  void backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage() {
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true);
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      assertTrue(
+          !cluster.getStatus(replica).restored() || replica.getDisk().hasFile(FIRST_NAME),
+          replica.getName() + " is restored without " + FIRST_NAME);
+    }
+  }
+
+  private static void assertRetentionPassesDamagedSegment(boolean isEveryReplicaRunning) {
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(20, isEveryReplicaRunning);
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      if (replica.isRunning()) {
+        assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
+        assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
+      }
+    }
+    assertTrue(cluster.findLeader().getExportDisk().hasFile(LogFiles.getSegmentName(2)));
+  }
+
+  /** Two disks are lost, and segment 1 of the third is damaged. The new disks keep 20 segments. */
+  private static SimulatedLogCluster recoverFromDamagedDisk(
+      int survivorSegmentCount, boolean isEveryReplicaRunning) {
+    var cluster = new SimulatedLogCluster(1, 3, createSizeLimit(20));
     MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
     cluster.replicas.forEach(replica -> replica.setExportDisk(export));
     cluster.replicas.forEach(cluster::startReplica);
     cluster.awaitCommits(100);
     SimulatedReplica survivor = cluster.findLeader();
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
     cluster.listFollowers().forEach(cluster::wipeDisk);
     survivor.crash();
+    survivor.setSettings(createSizeLimit(survivorSegmentCount));
     survivor.getDisk().flipBit(LogFiles.getSegmentName(1), 200);
-    cluster.replicas.forEach(cluster::startReplica);
+    List<SimulatedReplica> started =
+        isEveryReplicaRunning ? cluster.replicas : List.of(survivor, follower);
+    started.forEach(cluster::startReplica);
     cluster.assertNoLeader();
     cluster.history.discardFromIndex(cluster.getStatus(survivor).lastIndex());
-    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(1));
-
+    started.forEach(replica -> replica.getLog().getConsensus().forceRecovery(1));
     cluster.awaitCommits(1000);
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(30_000);
+    return cluster;
+  }
 
-    for (SimulatedReplica replica : cluster.replicas) {
-      assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
-      assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
-    }
-    assertTrue(export.hasFile(LogFiles.getSegmentName(2)));
+  private static LogSettings createSizeLimit(long segmentCount) {
+    return new LogSettings(200, 1000, 0, 0, segmentCount * SEGMENT_LENGTH, "", 1 << 20);
   }
 
   @Test

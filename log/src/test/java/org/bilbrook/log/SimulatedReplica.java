@@ -218,6 +218,10 @@ public final class SimulatedReplica {
     this.exportDisk = exportDisk;
   }
 
+  MemoryDisk getExportDisk() {
+    return exportDisk;
+  }
+
   public MemoryDisk createEmptyDisk() {
     return new MemoryDisk(random, this::getTimeMs);
   }

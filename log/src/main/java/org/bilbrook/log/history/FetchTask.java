@@ -42,6 +42,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
   private int writtenLength;
   private boolean isAwaitingReply;
   private boolean isExpiredOnPeer;
+  private boolean isPredecessorExpiredOnPeer;
   private long replyDeadlineNs;
 
   /** The peers that have not answered without an intact copy. */
@@ -106,6 +107,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     }
     isAwaitingReply = false;
     reply.wrapAndApplyHeader(buffer, offset, headerDecoder);
+    isPredecessorExpiredOnPeer |= segmentNumber <= reply.firstRetainedNumber();
     if (offset + length - reply.limit() == context.getChunkLength()) {
       history.getBuffer().putBytes(receivedLength, buffer, reply.limit(), context.getChunkLength());
       receivedLength += context.getChunkLength();
@@ -152,7 +154,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
 
   /** Ends the backfill where the peers' retention has; older local segments stay until then. */
   private Progress giveUp() {
-    if (possibleSourceCount == 0) {
+    if (possibleSourceCount == 0 && isPredecessorExpiredOnPeer) {
       history.reportUnavailable(segmentNumber);
     }
     if (!isExpiredOnPeer || history.getOldestNumber() < segmentNumber) {

@@ -169,12 +169,12 @@ public final class History implements SegmentReader.Range {
     return damagedNumber == null ? missingNumber : Math.max(missingNumber, damagedNumber);
   }
 
-  /** Records that every peer has answered a request for the segment without an intact copy. */
+  /** Records that no peer has an intact copy of the segment, and one has exported all below it. */
   void reportUnavailable(long segmentNumber) {
     unavailableNumber = segmentNumber;
   }
 
-  /** Returns whether the backfill is running, and a peer may have the next segment. */
+  /** Returns whether the backfill is running, and a peer may have the next or an older segment. */
   boolean canBackfillAdvance() {
     return isBackfilling() && unavailableNumber != firstCompleteNumber - 1;
   }

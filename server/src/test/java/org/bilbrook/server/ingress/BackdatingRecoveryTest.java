@@ -41,7 +41,14 @@ class BackdatingRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1000, 3", "2, 300, 3", "3, 1000, 100", "4, 300, 100", "5, 300, 100"})
+  @CsvSource({
+    "1, 1000, 3",
+    "2, 300, 3",
+    "3, 1000, 100",
+    "4, 300, 100",
+    "5, 300, 100",
+    "103, 300, 3"
+  })
   void continuedBackdatingKeepsFlagAfterLogon(
       long seed, int backdatingUs, int initialOrderIntervalMs) {
     flagGateway(seed, 4, backdatingUs, initialOrderIntervalMs);
