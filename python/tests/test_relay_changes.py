@@ -33,6 +33,7 @@ class ScriptedRelay:
         self.reject_status = 0
         self.heartbeat_flags = 0
         self.next_batch_number = 0
+        self.live_end_batch_number = POSITION.next_batch_number + 1
         self.probe_receive_time_ns = 1
         self.corrupt_offset: int | None = None
         self.key = bytearray(read_vector("feed", "Key"))
@@ -60,7 +61,7 @@ class ScriptedRelay:
         elif request.template_id == LOGON:
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
         elif request.template_id == LOCATE:
-            live_end_batch_number = self.next_batch_number or POSITION.next_batch_number + 1
+            live_end_batch_number = self.next_batch_number or self.live_end_batch_number
             self._send_reply(LOCATE_REPLY, struct.pack("<qq", live_end_batch_number, 1))
         elif request.template_id == PROGRESS:
             block = struct.pack(
@@ -434,3 +435,19 @@ def test_moves_to_healthy_relay_while_slow_one_lacks_batch(monkeypatch: pytest.M
     read_batch_during(script, healthy)
 
     assert healthy.subscription_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-replaying-feed-moves-to-slower-relay.md"
+)
+def test_replaying_feed_keeps_slow_relay_that_is_ahead(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
+        preferred.live_end_batch_number += 1000
+        await asyncio.sleep(10)
+
+        assert backup.subscription_count == 0
+
+    read_batch_during(script)
