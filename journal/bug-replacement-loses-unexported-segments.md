@@ -24,7 +24,7 @@ The tester showed both cases on real processes. `retentionPassesUnavailableSegme
 
 **Cost.** A new replica with an export directory needs room for all that its peers hold until its backfill has ended, whatever its own limit.
 
-**Limit.** By reading, the old segments of a replica that installs a snapshot are still exported and deleted at once. If that interrupts its first backfill, it does not fetch the segments below them.
-Nor does it if the only holder answers just after its own start, before it has listed its segments.
+**Limit.** By reading, a replica does not fetch the oldest segment of its only holder if that one answers before it has listed its segments, after a start or a snapshot.
+[An interrupted backfill](bug-interrupted-backfill-loses-segments.md) had a fix of its own.
 
 **Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` and `RetentionFaultTest.retentionPassesSegmentThatNoReplicaCanSupply` and `backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage`.

@@ -96,8 +96,9 @@ class RetentionTest {
     assertTrue(cluster.history.verifyReader(reader) > 500);
   }
 
-  @Test
-  void replacementOfEveryReplicaLosesNoUnexportedSegment() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementOfEveryReplicaLosesNoUnexportedSegment(boolean isBackfillInterrupted) {
     // The backfill is slow enough for retention to run during it.
     var settings =
         new LogSettings(200, 1000, 0, 0, RETAINED_COUNT * SEGMENT_LENGTH, "", 20 * SEGMENT_LENGTH);
@@ -114,6 +115,15 @@ class RetentionTest {
       cluster.wipeDisk(replica);
       replica.setExportDisk(export);
       cluster.startReplica(replica);
+      if (isBackfillInterrupted) {
+        cluster.runUntil(() -> listSegments(replica.getDisk()).length > RETAINED_COUNT);
+        replica.crash();
+        // The outage is so long that the replica installs a second snapshot.
+        cluster.setProposalIntervalMs(1);
+        cluster.awaitCommits(300);
+        cluster.setProposalIntervalMs(0);
+        cluster.startReplica(replica);
+      }
       cluster.runUntil(() -> cluster.getStatus(replica).restored());
     }
     cluster.runForMs(10_000);

@@ -107,6 +107,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     }
     isAwaitingReply = false;
     reply.wrapAndApplyHeader(buffer, offset, headerDecoder);
+    history.reportPeerFirstRetainedNumber(reply.firstRetainedNumber());
     isPredecessorExpiredOnPeer |= segmentNumber <= reply.firstRetainedNumber();
     if (offset + length - reply.limit() == context.getChunkLength()) {
       history.getBuffer().putBytes(receivedLength, buffer, reply.limit(), context.getChunkLength());

@@ -38,6 +38,7 @@ public final class History implements SegmentReader.Range {
   private volatile boolean isCurrent;
   private long presenceCheckNumber;
   private long unavailableNumber = -1;
+  private long maxPeerFirstRetainedNumber;
   private @Nullable SegmentBuffer buffer;
 
   public History(Disk disk, LogTail tail) {
@@ -174,8 +175,17 @@ public final class History implements SegmentReader.Range {
     unavailableNumber = segmentNumber;
   }
 
-  /** Returns whether the backfill is running, and a peer may have the next or an older segment. */
+  /** Records that a peer has deleted, and so exported, every segment below this one. */
+  void reportPeerFirstRetainedNumber(long segmentNumber) {
+    maxPeerFirstRetainedNumber = Math.max(maxPeerFirstRetainedNumber, segmentNumber);
+  }
+
+  /** Returns whether the backfill may still fetch a segment below the oldest one on disk. */
   boolean canBackfillAdvance() {
+    // A snapshot that interrupts a backfill leaves the fetched segments between two gaps.
+    if (!olderNumbers.isEmpty()) {
+      return olderNumbers.first() > Math.max(firstRetainedNumber, maxPeerFirstRetainedNumber);
+    }
     return isBackfilling() && unavailableNumber != firstCompleteNumber - 1;
   }
 

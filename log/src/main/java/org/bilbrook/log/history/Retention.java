@@ -65,7 +65,7 @@ public final class Retention {
       return HistoryTask.Progress.DONE;
     }
     // A deletion would end the backfill, and the segments below may not have been exported.
-    if (history.canBackfillAdvance() && number == history.getFirstCompleteNumber()) {
+    if (history.canBackfillAdvance()) {
       return HistoryTask.Progress.WAITING;
     }
     // A damaged segment is exported after its repair.
