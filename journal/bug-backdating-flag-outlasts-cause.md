@@ -40,8 +40,9 @@ Simulated markets with a frame interval of 4 ms, shifts of 300 and 1,000 µs, an
 
 **Cost.** Such a gateway sends one more frame for each order, and no datagrams, until its flag ends. A backdater's penalty is higher by its jitter's tail.
 One that reduces its shift from 1,000 to 200 or 300 µs loses its flag until it is detected again: in 5 of 5 runs, against 3 of 5 before.
-With 1 ns instead of 0, a client sends in its next duty cycle. At the fixture's tick of 100 µs, six orders then ended the flag in only 2 of the test's 4 cases, so the test now runs that cycle after 10 µs.
-An independent model tester judged this less strict: a client that is so slow needs more orders.
+
+**A loosened test, restored.** With 1 ns instead of 0, a client whose clock had not advanced sent a duty cycle later. At the fixture's tick of 100 µs, six orders then ended the flag in only 2 of the test's 4 cases.
+The test was first given a tick of 10 µs, which an independent model tester judged less strict. The Java client now makes such a frame due at its order's own time, and the test has its original timing and seed.
 
 **Open.** A clock summary has no overlaps, so a new session takes half of the excess as the lower bound. That is wrong if the excess is overestimated more than twofold.
 Accepting only fresh orders there would keep a repaired client with over 50 µs between stamp and frame flagged for 120 orders. Storing the overlap changes the log's format, and was not tried.

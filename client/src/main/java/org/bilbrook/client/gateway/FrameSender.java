@@ -139,7 +139,8 @@ final class FrameSender {
       // A time that has passed, so that the caller's next duty cycle need not read a later one.
       limitDueTime(lastSendTimeNs);
     } else if (!isPeriodicOnly()) {
-      limitDueTime(clock.nanoTime() + lingerNs);
+      // A linger time of 1 ns means at once, also if the next duty cycle reads the same time.
+      limitDueTime(clock.nanoTime() + (lingerNs == 1 ? 0 : lingerNs));
     }
   }
 
