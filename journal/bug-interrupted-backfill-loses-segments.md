@@ -14,4 +14,4 @@ A deletion discards everything below it, which ended the backfill there.
 
 **Cost.** Such a replica needs room for all that its peers hold, as one without an interruption does.
 
-**Tests.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` fails without the fix, and `RetentionFaultTest.interruptedBackfillEndsWherePeersHaveExportedItsSegments` with the rejected one.
+**Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` fails without the fix, and with the rejected one.

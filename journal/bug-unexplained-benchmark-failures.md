@@ -5,7 +5,7 @@ Each was seen once, on real processes of 0.2.0 or earlier. None has been reprodu
 | Failure | Record | Attempts |
 |---|---|---|
 | `PlantedBugTest` had every order refused as `CLOCK_OUT_OF_RANGE` | market-offset.md | See below |
-| Ten minutes at the peak rate ended seconds behind | slow-readers.md | None. Replay could starve (bug-replay-starves-under-compensation.md), but that is not shown to be the cause |
+| Ten minutes at the peak rate ended seconds behind | slow-readers.md | Twenty minutes of `soak.toml` on 0.3.0 did not repeat it. Replay could starve (bug-replay-starves-under-compensation.md), but that is not shown to be the cause |
 | One path collapsed with datagrams, and did not recover | datagram-frames.md | See below |
 | The load generator's warm-up hung for 115 s, and a load process ended with "closed by peer" | distributed-load.md | 40 warm-ups of `peak.toml` on an overloaded host all passed. Two races that can end a load process were fixed earlier |
 

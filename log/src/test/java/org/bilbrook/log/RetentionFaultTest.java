@@ -4,7 +4,6 @@ import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -99,36 +98,6 @@ class RetentionFaultTest {
     assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
     StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
     assertArrayEquals(expected, export.readAll(FIRST_NAME));
-  }
-
-  @Test
-  void interruptedBackfillEndsWherePeersHaveExportedItsSegments() {
-    var cluster =
-        new SimulatedLogCluster(
-            1, 3, new LogSettings(200, 1000, 0, 0, 20 * SEGMENT_LENGTH, "", 20 * SEGMENT_LENGTH));
-    MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
-    cluster.replicas.forEach(replica -> replica.setExportDisk(export));
-    cluster.replicas.forEach(cluster::startReplica);
-    cluster.awaitCommits(1000);
-    cluster.setProposalIntervalMs(0);
-    SimulatedReplica follower = cluster.listFollowers().getFirst();
-    String fetchedName =
-        LogFiles.getSegmentName(cluster.getStatus(follower).lastIndex() / SEGMENT_LENGTH - 8);
-    cluster.wipeDisk(follower);
-    cluster.startReplica(follower);
-    cluster.runUntil(() -> follower.getDisk().hasFile(fetchedName));
-    follower.crash();
-    cluster.setProposalIntervalMs(1);
-    cluster.awaitCommits(1000);
-    cluster.setProposalIntervalMs(0);
-    cluster.runForMs(30_000);
-
-    cluster.startReplica(follower);
-    cluster.runForMs(10_000);
-
-    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
-    assertFalse(follower.getDisk().hasFile(fetchedName));
-    assertTrue(export.hasFile(fetchedName));
   }
 
   @Test
