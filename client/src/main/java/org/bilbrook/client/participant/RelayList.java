@@ -1,6 +1,8 @@
 package org.bilbrook.client.participant;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -8,10 +10,14 @@ import org.bilbrook.protocol.feed.FeedCodec;
 /** The relays that a client knows, and the order in which it tries them. */
 final class RelayList {
   private final List<Endpoint> endpoints;
-  private int backupIndex;
+
+  /** The same endpoints, in the order of their next attempts. */
+  private final List<Endpoint> backups;
 
   RelayList(List<Endpoint> configured) {
     endpoints = new ArrayList<>(configured);
+    backups = new ArrayList<>(configured);
+    Collections.rotate(backups, -1);
   }
 
   Endpoint getPreferred() {
@@ -21,12 +27,15 @@ final class RelayList {
   /** Returns the next endpoint in turn on another node than {@code current}, or else on its own. */
   Endpoint selectBackup(Endpoint current) {
     for (int count = 0; count <= endpoints.size(); count++) {
-      backupIndex = (backupIndex + 1) % endpoints.size();
-      if (!endpoints.get(backupIndex).node().equals(current.node())) {
+      String node = backups.get(0).node();
+      Collections.rotate(backups, -1);
+      // Workers fail with their node, so every other node precedes this one's next worker.
+      backups.sort(Comparator.comparing(endpoint -> endpoint.node().equals(node)));
+      if (!node.equals(current.node())) {
         break;
       }
     }
-    return endpoints.get(backupIndex);
+    return backups.get(backups.size() - 1);
   }
 
   /** Returns the endpoint after {@code current} on the same node, or else {@code current}. */
@@ -42,7 +51,9 @@ final class RelayList {
   void addDiscovered(String lines) {
     List<Endpoint> discovered =
         FeedCodec.readField(() -> lines.lines().map(RelayList::parseEndpoint).toList());
-    endpoints.addAll(discovered.stream().filter(this::isUnknown).toList());
+    List<Endpoint> added = discovered.stream().filter(this::isUnknown).toList();
+    endpoints.addAll(added);
+    backups.addAll(added);
   }
 
   private boolean isUnknown(Endpoint candidate) {
