@@ -11,7 +11,7 @@ only a complete confirmation reached the log, so each session started at the sam
 **Fix.** Each check requires only the oldest unconfirmed outcome. A worker reports a session's confirmation when the session ends, and
 the leader logs a partial one that covers at least 512 more orders. The same case now delivers all outcomes within 30 s. No format changes.
 
-The report is dropped if another client has requested a logon at that worker, or the gateway's session is at another worker. That session
+The report is [dropped if another client has logged on](bug-predecessor-confirmation-stops-successor.md). That client
 is owed every outcome from the one that its `LogonAccepted` names, and a client stops if a later logon skips any.
 
 **Failed attempts.** None.

@@ -91,6 +91,7 @@
     <group name="gateways" id="1">
       <field name="gatewayId" id="2" type="uint16"/>
       <field name="confirmedGatewaySequence" id="3" type="int64"/>
+      <field name="clientInstanceId" id="4" type="int64" description="The leader ignores a client that another has replaced"/>
     </group>
   </sbe:message>
 

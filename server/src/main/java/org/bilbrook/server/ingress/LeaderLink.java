@@ -268,7 +268,8 @@ final class LeaderLink {
         gateways
             .next()
             .gatewayId(session.gatewayId)
-            .confirmedGatewaySequence(session.confirmedGatewaySequence);
+            .confirmedGatewaySequence(session.confirmedGatewaySequence)
+            .clientInstanceId(session.logon.clientInstanceId());
       }
       connection.send(scratch, 0, message.limit());
     }

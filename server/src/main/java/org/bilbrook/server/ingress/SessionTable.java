@@ -282,18 +282,6 @@ final class SessionTable {
     }
   }
 
-  /** Returns whether another client has requested a logon for the gateway of {@code session}. */
-  private boolean hasSuccessor(GatewaySession session) {
-    for (int index = 0; index < sessions.size(); index++) {
-      GatewaySession other = sessions.get(index);
-      if (other.gatewayId == session.gatewayId
-          && other.logon.clientInstanceId() != session.logon.clientInstanceId()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Closes the session that the log closed or rejected, if it is still open. */
   void closeSession(long sessionId, CloseReason reason, long nowNs) {
     GatewaySession session = sessionsById.get(sessionId);
@@ -393,10 +381,7 @@ final class SessionTable {
       establishedByGatewayId[session.gatewayId] = null;
       reportAllowance(session, leader.getNowNs());
       session.limits.endSession(session.nextGatewaySequence);
-      // A successor is owed every outcome from the one that its LogonAccepted names.
-      if (!hasSuccessor(session)) {
-        reportConfirmation(session);
-      }
+      reportConfirmation(session);
     }
     if (session.cancelsOnDisconnect) {
       admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());

@@ -96,6 +96,10 @@ final class GatewayQueue {
     confirmedSequence = Math.max(confirmedSequence, gatewaySequence);
   }
 
+  void clearConfirmation() {
+    confirmedSequence = 0;
+  }
+
   void addRun(Run run) {
     if (lastRun == null) {
       firstRun = run;

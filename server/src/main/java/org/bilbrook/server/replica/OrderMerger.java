@@ -164,6 +164,12 @@ final class OrderMerger {
     unloggedConfirmationGatewayIds.set(gatewayId);
   }
 
+  /** Call it when another client logs on, which is owed every outcome that the log still has. */
+  void discardUnloggedConfirmation(int gatewayId) {
+    unloggedConfirmationGatewayIds.clear(gatewayId);
+    queues[gatewayId].clearConfirmation();
+  }
+
   void writeConfirmations(ControlWriter control) {
     while (!unloggedConfirmationGatewayIds.isEmpty()) {
       int gatewayId = unloggedConfirmationGatewayIds.nextSetBit(0);

@@ -415,7 +415,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
                 new SourceReportDecoder().wrapAndApplyHeader(buffer, offset, header), getNowNs());
         case ConfirmationsDecoder.TEMPLATE_ID ->
             sources.onConfirmations(
-                link, new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
+                new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
         case AllowanceReportDecoder.TEMPLATE_ID ->
             sources.onAllowanceReport(
                 link, new AllowanceReportDecoder().wrapAndApplyHeader(buffer, offset, header));

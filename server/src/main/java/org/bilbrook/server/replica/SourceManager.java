@@ -224,6 +224,7 @@ final class SourceManager {
             request.cancelsOnDisconnect() ? Session.EndState.CONNECTED : Session.EndState.NONE));
     if (!isSameInstance) {
       merger.clearTimelySequenceLimit(gatewayId);
+      merger.discardUnloggedConfirmation(gatewayId);
     }
     long timelySequenceLimit = merger.getTimelySequenceLimit(gatewayId);
     long nextSequence = merger.getNextInputSequence(gatewayId);
@@ -300,11 +301,11 @@ final class SourceManager {
         () -> request.link().sendSessionClosed(request.gatewayId(), request.sessionId(), reason));
   }
 
-  void onConfirmations(SourceLink link, ConfirmationsDecoder message) {
+  void onConfirmations(ConfirmationsDecoder message) {
     for (var gateway : message.gateways()) {
-      Source source = sessions.getSourceOf(gateway.gatewayId());
-      if (source != null && source.sourceId != link.getSourceId()) {
-        // The current session is owed every outcome from the one that its LogonAccepted names.
+      if (gateway.clientInstanceId()
+          != sessions.getSession(gateway.gatewayId()).clientInstanceId()) {
+        // The latest client is owed every outcome from the one that its LogonAccepted names.
         continue;
       }
       merger.confirmOutcomes(gateway.gatewayId(), gateway.confirmedGatewaySequence());

@@ -87,6 +87,42 @@ class PartialConfirmationTest {
     assertEquals(ORDER_COUNT, nextSuccessor.sequencesByGatewaySequence.size());
   }
 
+  @Test
+  void ignoresLateConfirmationOfReplacedClientWhileGatewayHasNoSession() {
+    gateway.confirmationLimit = CONFIRMED_SEQUENCE;
+    fixture.runMilliseconds(200);
+    fixture.workerNetworks[0].setPaused(true);
+    gateway.network.close();
+    startGateway(1).network.close();
+    fixture.workerNetworks[1].close();
+    fixture.runMilliseconds(500);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.runMilliseconds(1000);
+
+    assertEveryOutcomeIsResent();
+  }
+
+  /** The worker reports a confirmation of 400 outcomes, but the leader logs no record for it. */
+  @Test
+  void orderOfSuccessorLogsNoConfirmationOfPredecessor() {
+    gateway.confirmationLimit = 400;
+    fixture.runMilliseconds(200);
+    gateway.network.close();
+    fixture.runMilliseconds(200);
+    SimulatedGateway successor = startGateway(0);
+    successor.submitOrder(0);
+    fixture.runUntil(successor::isDrained);
+    successor.network.close();
+
+    assertEveryOutcomeIsResent();
+  }
+
+  private void assertEveryOutcomeIsResent() {
+    SimulatedGateway client = startGateway(0);
+    fixture.runMilliseconds(200);
+    assertEquals(1, Collections.min(client.sequencesByGatewaySequence.keySet()));
+  }
+
   /** Logs on a client of gateway 0 that confirms nothing, at worker {@code workerIndex}. */
   private SimulatedGateway startGateway(int workerIndex) {
     var endpoints = fixture.createSettings("firm0", TOKEN, workerIndex).ingresses();
