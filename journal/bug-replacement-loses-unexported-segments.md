@@ -19,6 +19,8 @@ Retention now also continues once every peer has answered without that segment, 
 **Open.** Retention and export still stop, and the replicas stay not ready, if a segment is unavailable while a replica is down, or after a forced recovery from a replica that was still backfilling.
 A replica cannot tell those cases from a peer that has the only copy of older segments, so it waits. The disks then fill until the segment is restored from a backup; by reading, removing `export_directory` also ends the wait.
 The tester showed both cases on real processes. `retentionPassesUnavailableSegmentWhileReplicaIsDown` is expected to fail.
+Another model tester showed the same stop with every replica running, after a forced recovery from a log with two damaged segments: its holder cannot export the lower one.
+`retentionPassesTwoSegmentsThatNoReplicaCanSupply` is expected to fail.
 
 **Rejected.** A comparison of first segments in `log replace` would refuse whenever one replica's retention is ahead of another's.
 

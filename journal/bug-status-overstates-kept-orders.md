@@ -28,6 +28,6 @@ before an ingress could reveal the rollback.
 
 **Cost.** After a restart of the replicas alone, a pending end waits for the first ingress.
 
-**Limit.** By reading, records that an ingress [without the evidence](bug-rollback-of-every-disk.md) adds before another reveals the rollback still count as kept.
+**Open.** Records that an ingress [without the evidence](bug-stale-ingress-confirms-rollback.md) adds before another reveals the rollback still count as kept.
 
 **Test.** `SessionEndTest.restartedReplicaPublishesEndOnlyAfterIngressHasConnected` and `UnconfirmedLogTest`.

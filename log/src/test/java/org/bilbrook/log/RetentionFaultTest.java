@@ -102,18 +102,24 @@ class RetentionFaultTest {
 
   @Test
   void retentionPassesSegmentThatNoReplicaCanSupply() {
-    assertRetentionPassesDamagedSegment(true);
+    assertRetentionPassesDamagedSegment(true, 1);
   }
 
   @Test
   @ExpectedFailure("journal/bug-replacement-loses-unexported-segments.md")
   void retentionPassesUnavailableSegmentWhileReplicaIsDown() {
-    assertRetentionPassesDamagedSegment(false);
+    assertRetentionPassesDamagedSegment(false, 1);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-replacement-loses-unexported-segments.md")
+  void retentionPassesTwoSegmentsThatNoReplicaCanSupply() {
+    assertRetentionPassesDamagedSegment(true, 2);
   }
 
   @Test
   void backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage() {
-    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true);
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true, 1);
 
     for (SimulatedReplica replica : cluster.replicas) {
       assertTrue(
@@ -122,8 +128,9 @@ class RetentionFaultTest {
     }
   }
 
-  private static void assertRetentionPassesDamagedSegment(boolean isEveryReplicaRunning) {
-    SimulatedLogCluster cluster = recoverFromDamagedDisk(20, isEveryReplicaRunning);
+  private static void assertRetentionPassesDamagedSegment(
+      boolean isEveryReplicaRunning, int damagedCount) {
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(20, isEveryReplicaRunning, damagedCount);
 
     for (SimulatedReplica replica : cluster.replicas) {
       if (replica.isRunning()) {
@@ -131,12 +138,15 @@ class RetentionFaultTest {
         assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
       }
     }
-    assertTrue(cluster.findLeader().getExportDisk().hasFile(LogFiles.getSegmentName(2)));
+    assertTrue(
+        cluster.findLeader().getExportDisk().hasFile(LogFiles.getSegmentName(damagedCount + 1L)));
   }
 
-  /** Two disks are lost, and segment 1 of the third is damaged. The new disks keep 20 segments. */
+  /**
+   * Two disks are lost, and the third is damaged from segment 1 on. The new disks keep 20 segments.
+   */
   private static SimulatedLogCluster recoverFromDamagedDisk(
-      int survivorSegmentCount, boolean isEveryReplicaRunning) {
+      int survivorSegmentCount, boolean isEveryReplicaRunning, int damagedCount) {
     var cluster = new SimulatedLogCluster(1, 3, createSizeLimit(20));
     MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
     cluster.replicas.forEach(replica -> replica.setExportDisk(export));
@@ -147,7 +157,9 @@ class RetentionFaultTest {
     cluster.listFollowers().forEach(cluster::wipeDisk);
     survivor.crash();
     survivor.setSettings(createSizeLimit(survivorSegmentCount));
-    survivor.getDisk().flipBit(LogFiles.getSegmentName(1), 200);
+    for (int number = 1; number <= damagedCount; number++) {
+      survivor.getDisk().flipBit(LogFiles.getSegmentName(number), 200);
+    }
     List<SimulatedReplica> started =
         isEveryReplicaRunning ? cluster.replicas : List.of(survivor, follower);
     started.forEach(cluster::startReplica);

@@ -2,6 +2,8 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,6 +15,28 @@ class UnconfirmedLogTest {
   @CsvSource({"0, 0, false", "1, 1000000000, false", "1, 0, true"})
   void publishesEndOnlyIfLogHasCommitOfIngress(
       long storedEpoch, long storedIndex, boolean isEndExpected) {
+    restartWithPendingEnd();
+
+    fixture.sources.getLast().reportStoredCommit(storedEpoch, storedIndex);
+    fixture.runMilliseconds(10);
+
+    assertEquals(isEndExpected ? 1 : 0, fixture.sequencer.getCounters().committedSequence.get());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-stale-ingress-confirms-rollback.md")
+  void publishesNoEndIfSecondIngressHasLostCommit() {
+    restartWithPendingEnd();
+
+    fixture.sources.getLast().reportStoredCommit(1, 0);
+    fixture.runMilliseconds(10);
+    fixture.sources.getFirst().reportStoredCommit(1, 1_000_000_000);
+    fixture.runMilliseconds(10);
+
+    assertEquals(0, fixture.sequencer.getCounters().committedSequence.get());
+  }
+
+  private void restartWithPendingEnd() {
     ScriptedSource stalled = fixture.sources.getFirst();
     ScriptedSource healthy = fixture.sources.getLast();
     stalled.cancelsOnDisconnect = true;
@@ -23,10 +47,5 @@ class UnconfirmedLogTest {
     }
     fixture.replaceLeader(false);
     fixture.runMilliseconds(2000);
-
-    healthy.reportStoredCommit(storedEpoch, storedIndex);
-    fixture.runMilliseconds(10);
-
-    assertEquals(isEndExpected ? 1 : 0, fixture.sequencer.getCounters().committedSequence.get());
   }
 }
