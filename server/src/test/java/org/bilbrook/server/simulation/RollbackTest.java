@@ -12,6 +12,7 @@ import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,24 @@ class RollbackTest {
 
     run.runForMs(1500);
     assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  /** The rollback may have undone a revocation. */
+  @Test
+  @ExpectedFailure("journal/bug-rollback-serves-revoked-firm.md")
+  void relayServesNoFeedAfterLateIngressRevealsRollback() {
+    rollBackReplicas();
+    cluster.services.stream().filter(it -> !ingresses.contains(it)).forEach(SimulatedHost::start);
+    run.runForMs(3000);
+    ingresses.forEach(SimulatedHost::start);
+    run.runForMs(1500);
+    assertNoLeader();
+    var participant = new ParticipantHost(cluster, 0);
+
+    participant.start();
+    run.runForMs(3000);
+
+    assertEquals(1, participant.getNextSequence());
   }
 
   @Test
