@@ -7,10 +7,10 @@ so `tail` timed out. Python needed 6.3 s.
 
 **Cause.** `RelayList` skipped only the current node, and the order by zone can put all workers of another next to each other.
 
-**Fix.** After an attempt on one node, every other node comes first.
+**Fix.** After an attempt on one node, every other node comes first. Another model tester found the same delay in both clients with a backup's former host, so another host also precedes a second worker.
 
-**Failed attempts.** None.
+**A regression,** found by that tester. A backup with three full workers cost three attempts on a silent relay, or 20 s. The other workers of a full one now follow at once, each one time.
 
-**Cost.** A backup whose worker is full has its next worker tried only after the other nodes.
+**Cost.** A backup with one hung worker has its next worker tried only after the other nodes.
 
-**Test.** `RelayListTest`.
+**Tests.** `RelayListTest` and `test_endpoint_rotation.py`.

@@ -15,6 +15,9 @@ confirmation. This replaces two checks of sessions, one in the worker and one in
 
 **Failed attempts.** Those two checks.
 
+**A regression,** found by an independent model tester of the fix. The quota used the discarded value too, so the successor in a firm beyond its quota was throttled,
+and 7 of 30 orders were refused. The quota now keeps that value. `UnconfirmedOutcomeTest` covers it.
+
 **Cost.** A report has 8 more bytes for each gateway.
 
 **Tests.** `PartialConfirmationTest.ignoresLateConfirmationOfReplacedClientWhileGatewayHasNoSession` and `orderOfSuccessorLogsNoConfirmationOfPredecessor`.

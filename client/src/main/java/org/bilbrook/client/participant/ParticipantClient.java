@@ -541,6 +541,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
     @Override
     public void onSessionClosed(RelaySession closed, String reason) {
+      if (closed.isWorkerFull()) {
+        relays.recordFullWorker(closed.getRelay());
+      }
       if (closed.equals(session)) {
         endActiveSession(closed, reason);
       } else if (closed.equals(candidate)) {

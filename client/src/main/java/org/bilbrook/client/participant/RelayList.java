@@ -3,7 +3,9 @@ package org.bilbrook.client.participant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.feed.FeedCodec;
 
@@ -13,6 +15,8 @@ final class RelayList {
 
   /** The same endpoints, in the order of their next attempts. */
   private final List<Endpoint> backups;
+
+  private final Set<Endpoint> fullWorkers = new HashSet<>();
 
   RelayList(List<Endpoint> configured) {
     endpoints = new ArrayList<>(configured);
@@ -27,15 +31,29 @@ final class RelayList {
   /** Returns the next endpoint in turn on another node than {@code current}, or else on its own. */
   Endpoint selectBackup(Endpoint current) {
     for (int count = 0; count <= endpoints.size(); count++) {
-      String node = backups.get(0).node();
+      Endpoint backup = backups.get(0);
       Collections.rotate(backups, -1);
-      // Workers fail with their node, so every other node precedes this one's next worker.
-      backups.sort(Comparator.comparing(endpoint -> endpoint.node().equals(node)));
-      if (!node.equals(current.node())) {
+      // Workers fail with their node, so every other node and host precedes this one's next worker.
+      backups.sort(Comparator.comparing(endpoint -> endpoint.node().equals(backup.node())));
+      backups.sort(Comparator.comparing(endpoint -> hasSameNodeAndHost(endpoint, backup)));
+      if (!backup.node().equals(current.node())) {
         break;
       }
     }
     return backups.get(backups.size() - 1);
+  }
+
+  /** Makes another worker of that host the next backup, until each of them has been full. */
+  void recordFullWorker(Endpoint worker) {
+    fullWorkers.add(worker);
+    for (int index = 0; index < backups.size(); index++) {
+      if (hasSameNodeAndHost(backups.get(index), worker)
+          && !fullWorkers.contains(backups.get(index))) {
+        backups.add(0, backups.remove(index));
+        return;
+      }
+    }
+    fullWorkers.removeIf(endpoint -> hasSameNodeAndHost(endpoint, worker));
   }
 
   /** Returns the endpoint after {@code current} on the same node, or else {@code current}. */
@@ -57,10 +75,11 @@ final class RelayList {
   }
 
   private boolean isUnknown(Endpoint candidate) {
-    return endpoints.stream()
-        .noneMatch(
-            known ->
-                known.node().equals(candidate.node()) && known.host().equals(candidate.host()));
+    return endpoints.stream().noneMatch(known -> hasSameNodeAndHost(known, candidate));
+  }
+
+  private static boolean hasSameNodeAndHost(Endpoint first, Endpoint second) {
+    return first.node().equals(second.node()) && first.host().equals(second.host());
   }
 
   private static Endpoint parseEndpoint(String line) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.bilbrook.client.Endpoint;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +30,31 @@ class RelayListTest {
     }
 
     assertEquals(4 + lastWorkerCount, backups.size());
+  }
+
+  @Test
+  void discoveredHostPrecedesSecondWorkerOfFormerHost() {
+    addRelay("relay-1", 4);
+    addRelay("relay-2", 4);
+    var relays = new RelayList(endpoints);
+    relays.addDiscovered("relay-2 zone 127.0.0.2 1");
+
+    assertEquals("127.0.0.1", relays.selectBackup(relays.getPreferred()).host());
+    assertEquals("127.0.0.2", relays.selectBackup(relays.getPreferred()).host());
+  }
+
+  @Test
+  void fullWorkerIsFollowedByEachOtherWorkerOfItsNodeOnce() {
+    addRelay("relay-1", 1);
+    addRelay("relay-2", 3);
+    addRelay("relay-3", 1);
+    var relays = new RelayList(endpoints);
+
+    for (int index = 0; index < 12; index++) {
+      Endpoint backup = relays.selectBackup(relays.getPreferred());
+      assertEquals(endpoints.get(1 + index % 4), backup);
+      relays.recordFullWorker(backup);
+    }
   }
 
   private void addRelay(String node, int workerCount) {

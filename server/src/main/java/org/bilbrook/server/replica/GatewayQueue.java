@@ -21,6 +21,10 @@ final class GatewayQueue {
   private long nextInputSequence;
   private long nextOutcomeSequence;
   private long confirmedSequence;
+
+  /** Includes the confirmations of earlier clients, which must not be logged. */
+  private long maxConfirmedSequence;
+
   private long timelySequenceLimit;
   private long maximaScanNumber;
   private int maxBoundNs;
@@ -49,7 +53,7 @@ final class GatewayQueue {
 
   /** Returns the number of orders, with or without an outcome, after the last confirmed one. */
   long getUnconfirmedCount() {
-    return nextInputSequence - 1 - confirmedSequence;
+    return nextInputSequence - 1 - maxConfirmedSequence;
   }
 
   /** Returns the sequence number below which the discarded orders had arrived in their windows. */
@@ -94,6 +98,7 @@ final class GatewayQueue {
 
   void confirmOutcomes(long gatewaySequence) {
     confirmedSequence = Math.max(confirmedSequence, gatewaySequence);
+    maxConfirmedSequence = Math.max(maxConfirmedSequence, gatewaySequence);
   }
 
   void clearConfirmation() {

@@ -16,6 +16,7 @@ import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
+import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
@@ -126,6 +127,17 @@ final class ScriptedSource implements ConnectionHandler {
             .wrapAndApplyHeader(message, 0, header)
             .gatewayId(summary.gatewayId())
             .putSummary(encoded, 0, encoded.length);
+    connection.send(message, 0, report.limit());
+  }
+
+  void reportConfirmation(int gatewayId, long instanceId, long gatewaySequence) {
+    var report = new ConfirmationsEncoder().wrapAndApplyHeader(message, 0, header);
+    report
+        .gatewaysCount(1)
+        .next()
+        .gatewayId(gatewayId)
+        .confirmedGatewaySequence(gatewaySequence)
+        .clientInstanceId(instanceId);
     connection.send(message, 0, report.limit());
   }
 

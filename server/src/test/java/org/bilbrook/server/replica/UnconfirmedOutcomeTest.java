@@ -50,6 +50,20 @@ class UnconfirmedOutcomeTest {
     assertEquals(outcomeCount + 1, source.outcomes.size());
   }
 
+  @Test
+  void successorIsNotThrottledForOutcomesThatPredecessorHasConfirmed() {
+    source.reportConfirmation(0, 1, exhaustQuota());
+    source.requestLogon(0, 2, 2, 1);
+    for (int index = 0; index < 50; index++) {
+      fixture.closeAllSlots();
+    }
+
+    source.addOrder(0, fixture.getTimeNs());
+    fixture.closeAllSlots();
+
+    assertEquals(1, fixture.readFeed().size());
+  }
+
   /** Returns the number of unconfirmed outcomes of gateway 0. */
   private int exhaustQuota() {
     fixture.logOn(source, 0);
