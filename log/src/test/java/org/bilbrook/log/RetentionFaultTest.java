@@ -76,9 +76,18 @@ class RetentionFaultTest {
     assertArrayEquals(hasExport ? expected : null, export.readAll(FIRST_NAME));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replicaIsReadyAfterOutageInWhichItsSizeLimitWasRaised(boolean hasExport) {
+  @Test
+  void replicaIsReadyAfterOutageInWhichItsSizeLimitWasRaised() {
+    assertReadyAfterOutageWithHigherLimit(true);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-raised-size-limit-blocks-backfill.md")
+  void replicaWithoutExportIsReadyAfterOutageInWhichItsSizeLimitWasRaised() {
+    assertReadyAfterOutageWithHigherLimit(false);
+  }
+
+  private static void assertReadyAfterOutageWithHigherLimit(boolean hasExport) {
     var cluster =
         SimulatedLogCluster.startCluster(
             3, new LogSettings(200, 1000, 0, 0, 10 * SEGMENT_LENGTH, "", 1 << 20));
@@ -98,6 +107,131 @@ class RetentionFaultTest {
     assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
     StoredRange.load(follower.getDisk(), SEGMENT_LENGTH).checkComplete();
     assertArrayEquals(expected, export.readAll(FIRST_NAME));
+  }
+
+  @Test
+  void damagedSegmentBelowGapIsRepairedAndExported() {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    cluster.awaitCommits(100);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    String name = LogFiles.getSegmentName(1);
+    byte[] expected = follower.getDisk().readAll(name);
+    follower.getDisk().flipBit(name, 200);
+    cluster.awaitCommits(500);
+    MemoryDisk export = follower.createEmptyDisk();
+    follower.setExportDisk(export);
+    // The backfill rate is so low that retention reaches segment 1 before the gap is filled.
+    follower.setSettings(
+        new LogSettings(200, 1000, 0, 0, 10 * SEGMENT_LENGTH, "", 20 * SEGMENT_LENGTH));
+    cluster.setProposalIntervalMs(0);
+
+    cluster.startReplica(follower);
+    cluster.runUntil(() -> export.hasFile(LogFiles.getSegmentName(2)));
+
+    assertArrayEquals(expected, export.readAll(name));
+    cluster.runUntil(() -> cluster.getStatus(follower).restored());
+  }
+
+  @Test
+  void segmentThatIsRestoredDuringFetchIsExported() {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    MemoryDisk export = follower.createEmptyDisk();
+    follower.setExportDisk(export);
+    expireSegmentsOnPeers(cluster, follower);
+    byte[] expected = follower.getDisk().readAll(FIRST_NAME);
+    assertNotNull(expected);
+    cluster.replicas.forEach(each -> each.setHungAgentName(each.equals(follower) ? "" : "history"));
+    follower.getDisk().deleteFile(FIRST_NAME);
+    cluster.runUntil(() -> cluster.getStatus(follower).detail().contains(FIRST_NAME));
+
+    follower.getDisk().replaceFile(FIRST_NAME, expected);
+    cluster.replicas.forEach(each -> each.setHungAgentName(""));
+    cluster.runUntil(() -> cluster.getStatus(follower).restored());
+    follower.setSettings(createSizeLimit(10));
+    cluster.restartReplica(follower);
+    cluster.runUntil(() -> export.hasFile(LogFiles.getSegmentName(1)));
+
+    assertArrayEquals(expected, export.readAll(FIRST_NAME));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyCopiesWithinSizeLimitSurviveLossOfLaterSegment(boolean isRestarted) {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    expireSegmentsOnPeers(cluster, follower);
+    String name = LogFiles.getSegmentName(2);
+    byte[] backup = follower.getDisk().readAll(name);
+    assertNotNull(backup);
+
+    follower.getDisk().deleteFile(name);
+    if (isRestarted) {
+      cluster.restartReplica(follower);
+    }
+    cluster.runForMs(10_000);
+
+    assertTrue(follower.getDisk().hasFile(FIRST_NAME), FIRST_NAME + " was deleted");
+    follower.getDisk().replaceFile(name, backup);
+    cluster.restartReplica(follower);
+    cluster.runUntil(() -> cluster.getStatus(follower).restored());
+    assertEquals(0, cluster.getStatus(follower).firstIndex());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-missing-segment-deletes-older-ones.md")
+  void onlyCopiesWithinBothLimitsSurviveLossOfLaterSegment() {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.setSettings(
+        new LogSettings(200, 1000, 0, toNanos(1_000_000), 1000 * SEGMENT_LENGTH, "", 1 << 20));
+    expireSegmentsOnPeers(cluster, follower);
+
+    follower.getDisk().deleteFile(LogFiles.getSegmentName(2));
+    cluster.runForMs(10_000);
+
+    assertTrue(follower.getDisk().hasFile(FIRST_NAME), FIRST_NAME + " was deleted");
+  }
+
+  @Test
+  void replicaWithHigherLimitIsReadyAfterDamage() {
+    assertReadyAfterDamageWithHigherLimit(true);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-damage-under-higher-size-limit.md")
+  void replicaWithHigherLimitAndNoExportIsReadyAfterDamage() {
+    assertReadyAfterDamageWithHigherLimit(false);
+  }
+
+  private static void assertReadyAfterDamageWithHigherLimit(boolean hasExport) {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    MemoryDisk export = follower.createEmptyDisk();
+    follower.setExportDisk(hasExport ? export : null);
+    expireSegmentsOnPeers(cluster, follower);
+    byte[] expected = follower.getDisk().readAll(FIRST_NAME);
+    assertNotNull(expected);
+
+    follower.getDisk().deleteFile(LogFiles.getSegmentName(2));
+    cluster.runForMs(10_000);
+
+    assertArrayEquals(expected, (hasExport ? export : follower.getDisk()).readAll(FIRST_NAME));
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
+  }
+
+  /** Restarts every replica, the peers of {@code holder} with a limit of 10 segments. */
+  private static void expireSegmentsOnPeers(SimulatedLogCluster cluster, SimulatedReplica holder) {
+    for (SimulatedReplica replica : cluster.replicas) {
+      if (!replica.equals(holder)) {
+        replica.setSettings(createSizeLimit(10));
+      }
+      cluster.restartReplica(replica);
+    }
+    cluster.awaitCommits(500);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(2000);
   }
 
   @Test

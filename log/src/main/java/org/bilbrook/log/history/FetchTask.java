@@ -161,7 +161,12 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     if (!isExpiredOnPeer || history.getOldestNumber() < segmentNumber) {
       return Progress.FAILED;
     }
-    if (history.getOldestNumber() == segmentNumber) {
+    // The operator may have restored the file since it was last read.
+    if (history.getBuffer().readSegment(context.disk(), segmentNumber, 0, context.segmentLength())
+        && history.getBuffer().verifySegment(segmentNumber, lastChecksum)) {
+      LOGGER.info("{} is readable again, and undamaged", LogFiles.getSegmentName(segmentNumber));
+      history.addSegment(segmentNumber);
+    } else if (history.getOldestNumber() == segmentNumber) {
       history.abandonOldestSegment();
     } else {
       history.raiseFirstRetainedNumber(segmentNumber + 1);

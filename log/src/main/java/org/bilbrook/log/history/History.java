@@ -180,6 +180,11 @@ public final class History implements SegmentReader.Range {
     maxPeerFirstRetainedNumber = Math.max(maxPeerFirstRetainedNumber, segmentNumber);
   }
 
+  /** Returns whether a peer has reported a first retained number above {@code segmentNumber}. */
+  boolean isDeletedOnPeer(long segmentNumber) {
+    return segmentNumber < maxPeerFirstRetainedNumber;
+  }
+
   /** Returns whether the backfill may still fetch a segment below the oldest one on disk. */
   boolean canBackfillAdvance() {
     // A snapshot that interrupts a backfill leaves the fetched segments between two gaps.

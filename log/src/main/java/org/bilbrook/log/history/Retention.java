@@ -91,10 +91,13 @@ public final class Retention {
     }
     if (result == SegmentExporter.Result.EXPORTED) {
       deleteSegment(context, number);
-    } else if (number < history.getFirstCompleteNumber()) {
-      history.abandonOldestSegment(); // A copy could not be verified without its successor.
-    } else {
+    } else if (number >= history.getFirstCompleteNumber()) {
       history.reportDamage(number);
+    } else if (history.isDeletedOnPeer(number)) {
+      history.abandonOldestSegment();
+    } else {
+      // A peer's unexported copy can be verified and fetched once the backfill has filled the gap.
+      return HistoryTask.Progress.FAILED;
     }
     return HistoryTask.Progress.DONE;
   }
@@ -110,9 +113,12 @@ public final class Retention {
             && (number < context.history().getFirstCompleteNumber()
                 || context.history().hasDamage(number, majorityUnexpiredNumber));
     // A limit above the peers' would keep the segments below a gap that they can no longer fill.
+    // Without an exporter they stay, because they are the only copies and within retentionBytes.
     long firstCompleteNumber = context.history().getFirstCompleteNumber();
     boolean isBelowExpiredGap =
-        number < firstCompleteNumber && firstCompleteNumber <= majorityUnexpiredNumber;
+        exporter != null
+            && ((number < firstCompleteNumber && firstCompleteNumber <= majorityUnexpiredNumber)
+                || context.history().hasDamage(number, majorityUnexpiredNumber));
     return (settings.retentionBytes() > 0
             && (size > settings.retentionBytes() || isBelowExpiredGap))
         || ((isTooOld || isBelowGap) && number < majorityUnexpiredNumber);
