@@ -15,7 +15,7 @@ final class BackdatingDetector {
   private static final double TOLERANCE_NS = 50_000;
   private static final int FLAG_INTERVAL_COUNT = 5;
 
-  /** A flag ends at this score, to which each interval that is not suspect adds 1. */
+  /** A flag ends at this score, to which each interval that is not suspect adds up to 1. */
   private static final int RECOVERY_SCORE = 120;
 
   /** A fresh order is stronger evidence, but a gateway that batches few orders rarely has one. */
@@ -23,6 +23,9 @@ final class BackdatingDetector {
 
   /** One interval adds at most this, so that a flag ends only after several orders. */
   private static final double MAX_INTERVAL_SCORE = 40;
+
+  /** Orders as old as the shift add a score of 1 only in an interval with this many frames. */
+  private static final double FULL_SCORE_FRAME_COUNT = 4;
 
   private final double maxAgeNs;
 
@@ -35,6 +38,7 @@ final class BackdatingDetector {
   private final double[] recentExcessesNs = new double[8];
   private int excessIndex;
   private long intervalStartNs;
+  private int intervalFrameCount;
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
   private double jitterTailNs;
@@ -64,6 +68,7 @@ final class BackdatingDetector {
     if (Double.isInfinite(minAgeNs)) {
       intervalStartNs = nowNs;
     }
+    intervalFrameCount++;
     this.jitterTailNs = jitterTailNs;
     minAgeNs = Math.min(minAgeNs, ageNs);
     if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
@@ -97,7 +102,10 @@ final class BackdatingDetector {
       addRecoveryScore(FRESH_INTERVAL_SCORE);
     } else if (minAgeNs >= maxAgeNs || maxOverlapNs == 0) {
       recentAgesNs.addValue(minAgeNs);
-      addRecoveryScore(1);
+      // A single backdated order rarely has an overlap, so its absence is weak evidence.
+      boolean isAgeConsistentWithShift = excessNs > 0 && minAgeNs >= recentOverlapsNs.getMedian();
+      addRecoveryScore(
+          isAgeConsistentWithShift ? Math.min(1, intervalFrameCount / FULL_SCORE_FRAME_COUNT) : 1);
     } else {
       if (suspectCount == 0 && excessNs == 0) {
         recentAgesNs.clear();
@@ -121,9 +129,10 @@ final class BackdatingDetector {
     }
     minAgeNs = Double.POSITIVE_INFINITY;
     maxOverlapNs = 0;
+    intervalFrameCount = 0;
   }
 
-  private void addRecoveryScore(int score) {
+  private void addRecoveryScore(double score) {
     // An order that is younger than the shift also speaks for the time since the last such order.
     double weight = 1;
     if (excessNs > 0
