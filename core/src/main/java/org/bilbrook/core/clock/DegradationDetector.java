@@ -30,6 +30,8 @@ final class DegradationDetector {
   private static final double MAX_DEVIATION_INCREMENT = 8;
   private static final double RECOVERY_DEVIATION_SHARE = 0.85;
 
+  final SlowBaseline slowBaseline;
+
   private final double maxDeviationNs;
   private double refutationScore;
   private double deviationScore;
@@ -43,6 +45,7 @@ final class DegradationDetector {
 
   DegradationDetector(double maxDeviationNs) {
     this.maxDeviationNs = maxDeviationNs;
+    slowBaseline = new SlowBaseline(HARMLESS_DEVIATION_COUNT * maxDeviationNs);
   }
 
   /** Judges the probe that {@code estimator} has just received. */
@@ -54,6 +57,9 @@ final class DegradationDetector {
     refutationScore =
         Math.max(0, refutationScore - Math.max(0, nowNs - previousTimeNs) / REFUTATION_DECAY_NS);
     previousTimeNs = nowNs;
+    if (isRefuted) {
+      slowBaseline.addProbe(estimator, isMarketOffsetKnown);
+    }
     if (isMarketOffsetKnown && isOutsideBound(estimator)) {
       refutationScore = Math.min(REFUTATION_COUNT, refutationScore + 1);
       if (isRefuted || refutationScore > REFUTATION_COUNT - 0.5) {
@@ -65,6 +71,9 @@ final class DegradationDetector {
     } else if (isMarketOffsetKnown) {
       isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
       hasRecentRefutation &= nowNs - lastExcessTimeNs < WIDE_BOUND_DURATION_NS;
+    }
+    if (!isRefuted) {
+      slowBaseline.clearProof();
     }
     previousJitterNs = estimator.getReadingJitterNs();
     if (estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT) {
@@ -100,7 +109,7 @@ final class DegradationDetector {
   }
 
   private boolean isOutsideBound(OffsetEstimator estimator) {
-    if (isRefuted && estimator.hasUncorrectedError()) {
+    if (isRefuted && (estimator.hasUncorrectedError() || slowBaseline.isStillSlow())) {
       return true;
     }
     double boundNs = estimator.getReportedBoundNs();

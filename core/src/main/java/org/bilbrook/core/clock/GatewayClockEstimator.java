@@ -268,7 +268,7 @@ public final class GatewayClockEstimator {
     double deviationNs =
         estimator.getProbeCount() == 0
             ? settings.maxClockDeviationNs() / 4.0
-            : estimator.getDeviationNs();
+            : degradation.slowBaseline.selectDeviationNs(estimator.getDeviationNs());
     ClockStatus underlyingStatus = status.isBeyondWindow() ? classifyDegradation() : status;
     return new ClockSummary(
         gatewayId,
@@ -401,7 +401,8 @@ public final class GatewayClockEstimator {
     double reportedNs = estimator.getReportedBoundNs();
     double estimateNs = estimator.getErrorNs();
     if (degradation.isRefuted()) {
-      return estimateNs - estimator.shift.getUnfollowedLeadNs();
+      return degradation.slowBaseline.selectErrorNs(
+          estimateNs - estimator.shift.getUnfollowedLeadNs());
     }
     if (Double.isInfinite(reportedNs)) {
       return estimateNs;

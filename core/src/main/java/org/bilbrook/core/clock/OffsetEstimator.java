@@ -177,6 +177,21 @@ final class OffsetEstimator {
         + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
   }
 
+  /** Returns the clock's movement since the baseline, without wander. */
+  double getSignificantShiftNs() {
+    return shift.getDeferredStepNs() + (shift.isShifted() ? shift.getClockShiftNs() : 0);
+  }
+
+  /** Returns the error that the clock has if its path is symmetric. */
+  double getSymmetricErrorNs() {
+    if (!shift.isSettled()) {
+      return (getMinErrorNs() + getMaxErrorNs()) / 2;
+    }
+    double baselineNs = shift.envelope.baseline.getOffsetNs() + getCommonErrorNs();
+    // Under jitter, part of a repair can be attributed to a route change.
+    return baselineNs + getSignificantShiftNs() + Math.max(0, shift.getPathMovementNs());
+  }
+
   /** Returns the standard deviation of the estimated error's own error. */
   double getDeviationNs() {
     return addTrackingError(baselineDeviationNs);
@@ -267,7 +282,7 @@ final class OffsetEstimator {
         limitNs,
         worker.getCommonOffsetNs(),
         marketBoundNs,
-        shift.getDeferredStepNs() + (shift.isShifted() ? shift.getClockShiftNs() : 0),
+        getSignificantShiftNs(),
         inheritedErrorNs,
         getErrorNs());
   }

@@ -369,6 +369,11 @@ final class ShiftTracker {
     }
   }
 
+  /** Returns the movement of the offset since the baseline that is attributed to the path. */
+  double getPathMovementNs() {
+    return pathShiftNs + routes.getAsymmetryNs();
+  }
+
   double getRecentDelayNs() {
     return recentDelaysNs.getMedian();
   }
