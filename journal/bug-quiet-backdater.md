@@ -2,7 +2,8 @@
 
 **Partly open.** Found by an independent model tester of the clients' record.
 
-**Symptom.** At five orders a second, stamped 200 µs early, a gateway won every race for the 12 to 37 s until its flag. In a stress run, a flag ended without a logon.
+**Symptom.** At five orders a second, stamped 200 µs early, a gateway won every race for the 12 to 37 s until its flag, and in one run had none after 40 s.
+In a stress run, a flag ended without a logon.
 
 **Cause.** The evidence is an order that predates the previous frame. With frames 4 ms apart, about 4% of such orders do. A flag needs five of them, and
 120 sparse orders without one ended it. Simulation reproduces that loss; the stress run's was not traced.
