@@ -7,7 +7,7 @@ from bilbrook.credentials import Endpoint
 
 
 class EndpointRotation:
-    """Tries each node and host before a second worker, since a silent one costs a timeout."""
+    """Tries each node before a second worker of any, since a silent node costs a whole timeout."""
 
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self._endpoints = endpoints
@@ -21,14 +21,9 @@ class EndpointRotation:
         self._failed_indexes.add(failed_index)
         if len(self._failed_indexes) == count:
             self.clear_failures()
-        addresses = [(endpoint.node, endpoint.host) for endpoint in self._endpoints]
-        host_failure_counts = Counter(addresses[index] for index in self._failed_indexes)
         failure_counts = Counter(self._endpoints[index].node for index in self._failed_indexes)
         indexes = ((failed_index + distance) % count for distance in range(1, count + 1))
         return min(
             (index for index in indexes if index not in self._failed_indexes),
-            key=lambda index: (
-                host_failure_counts[addresses[index]],
-                failure_counts[self._endpoints[index].node],
-            ),
+            key=lambda index: failure_counts[self._endpoints[index].node],
         )

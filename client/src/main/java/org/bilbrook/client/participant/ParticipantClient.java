@@ -470,7 +470,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       long maxAgeNs = FIRST_LOGON_TIMEOUT_FACTOR * settings.idleTimeout().toNanos();
       if (source.equals(session) && overdueSession == null && source.getAgeNs() < maxAgeNs) {
         overdueSession = source;
-        endActiveSession(source, reason);
+        endActiveSession(source, reason, false);
       } else {
         source.close(reason);
       }
@@ -541,11 +541,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
 
     @Override
     public void onSessionClosed(RelaySession closed, String reason) {
-      if (closed.isWorkerFull()) {
-        relays.recordFullWorker(closed.getRelay());
-      }
+      boolean hasUntriedWorker =
+          closed.isWorkerFull() && relays.recordFullWorker(closed.getRelay());
       if (closed.equals(session)) {
-        endActiveSession(closed, reason);
+        endActiveSession(closed, reason, hasUntriedWorker);
       } else if (closed.equals(candidate)) {
         closeCandidate(reason);
         lastCloseTimeNs = network.getClock().nanoTime();
@@ -554,14 +553,22 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       }
     }
 
-    private void endActiveSession(RelaySession ended, String reason) {
+    private void endActiveSession(RelaySession ended, String reason, boolean hasUntriedWorker) {
       closeCandidate(reason);
       lastCloseTimeNs = network.getClock().nanoTime();
       session = null;
       move = null;
       lastCloseReason = getRelayName() + ": " + reason;
       recordStall();
-      selectNextRelay(ended);
+      if (hasUntriedWorker
+          && state == FeedState.CONNECTING
+          && !relay.node().equals(lastRelay.node())) {
+        // A backup's workers count as one attempt, since the last relay may cost a timeout.
+        relay = relays.selectBackup(lastRelay);
+        nextDeadlineNs = lastCloseTimeNs;
+      } else {
+        selectNextRelay(ended);
+      }
       relayState = FeedState.CONNECTING;
       setState(FeedState.CONNECTING, lastCloseReason);
     }

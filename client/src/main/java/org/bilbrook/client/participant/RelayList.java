@@ -43,17 +43,21 @@ final class RelayList {
     return backups.get(backups.size() - 1);
   }
 
-  /** Makes another worker of that host the next backup, until each of them has been full. */
-  void recordFullWorker(Endpoint worker) {
+  /**
+   * Makes another worker of that host the next backup, and returns false once each of them has been
+   * full.
+   */
+  boolean recordFullWorker(Endpoint worker) {
     fullWorkers.add(worker);
     for (int index = 0; index < backups.size(); index++) {
       if (hasSameNodeAndHost(backups.get(index), worker)
           && !fullWorkers.contains(backups.get(index))) {
         backups.add(0, backups.remove(index));
-        return;
+        return true;
       }
     }
     fullWorkers.removeIf(endpoint -> hasSameNodeAndHost(endpoint, worker));
+    return false;
   }
 
   /** Returns the endpoint after {@code current} on the same node, or else {@code current}. */

@@ -175,7 +175,7 @@ final class RawParticipant {
   private final MessageSeal seal = new MessageSeal();
   private final SimulatedTree tree;
   private final SimulatedNetwork network;
-  private final Credentials credentials;
+  final Credentials credentials;
 
   RawParticipant(SimulatedTree tree, SimulatedNetwork network) {
     this.tree = tree;

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
@@ -71,6 +73,30 @@ class RelayLimitsTest {
     assertTrue(openCount >= 3 && openCount <= 4, openCount + " sessions are open");
     tree.assertPromisesHold();
     assertEquals(0, tree.participants.getFirst().countLateAfter(0));
+  }
+
+  @Test
+  void feedPassesFullRelayWhileItsOwnIsSilent() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 8));
+    tree.runBatches(50);
+    RawParticipant firm = createParticipant();
+    RecordingParticipant participant =
+        tree.addParticipant(firm.credentials, ParticipantSettings.createDefault());
+    tree.runBatches(50);
+    List<String> nodes = firm.credentials.relays().stream().map(Endpoint::node).distinct().toList();
+    for (int workerIndex = 0; workerIndex < 8; workerIndex++) {
+      int port = tree.cluster.getNode(nodes.get(1)).ports().getFirmPort(workerIndex);
+      for (int count = 0; count < 20; count++) {
+        firm.connect(port).logOn();
+        tree.simulation.runFor(MILLISECOND_NS);
+      }
+    }
+    assertEquals(nodes.getFirst(), participant.client.getRelayName());
+
+    tree.simulation.isolateHost(nodes.getFirst());
+    tree.simulation.runFor(4000 * MILLISECOND_NS);
+
+    assertEquals(nodes.getLast(), participant.client.getRelayName());
   }
 
   private RawParticipant createParticipant() {
