@@ -12,5 +12,6 @@ Found by an independent model tester of the operator's tools.
 
 **Open.** Without an export directory, the same rule would [delete the only copies](bug-missing-segment-deletes-older-ones.md), so the replica waits.
 Copy the segment from a backup, or accept the loss by restarting the replica with a `retention_bytes` that the segment exceeds.
+Another model tester found that two such segments also stop retention with an export, until a restart: repair takes the highest, and only the oldest can be abandoned. No fix was tried.
 
-**Test.** `RetentionFaultTest.replicaWithHigherLimitIsReadyAfterDamage`. `replicaWithHigherLimitAndNoExportIsReadyAfterDamage` is expected to fail.
+**Test.** `RetentionFaultTest.replicaWithHigherLimitIsReadyAfterDamage`. `replicaWithHigherLimitAndNoExportIsReadyAfterDamage` and `replicaWithHigherLimitIsReadyAfterLossOfTwoSegments` are expected to fail.

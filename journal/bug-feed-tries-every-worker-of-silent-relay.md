@@ -7,10 +7,14 @@ so `tail` timed out. Python needed 6.3 s.
 
 **Cause.** `RelayList` skipped only the current node, and the order by zone can put all workers of another next to each other.
 
-**Fix.** After an attempt on one node, every other node comes first. Another model tester found the same delay in both clients with a backup's former host, so another host also precedes a second worker.
+**Fix.** After an attempt on one node, every other node comes first. Another model tester found the same delay in both clients with a backup's former host, so in Java another host also precedes a second worker.
 
-**A regression,** found by that tester. A backup with three full workers cost three attempts on a silent relay, or 20 s. The other workers of a full one now follow at once, each one time.
+**Regressions,** found by that tester and a third. A backup with three full workers cost three attempts on a silent relay, or 20 s. The other workers of a full one now follow at once, each one time.
+With eight full workers, the retries of the feed's own silent relay between them then took over 22 s, so a backup's workers now count as one attempt.
+
+**Open.** Python still tries every worker of a former host, which took 22 s. Ranking untried hosts first was undone: behind a proxy, it preferred unreachable
+advertised hosts, and one reset then cost 11 s instead of 0.3 s.
 
 **Cost.** A backup with one hung worker has its next worker tried only after the other nodes.
 
-**Tests.** `RelayListTest` and `test_endpoint_rotation.py`.
+**Tests.** `RelayListTest` and `RelayLimitsTest`. `test_endpoint_rotation.py` is expected to fail.

@@ -22,6 +22,9 @@ the same status and correction as before the fix.
 - A clock summary does not contain the proof. After a logon under jitter, the flag can end until a bracket is narrow again.
 - The fit still ignores the proof. If it takes the baseline for asymmetry, a repair looks like a new error, as in
   [a related bug](bug-step-lost-in-new-baseline.md). With and without the fix, 124 of those 1,200 clocks were flagged 8 s after their repair.
+- **A regression:** if a growing uplink delay cancels the repair in the measured offset, the flag and correction stay until the next logon. That clock is late, while
+  the unfixed one won races, so the fix stays. An independent model tester of the fix found this and the next case.
+- The proof is lost after 1 s without a reported bound, or when the downlink becomes longer, which counts as a repair. No fix was tried.
 - A fast clock, which gains no lead, has no retained proof.
 
-**Tests.** `SlowBaselineTest`. The first two open cases are expected failures.
+**Tests.** `SlowBaselineTest`. The first four open items have expected failures.

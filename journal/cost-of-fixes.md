@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost at the peak rate
 
-[Performance](../docs/reference/performance.md#one-machine) has the last comparison with 0.2.0, of 031e1462. Later commits change retention, the
+[Performance](../docs/reference/performance.md#one-machine) has the last comparison with 0.2.0, of 031e1462. Later commits change flagged clocks, retention, the
 outcome quota and the clients' order of endpoints. Each comparison alternated three runs of each version on 32 vCPUs.
 
 Two earlier builds gave the figures below. The slower recovery from a killed ingress showed in five of their six pairs, but not in the last comparison.

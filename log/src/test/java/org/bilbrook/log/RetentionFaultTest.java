@@ -205,6 +205,21 @@ class RetentionFaultTest {
     assertReadyAfterDamageWithHigherLimit(false);
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-damage-under-higher-size-limit.md")
+  void replicaWithHigherLimitIsReadyAfterLossOfTwoSegments() {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.setExportDisk(follower.createEmptyDisk());
+    expireSegmentsOnPeers(cluster, follower);
+
+    follower.getDisk().deleteFile(FIRST_NAME);
+    follower.getDisk().deleteFile(LogFiles.getSegmentName(1));
+    cluster.runForMs(30_000);
+
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
+  }
+
   private static void assertReadyAfterDamageWithHigherLimit(boolean hasExport) {
     var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
     SimulatedReplica follower = cluster.listFollowers().getFirst();

@@ -96,6 +96,45 @@ class SlowBaselineTest {
     assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
+  void repairThatUplinkDelayCancelsEndsFlag() {
+    gateway.isMonotonicDisciplined = true;
+    gateway.offsetUs = createRamp(-900, 0, 8, 2);
+    gateway.uplinkUs = createRamp(600, 2_700, 8, 2);
+    gateway.downlinkUs = timeS -> 600;
+    market.runFor(30);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
+  void flagSurvivesPeriodWithoutReportedBound() {
+    gateway.uplinkUs = timeS -> timeS < 8 ? 600 : 1_600;
+    gateway.downlinkUs = gateway.uplinkUs;
+    gateway.reportedBoundUs = timeS -> timeS > 12 && timeS < 14 ? -1 : 20;
+
+    assertSlowClockKeepsFlag();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
+  void flagSurvivesLongerDownlink() {
+    gateway.uplinkUs = timeS -> 600;
+    gateway.downlinkUs = timeS -> timeS < 8 ? 600 : 1_600;
+
+    assertSlowClockKeepsFlag();
+  }
+
+  private void assertSlowClockKeepsFlag() {
+    gateway.offsetUs = timeS -> -900;
+    runUntilFlagged();
+    market.runFor(30);
+
+    assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
+  }
+
   private void assertRecoveryAfterRepair(double repairDurationS) {
     gateway.isMonotonicDisciplined = repairDurationS > 1;
     gateway.offsetUs = createRamp(-500, 0, 8, repairDurationS);
