@@ -8,3 +8,5 @@ against `eviction_timeout` ran outside the tables that know the lines.
 **Fix.** Each is checked when the file is loaded, and names its line. A relation names the key that the file sets.
 
 **Test.** `ClusterFileTest.namesLineOfWrongValue`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

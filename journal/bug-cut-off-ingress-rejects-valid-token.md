@@ -9,3 +9,5 @@ tried the healthy ingress. Only the relay had been fixed.
 Credentials that really are wrong are then rejected only after the failover.
 
 **Test.** `AdmissionLimitsTest.retriesCredentialsThatOnlyIngressWithoutLeaderRejects`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -14,3 +14,5 @@ kept apart, and overrules the current one whenever it returns.
 **What remains.** A movement within the first 1.6 s of a lasting longer path looks like that path's asymmetry, as it did before.
 
 **Tests.** `GoodClockTest.flagsDriftSoonAfterPathBecomesLonger` and `followsDriftOnLongerPathOnceFirstPathReturns`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -9,3 +9,5 @@ Found by an independent model tester of the operator's tools.
 **Fix.** Both do, and the error and the procedure ask for a new `export_directory`.
 
 **Test.** `MixedExportTest`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

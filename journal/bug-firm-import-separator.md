@@ -8,3 +8,5 @@ total of 4,096 gateways, and a dry run does not ask it.
 **Fix.** The separator is the one beside the heading `name`, and the reader checks the total.
 
 **Tests.** `FirmCsvReaderTest.takesSeparatorBesideName` and `ClusterFileTest.dryRunRefusesMoreGatewaysThanClusterHas`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -10,3 +10,5 @@ Found by an independent model tester of the operator's tools.
 in doubt.
 
 **Test.** `TruncatedSourceTest.restoresBackupWithExpiredSegmentsBelowGap`, and `IncompleteSourceTest`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -16,3 +16,5 @@ skipped the period instead, and left bounds too narrow while workers could disag
 offset.
 
 **Test.** `EarlyMarketFitTest`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -20,3 +20,5 @@ majority is then the reference. A new session also has no record of the peers' m
 
 **Tests.** `KnownClockIssuesTest.goodClockIsNotFlaggedWhenPeersDriftTogether`, `GoodClockTest.slewOfMarketTimeDoesNotFlagOnlyFirmOfWorker`,
 `MarketFitTest.overloadedWorkerThatDelaysEveryFrameFlagsNobody` and `GoodClockPropertyTest`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

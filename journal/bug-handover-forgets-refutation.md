@@ -9,3 +9,5 @@
 **Fix.** The [history](bug-logons-clear-clock-flag.md) carries each flag, and the market time from which the 60 s count.
 
 **Tests.** `ClockHistoryTest.reportStaysUntrustedFor60SecondsAcrossHandovers` and `refutationSurvivesLogonWhileBackdating`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

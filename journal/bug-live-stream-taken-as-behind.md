@@ -13,3 +13,5 @@ it lacked at most one released batch.
 
 **Tests.** `ReleasePositionJumpTest`. `SystemSimulationTest.keepsPromisesWithDefaultSettings` allows no late delivery before the first fault. At
 `e81c9a70`, seed 98 fails without the fix; the 30 seeds that run by default do not.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -8,3 +8,5 @@ that open, for a handover. The test had used gateways that never logged on.
 **Fix.** The question is removed. A connected gateway has a clock summary four times a second, so 10 s without one show that it left.
 
 **Test.** `ModelSizeTest.removesGatewayWithoutSummariesUnlessItIsDegraded`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

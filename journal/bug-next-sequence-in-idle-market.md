@@ -11,3 +11,5 @@ started at a later live end, and skipped 20 of 40 records. Python and `tail` exp
 that batch has expired. Each of the three messages is 8 bytes longer. `tail --to` no longer needs a second feed.
 
 **Tests.** `FeedReplayTest.reportsNextSequenceInIdleMarket`, `ExpiredHistoryTest.reportsNextSequenceIfNoBatchIsRetained`
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

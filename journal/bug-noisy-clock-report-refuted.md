@@ -10,3 +10,5 @@ Found by an independent model tester of the clients' record.
 bound, or if the mean itself has shifted beyond it. Such a clock is flagged `HIGH_DEVIATION` in any case, so its bound does not rest on the report.
 
 **Test.** `GoodClockTest.skewedJitterWithinReportDoesNotRefuteIt`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -9,3 +9,5 @@
 **Fix.** Flags, shape and penalty follow the underlying status.
 
 **Test.** `ClockPenaltyTest.boundBeyondWindowKeepsFlagsAndPenalty`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -7,3 +7,5 @@ Found by an independent model tester of the firms' interfaces.
 **Fix.** They refuse it. A stored limit still loads, and can be removed.
 
 **Test.** `ControlServiceTest.refusesRateLimitForPublisher`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -9,3 +9,5 @@ Found by an independent model tester of the log, by reading.
 **Fix.** It is repeated on every running replica, for up to 10 s.
 
 **Test.** `OperatorProcedureTest.recoveryRepeatsCommandThatOtherReplicasRefuseOnce`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

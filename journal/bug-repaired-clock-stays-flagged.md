@@ -21,3 +21,5 @@ wide bound while its offset is nearer to the old error than to a repair.
 and moves to such a path at the same time therefore stays flagged.
 
 **Tests.** `ClockHistoryTest.clockThatIsRepairedBetweenSessionsRecovers` and `fastClockOnLongerPathKeepsItsFlag`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

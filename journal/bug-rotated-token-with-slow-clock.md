@@ -20,3 +20,5 @@ therefore stay closed, and trading halted, until the operator has repeated them.
 **Tests.** `ControlServiceTest.endsOverlapByTimeOfReplicasWhateverOtherWallClocksShow` and
 `RegistryEpochTest.loadsRegistryAsSoonAsItKnowsWhichTokensHaveExpired`. They replace an expected failure that stepped back the time
 given to the registry, which is no longer the node's wall clock.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -9,3 +9,5 @@ Found by an independent model tester of the operator's tools.
 **Fix.** It replaces a damaged snapshot from memory.
 
 **Test.** `ScrubTest.scrubReplacesDamagedSnapshots`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -9,3 +9,5 @@ Found by an independent model tester of the operator's tools, by reading.
 **Fix.** Both are synced.
 
 **Test.** None shows the loss, since the tests cut the power only to a log directory.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -10,3 +10,5 @@ Found by an independent model tester of the clients' record.
 **Fix.** The backlog is exempt only from the watermark's floor. In a handover, a firm therefore cannot stamp an order before one that it has already resent.
 
 **Test.** `LateOrderTest.raisesStaleStampInFirstFrameOfSession`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

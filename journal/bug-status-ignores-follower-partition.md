@@ -9,3 +9,5 @@ Found by an independent model tester of the operator's tools.
 **Fix.** Replicas report them too.
 
 **Test.** `ElectionLivenessTest.followerReportsPeerThatItCannotReach`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -10,3 +10,5 @@ that report never knew a slow leader, and started no hold-down.
 **Fix.** For the first 500 ms of a term, the previous leader's report also starts the hold-down.
 
 **Test.** `LeaderHealthTest.replacesLeaderOnlyOnceIfLeadingMakesAnyReplicaSlow`, unchanged.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.

@@ -11,3 +11,5 @@ offset less its penalty, and no entry ever left the model.
 [gateways that have left are removed](bug-large-model-stalls-new-leader.md).
 
 **Test.** `ClockPenaltyTest.racingReadingsHardlyHoldBatchesBack`.
+
+**Cost.** Not benchmarked separately. [The cost of all fixes](cost-of-fixes.md) was measured together.
