@@ -10,6 +10,9 @@ import java.util.List;
 
 /** The exit status and the combined output of a command that ran in this process. */
 public record CommandResult(int exitStatus, String output) {
+  /** Surefire exhausts the heap if an assertion's message is a whole CSV export. */
+  private static final int MAX_MESSAGE_LENGTH = 16_384;
+
   static CommandResult runCommand(Object... arguments) {
     return runWithSubcommands(List.of(), arguments);
   }
@@ -36,7 +39,11 @@ public record CommandResult(int exitStatus, String output) {
   /** Runs a command that must exit with 0, and returns its output. */
   static String runSuccessfully(Object... arguments) {
     CommandResult result = runCommand(arguments);
-    assertEquals(0, result.exitStatus(), result.output());
-    return result.output();
+    String output = result.output();
+    assertEquals(
+        0,
+        result.exitStatus(),
+        () -> output.substring(Math.max(0, output.length() - MAX_MESSAGE_LENGTH)));
+    return output;
   }
 }

@@ -79,9 +79,10 @@ class SupervisionTest {
               outcomes ->
                   outcomes.acknowledgedCount.get() > 0
                       && outcomes.rows.stream().anyMatch(row -> row.endsWith("RATE_LIMITED")));
-      // A stored entry is known to be committed only from a later entry.
+      Instant lastSessionStart = Instant.now();
       sendOrders("bulk", outcomes -> outcomes.acknowledgedCount.get() > 2000);
       logDirectory = cluster.findLeader().getConfig().getLogDirectory();
+      awaitStoredSessionEnd(lastSessionStart);
     }
     exportDirectory = Files.createDirectory(directory.resolve("export"));
     String name = LogFiles.getSegmentName(1);
@@ -177,6 +178,22 @@ class SupervisionTest {
   @Test
   void keepsFormulasAsText() {
     assertEquals("\"'=1+\"\"a\"\"\"", CsvText.quoteText("=1+\"a\""));
+  }
+
+  /**
+   * Waits until the log shows the commit of the session end that follows the last orders. No
+   * outcome follows it, so killing the replica then leaves no row in doubt.
+   */
+  private static void awaitStoredSessionEnd(Instant sessionStart) {
+    Polling.waitUntil(
+        "the log shows that the last session end is committed",
+        () -> {
+          List<String> outcomes =
+              readRows("orders", logDirectory, "--firm=bulk", "--from=" + sessionStart).stream()
+                  .map(row -> row[4])
+                  .toList();
+          return outcomes.contains("acknowledged") && outcomes.getLast().equals("session_end");
+        });
   }
 
   /** Returns the acknowledged orders. */
