@@ -10,7 +10,15 @@ Found by an independent model tester of the operator's tools. It was a regressio
 
 **Cost.** Without an export directory the replica stays not ready, also after the outage that the earlier fix addressed: its segments are the only copies there too.
 
-**Open.** If `retention_age` is set as well, the segments are still deleted. Replicas report one number for segments that are too old and for those deleted by size, so telling them apart needs a protocol change.
-Waiting in both cases would leave a replica [not ready after every long outage](bug-not-ready-after-long-outage.md).
+**Test.** `RetentionFaultTest.onlyCopiesWithinSizeLimitSurviveLossOfLaterSegment`.
 
-**Test.** `RetentionFaultTest.onlyCopiesWithinSizeLimitSurviveLossOfLaterSegment`. `onlyCopiesWithinBothLimitsSurviveLossOfLaterSegment` is expected to fail.
+## With `retention_age`
+
+**Cause.** The segments were still deleted if `retention_age` was set. A majority's deletion counted as proof of their age, although the peers may have deleted by size, or by a lower age limit.
+
+**Fix.** Each replica also reports its age limit, and the segments that it has measured to be older, including those that it has deleted. Without an export, a segment below a gap is deleted only if
+a replica with at least the same limit reports it. Waiting for the replica's own ages was rejected, because it would be [not ready after every long outage](bug-not-ready-after-long-outage.md).
+
+**Cost.** `StatusReport` is 16 bytes longer. Such a replica stays not ready until the segments exceed one of its limits.
+
+**Test.** `RetentionFaultTest.onlyCopiesWithinBothLimitsSurviveLossOfLaterSegment` and `onlyCopiesBelowGapSurviveUntilTheyExceedRetentionAge`.

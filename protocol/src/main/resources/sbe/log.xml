@@ -57,6 +57,8 @@
     <field name="logId" id="10" type="int64"/>
     <field name="suspensions" id="11" type="uint16" description="Those of the last record"/>
     <field name="firstUnexpiredSegment" id="12" type="int64" description="Lower segments are deleted, or too old by this host's clock"/>
+    <field name="retentionAgeNs" id="13" type="int64" description="0 for no limit"/>
+    <field name="firstSegmentWithinAge" id="14" type="int64" description="Lower segments, deleted ones included, are older than retentionAgeNs"/>
   </sbe:message>
   <sbe:message name="VoteRequest" id="3">
     <field name="term" id="1" type="int64"/>

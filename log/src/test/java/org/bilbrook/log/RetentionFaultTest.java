@@ -21,6 +21,7 @@ import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention after an outage, and export beside another writer. All durations are virtual. */
@@ -180,7 +181,6 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-missing-segment-deletes-older-ones.md")
   void onlyCopiesWithinBothLimitsSurviveLossOfLaterSegment() {
     var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
     SimulatedReplica follower = cluster.listFollowers().getFirst();
@@ -192,6 +192,43 @@ class RetentionFaultTest {
     cluster.runForMs(10_000);
 
     assertTrue(follower.getDisk().hasFile(FIRST_NAME), FIRST_NAME + " was deleted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 10", "5000, 0"})
+  void onlyCopiesBelowGapSurviveUntilTheyExceedRetentionAge(long peerAgeMs, long peerSegmentCount) {
+    var higherLimits = new LogSettings(200, 1000, 0, toNanos(60_000), 0, "", 1 << 20);
+    var lowerLimits =
+        new LogSettings(
+            200, 1000, 0, toNanos(peerAgeMs), peerSegmentCount * SEGMENT_LENGTH, "", 1 << 20);
+    var cluster = SimulatedLogCluster.startCluster(3, higherLimits);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.setSettings(replica.equals(follower) ? higherLimits : lowerLimits);
+      cluster.restartReplica(replica);
+    }
+    cluster.awaitCommits(100);
+    follower.crash();
+    cluster.awaitCommits(500);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(30_000);
+    follower.setSettings(higherLimits);
+
+    cluster.startReplica(follower);
+    cluster.runForMs(5000);
+
+    assertEquals(
+        List.of(follower),
+        cluster.replicas.stream().filter(each -> each.getDisk().hasFile(FIRST_NAME)).toList());
+
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.setSettings(higherLimits);
+      cluster.restartReplica(replica);
+    }
+    // Only the peers' ages pass the limit, because the follower's omit its downtime.
+    cluster.runForMs(35_000);
+
+    assertTrue(cluster.getStatus(follower).restored(), cluster.getStatus(follower).detail());
   }
 
   @Test

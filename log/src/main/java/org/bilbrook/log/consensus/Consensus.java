@@ -329,13 +329,18 @@ public final class Consensus implements Agent {
         .history()
         .setCurrent(
             context.gate().getState() != RecoveryGate.State.CLOSED && !isOtherEpochLeading());
+    Retention retention = storage.retention();
+    List<StorageHealth> reports = listStorageHealth();
     long[] numbers =
-        listStorageHealth().stream()
-            .mapToLong(StorageHealth::firstUnexpiredNumber)
-            .sorted()
-            .toArray();
+        reports.stream().mapToLong(StorageHealth::firstUnexpiredNumber).sorted().toArray();
     int index = numbers.length - context.quorumSize();
-    storage.retention().setMajorityUnexpiredNumber(index < 0 ? 0 : numbers[index]);
+    retention.setMajorityUnexpiredNumber(index < 0 ? 0 : numbers[index]);
+    retention.setReportedNumberWithinAge(
+        reports.stream()
+            .filter(report -> report.retentionAgeNs() >= retention.getMaxAgeNs())
+            .mapToLong(StorageHealth::firstNumberWithinAge)
+            .max()
+            .orElse(0));
   }
 
   private boolean isOtherEpochLeading() {

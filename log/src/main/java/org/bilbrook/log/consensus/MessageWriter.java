@@ -68,6 +68,8 @@ final class MessageWriter {
         .logId(report.logId())
         .suspensions(report.suspensions())
         .firstUnexpiredSegment(report.storage().firstUnexpiredNumber())
+        .retentionAgeNs(report.storage().retentionAgeNs())
+        .firstSegmentWithinAge(report.storage().firstNumberWithinAge())
         .flags()
         .clear()
         .intact(report.isIntact())

@@ -216,7 +216,9 @@ final class PeerNetwork {
             flags.historyComplete(),
             flags.spaceLow(),
             statusReport.damagedSegment(),
-            statusReport.firstUnexpiredSegment()));
+            statusReport.firstUnexpiredSegment(),
+            statusReport.retentionAgeNs(),
+            statusReport.firstSegmentWithinAge()));
   }
 
   private static Snapshot decodeSnapshot(byte[] content) {

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
  * segment expires by age only if a majority of the replicas, this one included, find it too old.
- * One that an outage or damage has separated from the rest of the log needs only the majority.
+ * One that an outage or damage has separated from the rest of the log needs only the majority, and
+ * either an export or a replica that has measured an age above this one's limit.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
@@ -20,6 +21,8 @@ public final class Retention {
   private final @Nullable SegmentExporter exporter;
   private volatile long firstUnexpiredNumber;
   private volatile long majorityUnexpiredNumber;
+  private volatile long firstNumberWithinAge;
+  private volatile long reportedNumberWithinAge;
   private @Nullable SegmentAges ages;
   private @Nullable Export export;
 
@@ -42,6 +45,24 @@ public final class Retention {
     majorityUnexpiredNumber = segmentNumber;
   }
 
+  /** Returns the age limit, or 0 for none. */
+  public long getMaxAgeNs() {
+    return settings.retentionAgeNs();
+  }
+
+  /** Returns the number below which segments exceed {@link #getMaxAgeNs}. Thread-safe. */
+  public long getFirstNumberWithinAge() {
+    return firstNumberWithinAge;
+  }
+
+  /**
+   * Sets the highest {@link #getFirstNumberWithinAge} of the replicas whose age limit is at least
+   * this one's. Thread-safe.
+   */
+  public void setReportedNumberWithinAge(long segmentNumber) {
+    reportedNumberWithinAge = segmentNumber;
+  }
+
   void startAging(HistoryContext context) {
     ages = new SegmentAges(context, settings.retentionAgeNs());
   }
@@ -50,6 +71,7 @@ public final class Retention {
   HistoryTask.Progress runStep(HistoryContext context) {
     if (ages != null) {
       ages.advanceTime();
+      firstNumberWithinAge = ages.findFirstNumberWithinAge();
     }
     if (export != null) {
       return finishExport(context, export);
@@ -103,13 +125,15 @@ public final class Retention {
   }
 
   private boolean isExpired(HistoryContext context, long number) {
-    boolean isTooOld = ages != null && ages.isTooOld(number);
+    boolean isTooOld = number < firstNumberWithinAge;
     firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
     long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
     // Downtime adds no age here, but the backfill cannot end while segments lie below its gap.
-    // Damage that has expired on the other replicas is such a gap too.
+    // Damage that has expired on the other replicas is such a gap too. They may have deleted by
+    // size or by a lower age limit, so a copy that is not exported needs a measured age.
     boolean isBelowGap =
         settings.retentionAgeNs() > 0
+            && (exporter != null || number < reportedNumberWithinAge)
             && (number < context.history().getFirstCompleteNumber()
                 || context.history().hasDamage(number, majorityUnexpiredNumber));
     // A limit above the peers' would keep the segments below a gap that they can no longer fill.

@@ -64,13 +64,16 @@ final class SegmentAges {
     }
   }
 
-  boolean isTooOld(long segmentNumber) {
+  /** Returns the number below which all segments, deleted ones included, are too old. */
+  long findFirstNumberWithinAge() {
+    long number = 0;
     for (AgeCheckpoint checkpoint : checkpoints) {
-      if (segmentNumber < checkpoint.endNumber()) {
-        return checkpoint.ageNs() + (context.clock().nanoTime() - referenceTimeNs) > maxAgeNs;
+      if (checkpoint.ageNs() + (context.clock().nanoTime() - referenceTimeNs) <= maxAgeNs) {
+        break;
       }
+      number = checkpoint.endNumber();
     }
-    return false;
+    return number;
   }
 
   /** Adds {@code elapsedNs} to the ages, and keeps a count that is logarithmic in the highest. */

@@ -258,6 +258,8 @@ public final class LogReplica implements ReplicatedLog {
         history.isComplete(),
         isSpaceLow,
         history.getDamagedSegmentNumber(),
-        environment.retention().getFirstUnexpiredNumber());
+        environment.retention().getFirstUnexpiredNumber(),
+        environment.retention().getMaxAgeNs(),
+        environment.retention().getFirstNumberWithinAge());
   }
 }

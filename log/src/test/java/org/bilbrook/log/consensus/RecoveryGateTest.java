@@ -83,6 +83,6 @@ class RecoveryGateTest {
         false,
         false,
         false,
-        new StorageHealth(true, false, -1, 0));
+        new StorageHealth(true, false, -1, 0, 0, 0));
   }
 }
