@@ -38,6 +38,15 @@ final class HaltSwitch {
     }
   }
 
+  /** Returns the restore point that the first entry will hold, or null if none is due. */
+  @Nullable RestorePoint getUnwrittenRestorePoint() {
+    return unwrittenRestorePoint;
+  }
+
+  void setUnwrittenRestorePoint(RestorePoint point) {
+    unwrittenRestorePoint = point;
+  }
+
   boolean isHalted() {
     return isSpaceExhausted || isFeedDown() || decision.findHaltCause(log) != null;
   }

@@ -20,8 +20,19 @@ final class RollbackDetector {
 
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  /** Records a committed entry, if it is the first of its term to advance the horizon. */
+  // The last recorded entry.
+  private long lastEpoch;
+  private long lastIndex;
+  private long lastHorizonNs;
+
+  /**
+   * Records a committed entry, and samples it if it is the first of its term to advance the
+   * horizon.
+   */
   void recordEntry(long epoch, long term, long index, long previousHorizonNs, long horizonNs) {
+    lastEpoch = epoch;
+    lastIndex = index;
+    lastHorizonNs = horizonNs;
     if (horizonNs > previousHorizonNs && (samples.isEmpty() || samples.getLast().term() != term)) {
       if (samples.size() == MAX_SAMPLE_COUNT) {
         samples.removeFirst();
@@ -45,6 +56,7 @@ final class RollbackDetector {
         return true;
       }
     }
-    return false;
+    // A log can grow past the index without advancing its horizon, and so without a sample.
+    return index > 0 && epoch == lastEpoch && index <= lastIndex && horizonNs > lastHorizonNs;
   }
 }

@@ -14,6 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
@@ -77,7 +78,15 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
+  private final ReportedCommits reportedCommits = new ReportedCommits();
+
+  /** A snapshot does not set this, but a leader logs the segment's context after one. */
   private long appliedIndex;
+
+  /**
+   * The restore point that this leadership logs, once it is checked against the reported commits.
+   */
+  private @Nullable RestorePoint checkedRestorePoint;
 
   /** The least of the last commits that ingresses have reported without a contradiction. */
   private long minReportedIndex = Long.MAX_VALUE;
@@ -119,7 +128,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       request.run();
     }
     Leadership current = leadership;
-    if (current != null) {
+    if (current != null && tryCheckRestorePoint(current.getHaltSwitch())) {
       current.runTimers(nowNs, connectedSourceIds::contains, appliedIndex >= minReportedIndex);
       workCount += current.proposeEntry(nowNs);
     }
@@ -143,7 +152,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     entry.wrap(buffer, offset, length);
     appliedIndex = index;
     state.sampleHorizon(services.log().getEpoch(), term, index, entry);
+    RestorePoint previousPoint = state.getRestorePoint();
     state.applyEntry(entry);
+    if (!state.getRestorePoint().equals(previousPoint)) {
+      discardUsedCommits();
+    }
     publishState();
     if (entry.hasBatch() && entry.getBatch().hasModel()) {
       counters.modelCount.incrementAndGet();
@@ -165,6 +178,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained();
     leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
+    tryCheckRestorePoint(leadership.getHaltSwitch());
     publishState();
     isLeader = true;
     counters.leadershipCount.incrementAndGet();
@@ -178,6 +192,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       isLeader = false;
       leadership.close();
       leadership = null;
+      checkedRestorePoint = null;
       services.distributor().onLeadershipLost();
       sendHeartbeats(getNowNs());
     }
@@ -193,6 +208,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public void restoreSnapshot(byte[] snapshot) {
     state = ReplicatedState.decodeSnapshot(snapshot);
     state.startSegment();
+    discardUsedCommits();
     publishState();
   }
 
@@ -258,6 +274,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     return ingressNames.contains(name);
   }
 
+  /** Thread-safe. */
+  ReportedCommits getReportedCommits() {
+    return reportedCommits;
+  }
+
   SequencerCounters getCounters() {
     return counters;
   }
@@ -274,11 +295,44 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     services.distributor().setCommittedHash(state.getNextBatchNumber() - 1, state.getHistoryHash());
   }
 
+  /**
+   * Excludes the records that followed a rollback from a restore point that is due. Returns false
+   * while the applied entries are not yet readable; no entry may then be proposed.
+   */
+  private boolean tryCheckRestorePoint(HaltSwitch halt) {
+    RestorePoint point = halt.getUnwrittenRestorePoint();
+    if (point == null || checkedRestorePoint != null) {
+      return true;
+    }
+    checkedRestorePoint = reportedCommits.limitRestorePoint(point, services.log(), appliedIndex);
+    if (checkedRestorePoint == null) {
+      return false;
+    }
+    halt.setUnwrittenRestorePoint(checkedRestorePoint);
+    publishState();
+    return true;
+  }
+
+  private void discardUsedCommits() {
+    long epoch = services.log().getEpoch();
+    if (state.getRestorePoint().epoch() == epoch) {
+      reportedCommits.discardEarlierCommits(epoch);
+    }
+  }
+
+  private @Nullable RestorePoint findRestorePoint() {
+    boolean isDue =
+        leadership != null && leadership.getHaltSwitch().getUnwrittenRestorePoint() != null;
+    return isDue || checkedRestorePoint != null
+        ? checkedRestorePoint
+        : RestorePoint.findCurrent(state, services.log());
+  }
+
   private void publishState() {
     document = state.getDocument();
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
-    counters.restorePoint.setRelease(RestorePoint.findCurrent(state, services.log()));
+    counters.restorePoint.setRelease(findRestorePoint());
     long epoch = services.log().getEpoch();
     boolean isConfirmed = cause != HaltCause.RESTORE;
     if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {
@@ -365,14 +419,24 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       if (epoch == 0 || epoch == heartbeat.epoch()) {
         checkCommit(epoch, heartbeat.observedCommitIndex(), heartbeat.observedHorizonNs());
         reportedIndex = heartbeat.observedCommitIndex();
+        reportedCommits.recordCommit(
+            heartbeat.sourceId(),
+            false,
+            new CommitCheckpoint(epoch, reportedIndex, heartbeat.observedHorizonNs()));
       }
       // A new cluster has no epoch either, and may reuse the directory of an ingress.
       if (epoch != 0 && epoch == heartbeat.storedEpoch()) {
         checkCommit(epoch, heartbeat.storedCommitIndex(), heartbeat.storedHorizonNs());
         reportedIndex = Math.max(reportedIndex, heartbeat.storedCommitIndex());
+        long storedIndex = heartbeat.storedCommitIndex();
         if (heartbeat.hasStoredEpochEnded() == Flag.YES) {
           reportLostCommit(epoch);
+          storedIndex = ReportedCommits.EPOCH_END_INDEX;
         }
+        reportedCommits.recordCommit(
+            heartbeat.sourceId(),
+            true,
+            new CommitCheckpoint(epoch, storedIndex, heartbeat.storedHorizonNs()));
       }
       // An ingress's first heartbeat precedes its knowledge of the epoch, and so has no evidence.
       if (!hasSeenLostCommit && (epoch == heartbeat.epoch() || epoch == heartbeat.storedEpoch())) {

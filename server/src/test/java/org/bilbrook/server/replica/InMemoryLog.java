@@ -8,6 +8,8 @@ import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.storage.CommitCheckpoint;
+import org.bilbrook.protocol.EntryView;
 
 /** A log whose commits and leaderships the test controls. Entry i has the sparse index 10(i+1). */
 final class InMemoryLog implements ReplicatedLog {
@@ -19,6 +21,12 @@ final class InMemoryLog implements ReplicatedLog {
   boolean isSpaceExhausted;
   long epoch = 1;
   int firstRetainedEntry;
+  boolean hasLostCommit;
+  boolean isReadable = true;
+
+  /** By term minus 1, the number of entries before it. */
+  private final List<Integer> termStartCounts = new ArrayList<>();
+
   private int deliveredCount;
   private long term;
   private boolean isRestored;
@@ -29,6 +37,7 @@ final class InMemoryLog implements ReplicatedLog {
     uncommitted.clear();
     deliveredCount = firstEntry;
     isLeadershipDue = true;
+    termStartCounts.add(committed.size());
     return ++term;
   }
 
@@ -87,6 +96,19 @@ final class InMemoryLog implements ReplicatedLog {
   public void reportObservedCommit(long index) {}
 
   @Override
+  public void reportLostCommit(long epoch) {
+    hasLostCommit = true;
+  }
+
+  CommitCheckpoint getLastCommit() {
+    byte[] entry = committed.getLast();
+    return new CommitCheckpoint(
+        epoch,
+        (long) committed.size() * INDEX_STEP,
+        new EntryView().wrap(new UnsafeBuffer(entry), 0, entry.length).getHorizonNs());
+  }
+
+  @Override
   public LogStatus getStatus() {
     throw new UnsupportedOperationException("the sequencer does not read the status");
   }
@@ -103,7 +125,7 @@ final class InMemoryLog implements ReplicatedLog {
 
       @Override
       public long getLastIndex() {
-        return (long) committed.size() * INDEX_STEP;
+        return isReadable ? (long) committed.size() * INDEX_STEP : -1;
       }
 
       @Override
@@ -119,7 +141,11 @@ final class InMemoryLog implements ReplicatedLog {
 
       @Override
       public long getEntryTerm() {
-        return term;
+        int entryTerm = termStartCounts.size();
+        while (entryTerm > 0 && termStartCounts.get(entryTerm - 1) > entryNumber) {
+          entryTerm--;
+        }
+        return entryTerm;
       }
 
       @Override

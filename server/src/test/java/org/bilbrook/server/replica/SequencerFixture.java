@@ -80,6 +80,14 @@ final class SequencerFixture implements BatchDistributor {
     sources.forEach(source -> source.resume(address, term));
   }
 
+  /** Starts a new epoch with the whole log, and with the same leader process. */
+  void forceRecovery() {
+    sequencer.onLeadershipLost();
+    log.restoreEntries(log.committed.size());
+    log.startTerm(log.getDeliveredCount());
+    runMilliseconds(10);
+  }
+
   void awaitResumption() {
     simulation.runUntil(
         () -> sources.stream().allMatch(ScriptedSource::isAccepted), 100 * MILLISECOND_NS);

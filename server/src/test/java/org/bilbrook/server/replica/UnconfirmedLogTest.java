@@ -2,7 +2,7 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.log.storage.CommitCheckpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,19 +24,40 @@ class UnconfirmedLogTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-stale-ingress-confirms-rollback.md")
-  void publishesNoEndIfSecondIngressHasLostCommit() {
-    restartWithPendingEnd();
+  void keptSequenceExcludesEndIfSecondIngressHasLostCommit() {
+    disconnectGateway();
+    var lostCommit = new CommitCheckpoint(1, 1_000_000_000, fixture.getTimeNs());
+    restartReplica(false);
 
     fixture.sources.getLast().reportStoredCommit(1, 0);
     fixture.runMilliseconds(10);
-    fixture.sources.getFirst().reportStoredCommit(1, 1_000_000_000);
+    fixture.sources.getFirst().reportStoredCommit(lostCommit, false);
+    fixture.runMilliseconds(10);
+    fixture.forceRecovery();
+
+    assertEquals(1, fixture.sequencer.getCounters().committedSequence.get());
+    assertEquals(0, fixture.sequencer.getCounters().getKeptSequence());
+  }
+
+  @Test
+  void publishesEndAfterSnapshotThatNoEntryFollows() {
+    disconnectGateway();
+    CommitCheckpoint lastCommit = fixture.log.getLastCommit();
+    restartReplica(true);
+    assertEquals(0, fixture.sequencer.getCounters().committedSequence.get());
+
+    fixture.sources.getLast().reportStoredCommit(lastCommit, false);
     fixture.runMilliseconds(10);
 
-    assertEquals(0, fixture.sequencer.getCounters().committedSequence.get());
+    assertEquals(1, fixture.sequencer.getCounters().committedSequence.get());
   }
 
   private void restartWithPendingEnd() {
+    disconnectGateway();
+    restartReplica(false);
+  }
+
+  private void disconnectGateway() {
     ScriptedSource stalled = fixture.sources.getFirst();
     ScriptedSource healthy = fixture.sources.getLast();
     stalled.cancelsOnDisconnect = true;
@@ -45,7 +66,10 @@ class UnconfirmedLogTest {
       healthy.closeThrough(fixture.getTimeNs());
       fixture.runMilliseconds(10);
     }
-    fixture.replaceLeader(false);
+  }
+
+  private void restartReplica(boolean isFromSnapshot) {
+    fixture.replaceLeader(isFromSnapshot);
     fixture.runMilliseconds(2000);
   }
 }

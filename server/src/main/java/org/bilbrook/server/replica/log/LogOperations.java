@@ -214,6 +214,10 @@ public final class LogOperations {
             Long.toString(kept.getValue().lastTerm()),
             KEPT_POSITION_ARGUMENT,
             Long.toString(kept.getValue().lastIndex()));
+    ReportedCommitCommands.copyCommits(
+        client,
+        replicas.stream().filter(node -> runningNames.contains(node.name())).toList(),
+        CALL_TIMEOUT);
     NodeConfig holder = client.getCluster().getNode(kept.getKey());
     startRecoveryOnHolder(holder, arguments);
     var replies = startRecoveryOnOthers(holder, arguments);

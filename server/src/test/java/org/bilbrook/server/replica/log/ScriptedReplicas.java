@@ -61,6 +61,10 @@ final class ScriptedReplicas implements AutoCloseable {
             dispatcher.addCommand(command, arguments -> handler.apply(name, arguments)));
   }
 
+  CommandDispatcher getDispatcher(String name) {
+    return dispatchersByName.get(name);
+  }
+
   @Override
   public void close() {
     CloseHelper.closeAll(client, loop, network, ports);
