@@ -26,5 +26,6 @@
 
   <sbe:message name="Heartbeat" id="5" description="Replica to subscriber">
     <field name="epoch" id="1" type="int64" description="Of the replica's log; 0 if unknown"/>
+    <field name="hasLostCommit" id="2" type="uint8" description="1 while the replica knows that the log of that epoch has lost a commit"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -63,6 +63,14 @@ public interface ReplicatedLog {
    */
   default void reportLostCommit(long epoch) {}
 
+  /**
+   * Returns whether a commit of this epoch is known to be lost: the log holds another entry at its
+   * index, or a majority of intact disks lack it and no connected replica has it.
+   */
+  default boolean isCommitLost() {
+    return false;
+  }
+
   /** Returns the state of this replica, at most a few tens of milliseconds old. */
   LogStatus getStatus();
 

@@ -79,6 +79,7 @@ public final class Consensus implements Agent {
   private volatile Summary summary;
   private volatile Set<String> unfitNames = Set.of();
   private volatile long lostCommitEpochId;
+  private volatile boolean isCommitMissingFromMajority;
   private long observedEpochId;
   private long nextStatusNs;
   private long signalledCommitPosition;
@@ -152,6 +153,11 @@ public final class Consensus implements Agent {
    */
   public boolean lacksObservedCommit() {
     return hasLostCommit() || observedPosition.get() > tail.getEndPosition();
+  }
+
+  /** See {@link org.bilbrook.log.ReplicatedLog#isCommitLost}. Thread-safe. */
+  public boolean isCommitLost() {
+    return hasLostCommit() || isCommitMissingFromMajority;
   }
 
   /** See {@link org.bilbrook.log.ReplicatedLog#reportLostCommit}. Thread-safe. */
@@ -268,6 +274,11 @@ public final class Consensus implements Agent {
         superviseLeadership();
       }
       summary = createSummary();
+      isCommitMissingFromMajority =
+          summary.leaderName() == null
+              && lacksObservedCommit()
+              && new ReportSet(createReport(), context.listPeerReports())
+                  .isCommitMissing(context.quorumSize());
     }
     return workCount;
   }

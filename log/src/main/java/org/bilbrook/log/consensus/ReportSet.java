@@ -55,6 +55,18 @@ final class ReportSet {
         : 0;
   }
 
+  /**
+   * Returns whether {@code quorumSize} intact replicas know of a commit beyond every reported log.
+   * Each of their reports then follows that commit, so replication lag cannot be the cause.
+   */
+  boolean isCommitMissing(int quorumSize) {
+    long endPosition = findBestReport().version().endPosition();
+    return members.stream()
+            .filter(report -> report.isIntact() && report.observedPosition() > endPosition)
+            .count()
+        >= quorumSize;
+  }
+
   RecoveryGate.Decision decideRecovery(int quorumSize) {
     long term = members.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
     LogVersion floor = findBestReport().version();

@@ -212,6 +212,11 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isCommitLost() {
+    return consensus.isCommitLost();
+  }
+
+  @Override
   public LogStatus getStatus() {
     Consensus.Summary summary = consensus.getSummary();
     LogVersion version = tail.getVersion();

@@ -11,6 +11,8 @@ import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.Suspensions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryGateTest {
   private static final LogVersion FLOOR = new LogVersion(3, 640);
@@ -62,6 +64,19 @@ class RecoveryGateTest {
     assertTrue(gate.permitsVote(FLOOR));
   }
 
+  /** In the second row, two followers lag behind different commits at different times. */
+  @ParameterizedTest
+  @CsvSource({"640, 1025, true", "1088, 2049, false", "640, 0, false"})
+  void commitIsMissingOnlyIfMajorityLacksSameCommit(
+      long peerEndPosition, long peerObservedPosition, boolean isMissing) {
+    var reports =
+        new ReportSet(
+            createReport(0, 3, new LogVersion(3, 640), 1025),
+            List.of(createReport(1, 3, new LogVersion(3, peerEndPosition), peerObservedPosition)));
+
+    assertEquals(isMissing, reports.isCommitMissing(2));
+  }
+
   private ReportSet completeRound(long firstIncarnation, long secondIncarnation) {
     gate.addReport(0, gate.getRound(), createReport(firstIncarnation, 1, FLOOR));
     gate.addReport(1, gate.getRound(), createReport(secondIncarnation, 1, FLOOR));
@@ -69,6 +84,11 @@ class RecoveryGateTest {
   }
 
   private static ReplicaReport createReport(long incarnation, long term, LogVersion version) {
+    return createReport(incarnation, term, version, 0);
+  }
+
+  private static ReplicaReport createReport(
+      long incarnation, long term, LogVersion version, long observedPosition) {
     return new ReplicaReport(
         1 << incarnation,
         incarnation,
@@ -77,7 +97,7 @@ class RecoveryGateTest {
         term,
         version,
         Suspensions.NONE,
-        0,
+        observedPosition,
         true,
         false,
         false,

@@ -100,6 +100,8 @@ final class FirmAcceptor implements ConnectionHandler {
     if (!registry.isLoaded()) {
       rejectConnection(
           connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
+    } else if (registry.hasLostCommit()) {
+      rejectConnection(connection, Status.UNAVAILABLE, FirmRegistry.LOST_COMMIT_REASON);
     } else if (!registry.isConfirmed()) {
       rejectConnection(connection, Status.UNAVAILABLE, FirmRegistry.UNCONFIRMED_REASON);
     } else if (firm == null) {

@@ -82,6 +82,8 @@ final class ParticipantSession implements ConnectionHandler {
       writer.rejectSession(
           Status.UNAUTHORIZED,
           "the credentials of firm " + firm.name() + " have been revoked or replaced");
+    } else if (registry.hasLostCommit()) {
+      writer.rejectSession(Status.UNAVAILABLE, FirmRegistry.LOST_COMMIT_REASON);
     } else {
       firm = current;
     }

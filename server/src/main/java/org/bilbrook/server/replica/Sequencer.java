@@ -223,6 +223,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   }
 
   @Override
+  public boolean hasLostCommit() {
+    return services.log().isCommitLost();
+  }
+
+  @Override
   public boolean isPassive() {
     return !isLeader;
   }

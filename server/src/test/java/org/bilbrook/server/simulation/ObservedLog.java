@@ -79,6 +79,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public boolean isCommitLost() {
+    return log.isCommitLost();
+  }
+
+  @Override
   public LogStatus getStatus() {
     return log.getStatus();
   }

@@ -84,6 +84,10 @@ final class ReplicaHost extends ServiceHost {
     return log.createNetwork();
   }
 
+  Sequencer getSequencer() {
+    return sequencer;
+  }
+
   boolean isLeader() {
     return isRunning() && sequencer.isLeader();
   }

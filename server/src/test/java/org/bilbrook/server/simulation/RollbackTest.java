@@ -8,12 +8,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.RegistryHolder;
+import org.bilbrook.server.node.admin.RegistryPublisher;
+import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,10 +100,10 @@ class RollbackTest {
 
   /** The rollback may have undone a revocation. */
   @Test
-  @ExpectedFailure("journal/bug-rollback-serves-revoked-firm.md")
   void relayServesNoFeedAfterLateIngressRevealsRollback() {
     rollBackReplicas();
     cluster.services.stream().filter(it -> !ingresses.contains(it)).forEach(SimulatedHost::start);
+    startRegistryDistribution();
     run.runForMs(3000);
     ingresses.forEach(SimulatedHost::start);
     run.runForMs(1500);
@@ -107,6 +114,42 @@ class RollbackTest {
     run.runForMs(3000);
 
     assertEquals(1, participant.getNextSequence());
+  }
+
+  @Test
+  void relayEndsOpenSessionAtReportedLoss() {
+    cluster.services.forEach(SimulatedHost::start);
+    cluster.gateways.forEach(SimulatedHost::start);
+    var participant = new ParticipantHost(cluster, 0);
+    participant.start();
+    run.runForMs(4000);
+    assertTrue(participant.getNextSequence() > 1);
+
+    cluster.registry = TestRegistries.withLostCommit(cluster.registry);
+    run.runForMs(200);
+    long nextSequence = participant.getNextSequence();
+    run.runForMs(500);
+
+    assertTrue(cluster.checker.getLastSequence() > nextSequence);
+    assertEquals(nextSequence, participant.getNextSequence());
+  }
+
+  @Test
+  void clusterTradesAfterRestartAndFailoverWithIngressDown() {
+    cluster.hosts.stream()
+        .filter(it -> !it.equals(ingresses.getLast()))
+        .forEach(SimulatedHost::start);
+    startRegistryDistribution();
+    run.runForMs(5000);
+    run.assertTrading();
+
+    run.findLeader().crash();
+
+    for (int step = 0; step < 300; step++) {
+      run.runForMs(10);
+      assertFalse(cluster.registry.hasLostCommit());
+    }
+    run.assertTrading();
   }
 
   @Test
@@ -177,6 +220,50 @@ class RollbackTest {
 
     run.assertTrading();
     assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+  }
+
+  /**
+   * Gives every node the registry state that a subscriber receives, with the simulation's firms.
+   */
+  private void startRegistryDistribution() {
+    for (ReplicaHost replica : cluster.replicas) {
+      SimulatedNetwork network = replica.createNetwork();
+      var publisher =
+          new RegistryPublisher(replica.getSequencer(), new RegistryHolder(), network.getClock());
+      network.listen(
+          replica.config.getBindAddress(replica.config.ports().getAdminPort()),
+          Security.PLAIN,
+          _ -> publisher);
+      network.addAgent(publisher);
+    }
+    var holder = new RegistryHolder();
+    SimulatedNetwork network = run.simulation.createNetwork("subscriber");
+    network.addAgent(
+        new RegistrySubscriber(
+            network,
+            cluster.config.getNodes(NodeRole.REPLICA),
+            _ -> Security.PLAIN,
+            holder,
+            () -> 1));
+    network.addAgent(
+        new Agent() {
+          private FirmRegistry appliedRegistry;
+
+          @Override
+          public int doWork() {
+            if (!holder.get().equals(appliedRegistry)) {
+              appliedRegistry = holder.get();
+              cluster.registry =
+                  TestRegistries.withFirms(appliedRegistry, cluster.registry.getFirms());
+            }
+            return 0;
+          }
+
+          @Override
+          public String roleName() {
+            return "registry-copier";
+          }
+        });
   }
 
   private void restoreOldDisk() {

@@ -89,8 +89,9 @@ final class AdminCodec {
     return connection.send(output, 0, encoder.limit());
   }
 
-  boolean sendHeartbeat(Connection connection, long epoch) {
+  boolean sendHeartbeat(Connection connection, long epoch, boolean hasLostCommit) {
     var encoder = new HeartbeatEncoder().wrapAndApplyHeader(output, 0, headerEncoder).epoch(epoch);
+    encoder.hasLostCommit((short) (hasLostCommit ? 1 : 0));
     return connection.send(output, 0, encoder.limit());
   }
 }

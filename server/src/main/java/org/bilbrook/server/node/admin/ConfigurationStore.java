@@ -31,6 +31,13 @@ public interface ConfigurationStore {
   /** Returns the history of {@link #getDocument}. Cheap enough to poll. */
   History getHistory();
 
+  /**
+   * Returns whether the log has lost a commit, which may have changed the document. Cheap to poll.
+   */
+  default boolean hasLostCommit() {
+    return false;
+  }
+
   /** Returns the latest version that this replica has applied. Cheap enough to poll. */
   Document getDocument();
 

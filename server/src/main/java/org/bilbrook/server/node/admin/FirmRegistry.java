@@ -24,10 +24,15 @@ public final class FirmRegistry {
   public static final String UNCONFIRMED_REASON =
       "the operator has not confirmed the list of firms since a restore";
 
+  /** What a firm is told while {@link #hasLostCommit} is true. */
+  public static final String LOST_COMMIT_REASON =
+      "the replicas have lost a commit, so the list of firms may be out of date";
+
   private final long version;
   private final long epoch;
   private final boolean isConfirmed;
   private final boolean isStale;
+  private final boolean hasLostCommit;
   private final List<Firm> firms;
   private final Map<String, Firm> firmsByName = new HashMap<>();
 
@@ -46,6 +51,17 @@ public final class FirmRegistry {
   }
 
   FirmRegistry(long version, List<Firm> firms, boolean isConfirmed, boolean isStale, long epoch) {
+    this(version, firms, isConfirmed, isStale, epoch, false);
+  }
+
+  FirmRegistry(
+      long version,
+      List<Firm> firms,
+      boolean isConfirmed,
+      boolean isStale,
+      long epoch,
+      boolean hasLostCommit) {
+    this.hasLostCommit = hasLostCommit;
     this.epoch = epoch;
     this.isStale = isStale;
     this.version = version;
@@ -76,6 +92,11 @@ public final class FirmRegistry {
    */
   public boolean isConfirmed() {
     return isConfirmed;
+  }
+
+  /** Returns whether the replicas have lost a commit, which may have been a revocation. */
+  public boolean hasLostCommit() {
+    return hasLostCommit;
   }
 
   /** Returns whether the node reaches no majority of the replicas, and so may lack an update. */

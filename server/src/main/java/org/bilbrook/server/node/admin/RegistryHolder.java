@@ -17,6 +17,7 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   private long overlapCount;
   private long latestUnixTimeMs;
   private boolean isStale;
+  private boolean hasLostCommit;
   private volatile FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
   /** Returns the registry, without the tokens whose overlap has ended. */
@@ -28,13 +29,14 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
   void setStale(boolean isStale) {
     if (this.isStale != isStale) {
       this.isStale = isStale;
-      registry =
-          new FirmRegistry(
-              registry.getVersion(),
-              registry.getFirms(),
-              registry.isConfirmed(),
-              isStale,
-              history.epoch());
+      publishRegistry(latestUnixTimeMs);
+    }
+  }
+
+  void setLostCommit(boolean hasLostCommit) {
+    if (this.hasLostCommit != hasLostCommit) {
+      this.hasLostCommit = hasLostCommit;
+      publishRegistry(latestUnixTimeMs);
     }
   }
 
@@ -103,6 +105,11 @@ public final class RegistryHolder implements Supplier<FirmRegistry> {
     }
     registry =
         new FirmRegistry(
-            committedRegistry.getVersion(), firms, history.isConfirmed(), isStale, history.epoch());
+            committedRegistry.getVersion(),
+            firms,
+            history.isConfirmed(),
+            isStale,
+            history.epoch(),
+            hasLostCommit);
   }
 }

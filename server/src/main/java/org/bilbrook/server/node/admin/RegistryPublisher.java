@@ -52,7 +52,8 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     long nowNs = clock.nanoTime();
     if (nowNs - lastHeartbeatTimeNs >= HEARTBEAT_INTERVAL_NS) {
       lastHeartbeatTimeNs = nowNs;
-      subscribers.forEach(connection -> codec.sendHeartbeat(connection, history.epoch()));
+      subscribers.forEach(
+          connection -> codec.sendHeartbeat(connection, history.epoch(), store.hasLostCommit()));
     }
     return hasSent ? 1 : 0;
   }

@@ -40,6 +40,10 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
   private final Map<Connection, Long> epochsByConnection = new HashMap<>();
   private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
+
+  /** The epoch of each replica whose last heartbeat reported a lost commit. */
+  private final Map<Connection, Long> lossEpochsByConnection = new HashMap<>();
+
   private boolean hasTime;
 
   /** Loads no registry while {@code utcClockMs} returns 0, since its tokens may have expired. */
@@ -108,10 +112,19 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     if (codec.readHeader(buffer, offset, length) == HeartbeatDecoder.TEMPLATE_ID) {
-      long epoch = codec.readBody(new HeartbeatDecoder()).epoch();
+      HeartbeatDecoder heartbeat = codec.readBody(new HeartbeatDecoder());
+      long epoch = heartbeat.epoch();
       epochsByConnection.put(connection, epoch);
-      if (hasTime && isEpochPreferred(epoch)) {
-        // The leader's last update may have arrived before its followers reported the epoch.
+      lossEpochsByConnection.remove(connection);
+      if (heartbeat.hasLostCommit() != 0) {
+        lossEpochsByConnection.put(connection, epoch);
+      }
+      if (isLossReported()) {
+        holder.setLostCommit(true);
+      }
+      if (hasTime && (isEpochPreferred(epoch) || holder.get().hasLostCommit())) {
+        // The leader's last update may have arrived before its followers reported the epoch. And
+        // only a leader's update clears a reported loss, which a restarted replica has forgotten.
         codec.sendSubscription(connection);
       }
       return;
@@ -123,17 +136,23 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
           new ConfigurationStore.Document(
               update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),
           new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
+      holder.setLostCommit(isLossReported());
     }
   }
 
   @Override
   public void onClosed(Connection connection, String reason) {
     epochsByConnection.remove(connection);
+    lossEpochsByConnection.remove(connection);
   }
 
   @Override
   public String roleName() {
     return "registry-subscriber";
+  }
+
+  private boolean isLossReported() {
+    return lossEpochsByConnection.containsValue(holder.getEpoch());
   }
 
   /**
