@@ -1,15 +1,28 @@
-# Open: a relay serves a firm whose revocation a rollback has lost
+# A relay served a firm whose revocation a rollback had lost
 
-Found by an independent model tester of the operator's tools.
+Partly fixed. Found by an independent model tester of the operator's tools.
 
 **Symptom.** Every replica's disk was rolled back to before a revocation. The replicas and a relay started first, and the revoked firm read the feed.
 It could still replay after the ingress had revealed the rollback.
 
 **Cause.** Until an ingress connects, [the rollback cannot be noticed](bug-rollback-of-every-disk.md), so a leader gives the relay the old list of firms.
-Only a leader sends that list, and none is elected once the loss is known. The relay keeps it until the operator stops the relay for the forced recovery.
+Only a leader sends that list, and none is elected once the loss is known. The relay kept it until the operator stopped the relay for the forced recovery.
 
-**Rejected.** Closing the feed whenever most replicas lack an observed commit. Their reports are up to 500 ms old, so two lagging followers could close a healthy feed.
+**Fix.** A replica's registry heartbeat, every 500 ms, says whether a commit is lost: its log contradicts the commit, or there is no leader and a majority
+of intact replicas know of a commit beyond every connected log. A relay then ends its sessions and refuses logons with `UNAVAILABLE`, until no
+connected replica of that epoch reports the loss and a leader has sent the list again.
 
-**Not tried.** The replicas' heartbeats could tell the relays of a proven loss. That leaves the time before the ingress connects.
+In the tester's script, the revoked firm read 200 records after the ingress's start before the fix, and none with it or without the rollback.
 
-**Test.** `RollbackTest.relayServesNoFeedAfterLateIngressRevealsRollback` is expected to fail. The simulation has a fixed list of firms, so the test asserts that the feed closes for all, as it does after a restore.
+**Rejected.**
+
+- Closing the feed whenever most replicas lack some observed commit. Two followers that lag at different times could close a healthy feed.
+- Closing it after every restart until an ingress connects. No firm could replay while the ingresses are down, and a stale ingress would open it.
+
+**Cost.** The admin `Heartbeat` is one byte longer. No firm can replay from a known loss until the operator's `halt`.
+
+**What stays open.** The firm can read the feed until an ingress with the evidence connects. Up to then the replicas cannot tell the rollback
+from a restart; see `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`.
+
+**Tests.** `RollbackTest.relayServesNoFeedAfterLateIngressRevealsRollback`, which now runs the registry's publishers and a subscriber,
+`RollbackTest.relayEndsOpenSessionAtReportedLoss`, `LostCommitRegistryTest` and `RecoveryGateTest.commitIsMissingOnlyIfMajorityLacksSameCommit`.

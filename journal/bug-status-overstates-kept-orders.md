@@ -28,6 +28,6 @@ before an ingress could reveal the rollback.
 
 **Cost.** After a restart of the replicas alone, a pending end waits for the first ingress.
 
-**Open.** Records that an ingress [without the evidence](bug-stale-ingress-confirms-rollback.md) adds before another reveals the rollback still count as kept.
+An ingress [without the evidence](bug-stale-ingress-confirms-rollback.md) can still add records before another reveals the rollback. `kept_sequence` excludes them.
 
 **Test.** `SessionEndTest.restartedReplicaPublishesEndOnlyAfterIngressHasConnected` and `UnconfirmedLogTest`.
