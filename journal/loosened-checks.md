@@ -58,3 +58,45 @@ the code of `1b1eaf5c`. The other verdicts come from the history.
 Nine fixes were reverted, since their tests had never been seen failing: the three of `54110fe9`, `f9bd73ab`, `42374a22`,
 `76f3cb5d`, `9f7aac38` and the two of `dcdffb2a`. A test failed for each. Those of `log replace` and of lost stamps covered only
 a part of the fix, so `OperatorProcedureTest` and `HistorySearchTest` have a case each.
+
+## Second review
+
+Another independent model reviewer examined `587cb828`, `482801a5`, and every line that was removed from a Java or Python test or from the
+checker between `e81c9a70` and `881b8f0b`. "Fails" and "passes" mean that the old form was run against `881b8f0b`; "read" means that it was not.
+
+### Changes that hid a defect
+
+| Change | Finding | Now |
+|---|---|---|
+| `ResentOrderTest` has 1 s more load (`f604c398`) | Fails, and passes without that commit's wait for a disconnected worker. The wait refuses 6,302 punctual orders instead of 4,704. That is a [recorded cost](bug-refusals-after-long-outage.md), but the added load supplied other orders that met the assertion | The old form is the expected failure `acceptsRecentResentOrdersOfWorkerThatCrashedInOutage` |
+| `ControlServiceTest` starts a second replica (`5b3bd942`) | Fails. Requiring a majority for a new epoch is right. But in the old setting the node keeps a revoked token, and `firm revoke` counts it as confirmed | An expected failure shows [the bug](bug-previous-epoch-confirms-revocation.md) |
+
+### Changes that lost strictness
+
+The old forms of all cluster tests in this table and the next passed in three runs of three, on four CPUs.
+
+| Change | Finding | Now |
+|---|---|---|
+| `OperationsTest` and `OrderEntryClusterTest` poll `status` (`587cb828`) | Passes. An election justifies the polling, but no test required a single call to be right | `ClusterStatusTest` requires it for given replies, and fails with two planted bugs. The age of a node's reply is not tested |
+| `LogOperationsTest` repeats `log recover` (`482801a5`) | Passes. The command prints a plan during an election, which is right. But no other test asserted its refusal beside a leader, or the replicas' own refusal | `OperatorProcedureTest.recoveryIsRefusedWhileReplicaLeads` and `RecoveryTest.everyReplicaRefusesForcedRecoveryWhileOneLeads`; each fails without its check |
+
+### Changes that hid nothing
+
+| Change | Finding |
+|---|---|
+| `FeedClusterTest` resubmits refused orders (`587cb828`) | Passes. Its assertions on the feed are unchanged. `SessionRecoveryTest.refusesNothingAcrossLeaderFailover` forbids a refusal in virtual time |
+| The burst test accepts a first refusal (`587cb828`) | Passes. That outcome only blocks the listener, and the count is still exact. Three other cases require a first order's acknowledgement |
+| `JournalingFirmTest` awaits readiness (`587cb828`) | Passes. It keeps its kills and assertions, and has at least as many orders |
+| Two cluster tests had a slack of 1 s (`587cb828`) | Read. `38b94785` restored 200 ms |
+| Python's test of a live batch skips batches without records (`587cb828`) | Read. It still requires an order's on-time delivery |
+| `DeliveryRecordTest` expects 50 events, not 100 | Fails. Each write now has a checksum, so a segment has 1,008 bytes, and only three fit into 4,000. The count is still exact, and the setting is an upper limit |
+| The guarantees say that an order can be "raised to the horizon" (`4811bf31`) | The condition covers only orders that arrived in their window, as `failures.md` already said. The new `ClosedWindowPropertyTest` submits an order that is stamped before a committed one, around seven kinds of fault. All of 1,400 runs refused it. It runs 175, and fails if a handover may raise every resent order |
+| `WrongLastBatchTest` expects no batch, not nine | Fails. It is a [recorded cost](bug-wrong-last-batch.md) of a fix. `WrongLogSuffixTest` requires the replay from a correct replica |
+| `ProvisionalSuspensionTest` lost two cases with five replicas | One lost replica passes, and is still tested. Two fail, which is a [known issue](bug-declare-lost-beside-suspension.md): that rule lost orders |
+| `RandomDeclarationRun` accepts one kind of refusal | Passes with the seeds of `ProvisionalSuspensionTest`. The exemption is limited to [a state in which recovery is unsafe](bug-declaration-run-expects-unsafe-recovery.md) |
+| `UnconfirmedOutcomeTest` waits 50 rounds, not 10 | Fails with 64,626 of 162,000 outcomes, since resending is now paced. It still requires every outcome |
+| `ModelSizeTest` logs on all three gateways | Fails, since a gateway is now removed when its summaries end. The expected sets are unchanged |
+| Three cases left `OpenLogBugsTest` | Their assertions now pass, and they are ordinary tests elsewhere |
+| `punctual_refusal` exempts a delayed `OVERLOADED` during a fault | Read. Such a refusal used to excuse itself, with or without a fault |
+| `on_time_spread`, `EvictionTest`, `AdmissionLimitsTest`, another case of `ResentOrderTest`, and Python's confirmation of a basket | Read. All are stricter |
+| `RawMonotonicClockTest` was deleted | Read. It moved to the transport module with the same limits |

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,23 +64,20 @@ class ResentOrderTest {
 
   @Test
   void refusesResentOrdersWhoseAgeWouldNotFitTheDeclaredBound() {
-    startTrading(fixture, 2);
-    fixture.leader.crash();
-    fixture.runMilliseconds(3000);
-    fixture.workerNetworks[0].close();
-    // The logon reaches the new leader only once that suspects the first worker.
-    fixture.simulation.partitionHosts("ingress1", "replica1");
-    fixture.startNextLeader();
-    fixture.runMilliseconds(150);
-    fixture.simulation.healPartitions();
+    startHandoverAfterOutage();
     // The load continues while the logon waits for the first worker's reconnection.
     fixture.runMilliseconds(1000);
-    fixture.drainAndVerify();
 
-    int maxBoundNs =
-        fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
-    assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
-    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
+    assertOnlyExpiredOrdersAreRefused();
+  }
+
+  /** The load ends with the outage, so all resent orders expire while the logon waits. */
+  @Test
+  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
+  void acceptsRecentResentOrdersOfWorkerThatCrashedInOutage() {
+    startHandoverAfterOutage();
+
+    assertOnlyExpiredOrdersAreRefused();
   }
 
   /** The stall delays the session's first probe, which widens the clock's own bound. */
@@ -212,6 +210,27 @@ class ResentOrderTest {
 
     assertNoRefusal(fixture, 500, "ingress1", "ingress1");
     assertNoClampedOrder(0);
+  }
+
+  private void startHandoverAfterOutage() {
+    startTrading(fixture, 2);
+    fixture.leader.crash();
+    fixture.runMilliseconds(3000);
+    fixture.workerNetworks[0].close();
+    // The logon reaches the new leader only once that suspects the first worker.
+    fixture.simulation.partitionHosts("ingress1", "replica1");
+    fixture.startNextLeader();
+    fixture.runMilliseconds(150);
+    fixture.simulation.healPartitions();
+  }
+
+  private void assertOnlyExpiredOrdersAreRefused() {
+    fixture.drainAndVerify();
+
+    int maxBoundNs =
+        fixture.leader.readFeed().stream().mapToInt(Committed::declaredBoundNs).max().orElseThrow();
+    assertEquals(800 * MILLISECOND_NS, maxBoundNs, 20.0 * MILLISECOND_NS);
+    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.get(0).getRefusalReasons());
   }
 
   private SimulatedGateway runHandoverWithDelayedFirstFrame(int delayMs) {

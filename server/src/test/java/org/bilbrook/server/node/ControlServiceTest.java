@@ -50,6 +50,7 @@ import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Poller;
@@ -212,6 +213,27 @@ class ControlServiceTest {
     assertNull(awaitIngressRegistry().authenticateFirm("acme", credentials.token()));
     store.history = new ConfigurationStore.History(2, true);
     assertTrue(Poller.waitUntil(() -> ingress.getFirmRegistry().get().isConfirmed(), TIMEOUT));
+  }
+
+  /** The ingress reaches one replica of three, so it keeps version 3 of the previous epoch. */
+  @Test
+  @ExpectedFailure("journal/bug-previous-epoch-confirms-revocation.md")
+  void nodeInPreviousEpochAppliesRevocationOrIsReported() throws IOException {
+    Credentials credentials = addFirm("acme");
+    ConfigurationStore.Document backup = store.document;
+    addFirm("second");
+    addFirm("third");
+    awaitIngressRegistry();
+
+    store.document = backup;
+    store.history = new ConfigurationStore.History(2, true);
+    firms.revokeFirm("acme");
+
+    assertTrue(
+        firms.awaitPropagation().contains("ingress-1")
+            || ingress.getFirmRegistry().get().authenticateFirm("acme", credentials.token())
+                == null,
+        "ingress-1 counts as confirmed, but accepts the revoked token");
   }
 
   @Test
