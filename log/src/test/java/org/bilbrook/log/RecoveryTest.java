@@ -146,6 +146,18 @@ class RecoveryTest {
   }
 
   @Test
+  void everyReplicaRefusesForcedRecoveryWhileOneLeads() {
+    for (SimulatedReplica replica : cluster.replicas) {
+      var consensus = replica.getLog().getConsensus();
+
+      var error =
+          assertThrows(IllegalArgumentException.class, () -> consensus.forceRecovery(NEW_EPOCH));
+
+      assertEquals("the cluster has a leader, so recovery is not needed", error.getMessage());
+    }
+  }
+
+  @Test
   void destroyedMajorityNeedsForcedRecovery() {
     cluster.simulation.isolateHost(first.getName());
     cluster.runForMs(100);

@@ -132,6 +132,16 @@ class OperatorProcedureTest {
     assertEquals(List.of(commit), commitsAtRecovery.get());
   }
 
+  @Test
+  void recoveryIsRefusedWhileReplicaLeads() {
+    replicas.addCommand(
+        LogNodeService.STATUS_COMMAND, (name, _) -> createStatus(name, "replica-3"));
+
+    var error = assertThrows(IOException.class, operations::describeRecovery);
+
+    assertEquals("replica-3 is leading, so recovery is not needed", error.getMessage());
+  }
+
   private static LogStatus createStatus(String name, String leaderName) {
     LogStatus.Role role = name.equals(leaderName) ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
     return new LogStatus(
