@@ -54,7 +54,7 @@ class ClusterStatusTest {
   private ObjectNode addReply(String nodeName, boolean isLeader) {
     ObjectNode result = AdminJson.MAPPER.createObjectNode();
     result.set(
-        "health", AdminJson.MAPPER.valueToTree(new NodeHealth(true, isLeader, 1, List.of())));
+        "health", AdminJson.MAPPER.valueToTree(new NodeHealth(true, isLeader, 1, 1, List.of())));
     replies.put(cluster.getNode(nodeName), new AdminClient.Reply(result, ""));
     return result;
   }

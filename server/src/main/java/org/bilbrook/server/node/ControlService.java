@@ -9,6 +9,7 @@ import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminAcceptor;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.admin.RegistryCommands;
 import org.bilbrook.server.node.admin.RegistryHolder;
@@ -76,10 +77,12 @@ public final class ControlService {
   }
 
   private static NodeHealth getHealth(NodeRuntime runtime, @Nullable ConfigurationStore store) {
+    FirmRegistry registry = runtime.getFirmRegistry().get();
     return new NodeHealth(
         true,
         store != null && store.isLeader(),
-        runtime.getFirmRegistry().get().getVersion(),
+        registry.getVersion(),
+        registry.getEpoch(),
         runtime.findUnmetConditions());
   }
 }

@@ -50,7 +50,6 @@ import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Poller;
@@ -217,7 +216,6 @@ class ControlServiceTest {
 
   /** The ingress reaches one replica of three, so it keeps version 3 of the previous epoch. */
   @Test
-  @ExpectedFailure("journal/bug-previous-epoch-confirms-revocation.md")
   void nodeInPreviousEpochAppliesRevocationOrIsReported() throws IOException {
     Credentials credentials = addFirm("acme");
     ConfigurationStore.Document backup = store.document;

@@ -27,6 +27,7 @@ public final class FirmManager {
   private final X509Certificate caCertificate;
   private final SecureRandom random = new SecureRandom();
   private long latestVersion;
+  private long latestEpoch;
   private long utcTimeMs;
 
   /** Creates a manager whose operations each fail after {@code timeout}. */
@@ -118,7 +119,7 @@ public final class FirmManager {
     while (true) {
       Duration remainingTime = Duration.ofNanos(deadlineNs - System.nanoTime());
       Map<NodeConfig, NodeHealth> stale = client.getHealth(unconfirmedNodes, remainingTime);
-      stale.values().removeIf(health -> health.registryVersion() >= latestVersion);
+      stale.values().removeIf(this::hasLatestChange);
       unconfirmedNodes = List.copyOf(stale.keySet());
       if (stale.values().stream().noneMatch(NodeHealth::isReachable)
           || System.nanoTime() - deadlineNs >= 0) {
@@ -126,6 +127,12 @@ public final class FirmManager {
       }
       AdminClient.awaitRetry();
     }
+  }
+
+  /** A restore lowers the version, so one from another epoch confirms nothing. */
+  private boolean hasLatestChange(NodeHealth health) {
+    return health.registryVersion() >= latestVersion
+        && (latestEpoch == 0 || health.registryEpoch() == latestEpoch);
   }
 
   private FirmRegistry updateFirm(String name, UnaryOperator<Firm> update) throws IOException {
@@ -150,6 +157,8 @@ public final class FirmManager {
         List<Firm> firms = edit.apply(registry);
         if (firms.equals(registry.getFirms())
             && (!isCommitRequired || registry.getVersion() >= submittedVersion)) {
+          latestEpoch =
+              client.callNode(leader, RegistryCommands.EPOCH_COMMAND, Map.of(), timeout).asLong();
           latestVersion = registry.getVersion();
           return registry;
         }

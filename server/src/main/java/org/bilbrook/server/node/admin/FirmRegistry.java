@@ -104,6 +104,11 @@ public final class FirmRegistry {
     return isStale;
   }
 
+  /** Returns the epoch within which versions are comparable, or 0 if it is unknown. */
+  public long getEpoch() {
+    return epoch;
+  }
+
   /**
    * Returns whether a leader of {@code leaderEpoch} may be followed. Epochs have no order, so a
    * node keeps to that of its registry, which changes only with a majority of the replicas.

@@ -9,10 +9,15 @@ import java.util.List;
  * @param isReachable whether the node replied
  * @param isLeader whether the node is the leading replica
  * @param registryVersion version of the node's firm registry, or -1
+ * @param registryEpoch the epoch of that version, or 0
  * @param unmetConditions readiness conditions that do not hold; empty if the node is ready
  */
 public record NodeHealth(
-    boolean isReachable, boolean isLeader, long registryVersion, List<String> unmetConditions) {
+    boolean isReachable,
+    boolean isLeader,
+    long registryVersion,
+    long registryEpoch,
+    List<String> unmetConditions) {
   /** The admin command that returns this record. */
   public static final String COMMAND = "node.health";
 
@@ -20,7 +25,7 @@ public record NodeHealth(
   public static final String STATUS_COMMAND = "node.status";
 
   public static NodeHealth createUnreachable(String reason) {
-    return new NodeHealth(false, false, -1, List.of("node is reachable (" + reason + ")"));
+    return new NodeHealth(false, false, -1, 0, List.of("node is reachable (" + reason + ")"));
   }
 
   public static NodeHealth fromJson(JsonNode json) {

@@ -10,6 +10,7 @@ public final class RegistryCommands {
   static final String GET_COMMAND = "registry.get";
   static final String SET_COMMAND = "registry.set";
   static final String TIME_COMMAND = "registry.time";
+  static final String EPOCH_COMMAND = "registry.epoch";
 
   private static final long COMMIT_TIMEOUT_S = 10;
 
@@ -18,6 +19,7 @@ public final class RegistryCommands {
   public static void addCommands(
       CommandDispatcher dispatcher, ConfigurationStore store, MarketClock clock) {
     dispatcher.addCommand(TIME_COMMAND, _ -> clock.getUtcTimeMs());
+    dispatcher.addCommand(EPOCH_COMMAND, _ -> store.getHistory().epoch());
     dispatcher.addCommand(
         GET_COMMAND,
         _ -> {

@@ -43,7 +43,7 @@ final class ScriptedReplicas implements AutoCloseable {
     }
     addCommand(
         NodeHealth.COMMAND,
-        (name, _) -> new NodeHealth(true, name.equals(leaderName), 1, List.of()));
+        (name, _) -> new NodeHealth(true, name.equals(leaderName), 1, 1, List.of()));
     loop =
         EventLoop.start(
             "scripted-replicas",
