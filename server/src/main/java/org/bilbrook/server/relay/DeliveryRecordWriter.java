@@ -54,7 +54,11 @@ final class DeliveryRecordWriter implements Agent {
   private @Nullable FileChannel segment;
   private boolean isFailing;
 
-  /** Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries. */
+  /**
+   * Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries.
+   *
+   * @param recorders may grow later if it is thread-safe
+   */
   DeliveryRecordWriter(
       Path directory,
       long maxTotalLength,
@@ -63,7 +67,7 @@ final class DeliveryRecordWriter implements Agent {
       NanoClock clock) {
     this.directory = directory;
     this.maxTotalLength = maxTotalLength;
-    this.recorders = List.copyOf(recorders);
+    this.recorders = recorders;
     this.registry = registry;
     this.clock = clock;
     segmentLength = Math.min(MAX_SEGMENT_LENGTH, maxTotalLength / MIN_SEGMENT_COUNT);

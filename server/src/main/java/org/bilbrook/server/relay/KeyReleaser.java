@@ -65,6 +65,11 @@ final class KeyReleaser {
     return isBusy;
   }
 
+  /** Records the keys that unfinished plans have sent. The releaser must not run afterwards. */
+  void recordUnfinishedPlans() {
+    plans.forEach(plan -> plan.finishPlan(context.recorder));
+  }
+
   int doWork() {
     long nowNs = marketClock.getTimeNs();
     isBusy = false;

@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -26,6 +27,9 @@ public final class RelayService {
         settings.spoolBytes() <= MAX_DIRECT_SPOOL_BYTES
             ? ByteBuffer::allocateDirect
             : SpoolAllocator::allocateChunk;
+    // Threads stop in reverse order, so the writer starts first to get the workers' last entries.
+    List<DeliveryRecorder> recorders = new CopyOnWriteArrayList<>();
+    startRecordWriter(context, settings.deliveryRecordBytes(), recorders);
     Relay relay =
         Relay.start(
             () -> TreeNode.create(context),
@@ -33,10 +37,7 @@ public final class RelayService {
             allocator,
             context::startEventLoop);
     List<RelayWorker> workers = relay.workers();
-    startRecordWriter(
-        context,
-        settings.deliveryRecordBytes(),
-        workers.stream().map(worker -> worker.getContext().recorder).toList());
+    workers.forEach(worker -> recorders.add(worker.getContext().recorder));
     for (int index = 0; index < workers.size(); index++) {
       addGauges(context.getMetrics(), workers.get(index), "worker", String.valueOf(index));
       addCounters(

@@ -83,6 +83,7 @@ public final class RelayWorker implements Agent {
       sessions.forEach(
           session -> session.writer.rejectSession(Status.UNAVAILABLE, "the epoch has changed"));
       sessions.clear();
+      closeReleaser();
       releaser = new KeyReleaser(context, spool, sessions, capacity);
     }
     int workCount = releaser == null ? 0 : releaser.doWork();
@@ -101,6 +102,17 @@ public final class RelayWorker implements Agent {
   @Override
   public String roleName() {
     return "relay";
+  }
+
+  @Override
+  public void onClose() {
+    closeReleaser();
+  }
+
+  private void closeReleaser() {
+    if (releaser != null) {
+      releaser.recordUnfinishedPlans();
+    }
   }
 
   WorkerContext getContext() {

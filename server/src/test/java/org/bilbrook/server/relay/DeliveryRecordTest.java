@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,17 +16,27 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.agrona.concurrent.Agent;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.node.NodeRuntime;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.transport.NioNetwork;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +93,77 @@ class DeliveryRecordTest {
             .filter(e -> e.kind() == Kind.REPLAY && e.firmId() == 1)
             .flatMapToLong(e -> LongStream.rangeClosed(e.firstBatchNumber(), e.lastBatchNumber()))
             .toArray());
+  }
+
+  @Test
+  void recordsKeysOfSendWindowThatShutdownInterrupts() throws IOException {
+    var tree =
+        new SimulatedTree(
+            1, directory.resolve("cluster"), LocalTopology.createDefault().withRelays(1, 1));
+    int participantCount = 20;
+    tree.addLiveParticipants(participantCount);
+    RelayWorker worker = tree.firstWorkerByRelay.get("relay-1");
+    AtomicLong keyCount = worker.getContext().deliveryCount;
+    tree.commitBatch(tree.proposeBatch());
+    tree.simulation.runUntil(() -> keyCount.get() > 0, 100 * SimulatedTree.MILLISECOND_NS);
+    assertTrue(keyCount.get() < participantCount, "the send window has ended");
+
+    worker.onClose();
+    new DeliveryRecordWriter(
+            directory, 1 << 20, tree.recordersByRelay.get("relay-1"), () -> registry, () -> 0)
+        .onClose();
+
+    assertEquals(
+        keyCount.get(), readEvents().stream().filter(event -> event.kind() != Kind.REPORT).count());
+  }
+
+  @Test
+  void shutdownWritesLastEntryOfWorker() throws IOException {
+    try (var ports = new PortAllocator()) {
+      ClusterConfig cluster =
+          LocalTopology.createDefault().withRelays(1, 1).initializeCluster(directory, ports);
+      NodeConfig relay = cluster.getNode("relay-1");
+      directory = DeliveryRecordReader.getDirectory(relay.dataDirectory());
+      try (var runtime =
+          new NodeRuntime(cluster, relay, false, NioNetwork::new, Assertions::fail)) {
+        runtime.setMarketClock(new HostMarketClock(System::nanoTime, 0));
+        RelayService.start(createContextThatRecordsAtShutdown(runtime));
+      }
+    }
+
+    assertEquals(List.of(Kind.REPLAY), readEvents().stream().map(Event::kind).toList());
+  }
+
+  /** Wraps {@code runtime} so that a worker's thread records a replay as its last action. */
+  private static NodeContext createContextThatRecordsAtShutdown(NodeRuntime runtime) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("startEventLoop")
+              && ((List<?>) arguments[3]).getFirst() instanceof RelayWorker worker) {
+            arguments[3] = List.of(worker, new ShutdownReplayAgent(worker.getContext().recorder));
+          }
+          return method.invoke(runtime, arguments);
+        };
+    return (NodeContext)
+        Proxy.newProxyInstance(
+            NodeContext.class.getClassLoader(), new Class<?>[] {NodeContext.class}, handler);
+  }
+
+  private record ShutdownReplayAgent(DeliveryRecorder recorder) implements Agent {
+    @Override
+    public int doWork() {
+      return 0;
+    }
+
+    @Override
+    public void onClose() {
+      recorder.recordReplay(0, 1, 1, 0);
+    }
+
+    @Override
+    public String roleName() {
+      return "shutdown-replay";
+    }
   }
 
   @Test
