@@ -12,7 +12,10 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrooknoleader
 
       - alert: BilbrookTradingHalted
-        expr: max(bilbrook_sequencer_halted) > 0
+        # A partitioned follower's value is stale, so followers count only while no replica leads.
+        expr: |
+          (max(bilbrook_sequencer_halted and on (instance) bilbrook_log_leader == 1)
+            or max(bilbrook_sequencer_halted)) > 0
         labels: {severity: page}
         annotations:
           summary: Trading is halted, so every order is refused

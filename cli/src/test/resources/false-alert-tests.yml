@@ -39,3 +39,16 @@ tests:
         exp_samples:
           - {labels: '{instance="replica-1"}', value: 1}
           - {labels: '{instance="replica-2"}', value: 1}
+
+  - name: a partitioned follower misses the end of a halt
+    interval: 1m
+    input_series:
+      - {series: 'bilbrook_log_leader{instance="replica-1"}', values: '1x20'}
+      - {series: 'bilbrook_log_leader{instance="replica-2"}', values: '0x20'}
+      - {series: 'bilbrook_sequencer_halted{instance="replica-1"}', values: '1x9 0x10'}
+      - {series: 'bilbrook_sequencer_halted{instance="replica-2"}', values: '1x20'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BilbrookTradingHalted"})
+        eval_time: 9m
+        exp_samples: [{labels: '{}', value: 1}]
+      - {expr: 'ALERTS{alertname="BilbrookTradingHalted"}', eval_time: 11m}
