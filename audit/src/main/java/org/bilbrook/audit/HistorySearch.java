@@ -203,7 +203,7 @@ public final class HistorySearch implements AutoCloseable {
                   gatewaySequence,
                   block.getRefusalReason(),
                   firm != null && block.getRefusalReason() == RefusalReason.RATE_LIMITED
-                      ? registries.findRateLimit(firm.name())
+                      ? registries.findRateLimit(firm.name(), entry.getProposalTimeNs())
                       : Firm.NO_RATE_LIMIT));
         }
       }

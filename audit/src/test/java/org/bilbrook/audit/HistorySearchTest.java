@@ -110,6 +110,19 @@ class HistorySearchTest {
     assertEquals(5000, findRefusals(351).getFirst().maxOrdersPerSecond());
   }
 
+  /** The second segment starts at second 255, and does not repeat the registry. */
+  @ParameterizedTest
+  @CsvSource({"40,5000,100,40", "5000,40,100,40", "40,5000,255,40", "40,5000,350,0"})
+  void refusalAtChangeOfRateLimitNeverHasHigherLimit(
+      long previousLimit, long nextLimit, long changeSecond, long expectedLimit) {
+    appendEntry(previousLimit);
+    appendEntriesUntil(changeSecond);
+    appendEntry(nextLimit);
+    appendEntriesUntil(355);
+
+    assertEquals(expectedLimit, findRefusals(changeSecond).getFirst().maxOrdersPerSecond());
+  }
+
   @Test
   void namesFirmFromLaterRegistryIfSourceHasNoEarlierOne() {
     appendEntriesUntil(LogCursor.MAX_CONTEXT_DISTANCE / ENTRY_LENGTH + 10);

@@ -137,22 +137,29 @@ final class OrdersCommand implements Callable<Integer> {
     }
   }
 
-  private static String explainRefusal(LoggedOutcome.Refusal refusal) {
+  static String explainRefusal(LoggedOutcome.Refusal refusal) {
     return switch (refusal.reason()) {
       case WINDOW_CLOSED ->
           "It reached the ingress after the window for its corrected time had closed.";
       case CLOCK_OUT_OF_RANGE ->
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
       case SUSPENDED -> "An operator had suspended the firm.";
-      case RATE_LIMITED ->
-          refusal.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT
-              ? "The firm exceeded its rate limit."
-              : "The firm exceeded its limit of "
-                  + refusal.maxOrdersPerSecond()
-                  + " orders a second.";
+      case RATE_LIMITED -> explainRateLimit(refusal);
       case OVERLOADED -> "The service was shedding load, from its heaviest senders first.";
       case HALTED -> "Trading was halted.";
     };
+  }
+
+  private static String explainRateLimit(LoggedOutcome.Refusal refusal) {
+    Firm firm = refusal.firm();
+    int gatewayCount = firm == null ? 1 : firm.gatewayIds().size();
+    String prefix =
+        gatewayCount == 1
+            ? "The firm exceeded its "
+            : "The gateway exceeded its 1/" + gatewayCount + " share of the firm's ";
+    return refusal.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT
+        ? prefix + "rate limit."
+        : prefix + "limit of " + refusal.maxOrdersPerSecond() + " orders a second.";
   }
 
   private void flushOutput() {
