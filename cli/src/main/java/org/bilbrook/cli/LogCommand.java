@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.bilbrook.audit.SequenceRange;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.LogCopier;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "log", description = "Create, back up, restore and repair the replicated log.")
 final class LogCommand {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Command(
@@ -123,7 +126,14 @@ final class LogCommand {
           directory + " is not a readable directory; run this on the host of " + name);
     }
     LogNodeService.checkDurability(clusterOptions.loadCluster(), backupDirectory);
+    boolean isCaughtUp = LogDirectory.awaitCatchUp(directory, CATCH_UP_TIMEOUT);
     printCopy(backupDirectory, LogDirectory.createBackup(directory, backupDirectory));
+    if (!isCaughtUp) {
+      throw new IOException(
+          ("%s is usable, but may lack acknowledged orders: %s is running, and did not catch up"
+                  + " with a leader within %d s. If another replica leads, back up that one")
+              .formatted(backupDirectory, name, CATCH_UP_TIMEOUT.toSeconds()));
+    }
   }
 
   @Command(

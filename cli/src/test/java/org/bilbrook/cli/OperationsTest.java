@@ -239,6 +239,45 @@ class OperationsTest {
     runSuccessfully("verify", backup);
   }
 
+  @Test
+  void backupReportsFollowerThatLacksAcknowledgedOrders() throws Exception {
+    startCluster(1);
+    Credentials credentials = runFirmCommand("add", "acme");
+    List<LocalNode> followers = new ArrayList<>(cluster.getNodes(NodeRole.REPLICA));
+    followers.remove(cluster.findLeader());
+    LocalNode follower = followers.getFirst();
+    Path backup = directory.resolve("backup");
+
+    follower.pause();
+    try (var sender = new OrderSender(credentials, 0)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+    }
+    CommandResult result = runCommand("log", "backup", configOption, follower.getName(), backup);
+    follower.resume();
+
+    assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());
+  }
+
+  @Test
+  void replicaWithoutLeaderIsNotReadyAndYieldsUsableBackup() throws Exception {
+    startCluster(1);
+    runFirmCommand("add", "acme");
+    LocalNode replica = cluster.findLeader();
+    Path backup = directory.resolve("backup");
+    cluster.getNodes().stream().filter(node -> !node.equals(replica)).forEach(LocalNode::kill);
+
+    Polling.waitUntil(
+        "the replica is not ready",
+        () -> runCommand("status", configOption).output().contains("a leader is reachable"));
+    CommandResult result = runCommand("log", "backup", configOption, replica.getName(), backup);
+
+    assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result.output());
+    assertTrue(result.output().contains("is usable, but may lack"), result.output());
+    replica.kill();
+    IoUtil.delete(replica.getDataDirectory().toFile(), false);
+    runSuccessfully("log", "restore", configOption, replica.getName(), backup);
+  }
+
   private static boolean isPublisherUnconfirmed(Credentials credentials) {
     GatewaySettings settings =
         GatewaySettings.create(credentials).asPublisher().withLogonTimeout(Duration.ofSeconds(1));

@@ -79,9 +79,12 @@ public final class Consensus implements Agent {
   private volatile Summary summary;
   private volatile Set<String> unfitNames = Set.of();
   private volatile long lostCommitEpochId;
+  private volatile long leaderCommitPosition = Long.MAX_VALUE;
+  private volatile long leaderlessNs;
   private volatile boolean isCommitMissingFromMajority;
   private long observedEpochId;
   private long nextStatusNs;
+  private long lastLeaderNs;
   private long signalledCommitPosition;
   private long signalledWritableTerm;
 
@@ -137,6 +140,19 @@ public final class Consensus implements Agent {
   /** Thread-safe; at most one heartbeat interval old. */
   public Summary getSummary() {
     return summary;
+  }
+
+  /**
+   * Returns the leader's commit position, which may be beyond this log, or {@link Long#MAX_VALUE}
+   * if no live leader has sent one. Thread-safe; at most one heartbeat interval old.
+   */
+  public long getLeaderCommitPosition() {
+    return leaderCommitPosition;
+  }
+
+  /** Returns the time since this replica started, led or had a live leader. Thread-safe. */
+  public long getLeaderlessNs() {
+    return summary.leaderName() == null ? leaderlessNs : 0;
   }
 
   /**
@@ -274,6 +290,10 @@ public final class Consensus implements Agent {
         superviseLeadership();
       }
       summary = createSummary();
+      leaderCommitPosition =
+          leader.isActive() ? tail.getCommitPosition() : follower.getLeaderCommitPosition();
+      lastLeaderNs = summary.leaderName() == null ? lastLeaderNs : nowNs;
+      leaderlessNs = nowNs - lastLeaderNs;
       isCommitMissingFromMajority =
           summary.leaderName() == null
               && lacksObservedCommit()

@@ -132,6 +132,14 @@ public final class LogDirectory {
     return new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
   }
 
+  /**
+   * Waits until the replica that runs on {@code directory}, in another process, has stored what its
+   * leader has committed. Returns false after {@code timeout}, and true if no replica runs.
+   */
+  public static boolean awaitCatchUp(Path directory, Duration timeout) {
+    return CatchUpCounter.awaitCatchUp(directory.resolve(LOCK_NAME), timeout);
+  }
+
   /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
   public static LogCopier.Result createBackup(Path directory, Path backupDirectory) {
     return copyLog(directory, backupDirectory);
@@ -172,7 +180,7 @@ public final class LogDirectory {
           FileChannel.open(
               directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
       try {
-        if (channel.tryLock() != null) {
+        if (channel.tryLock(0, 1, false) != null) {
           return channel;
         }
       } catch (OverlappingFileLockException e) {

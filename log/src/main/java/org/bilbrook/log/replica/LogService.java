@@ -2,6 +2,7 @@ package org.bilbrook.log.replica;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -69,7 +70,8 @@ public final class LogService implements AutoCloseable {
       ErrorHandler errorHandler) {
     try {
       Disk disk = diskFactory.apply(directory);
-      resources.push(LogDirectory.lockDirectory(directory));
+      FileChannel lockFile = LogDirectory.lockDirectory(directory);
+      resources.push(lockFile);
       var writerThread = new DiskThread(WRITER_THREAD_NAME, WRITER_INTERVAL_NS, errorHandler);
       var maintenanceThread =
           new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);
@@ -102,6 +104,7 @@ public final class LogService implements AutoCloseable {
       maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);
       resources.push(maintenanceThread);
+      startCatchUpCounter(lockFile, errorHandler);
       EventLoop historyLoop =
           EventLoop.start(
               "log-history",
@@ -190,6 +193,17 @@ public final class LogService implements AutoCloseable {
   public void close() {
     CloseHelper.closeAll(resources);
     resources.clear();
+  }
+
+  private void startCatchUpCounter(FileChannel lockFile, ErrorHandler errorHandler) {
+    var counter =
+        new CatchUpCounter(
+            lockFile,
+            replica.getConsensus()::getLeaderCommitPosition,
+            () -> replica.getStatus().durableIndex());
+    var thread = new DiskThread("log-catch-up", CatchUpCounter.INTERVAL_NS, errorHandler);
+    thread.start(() -> {}, List.of(counter));
+    resources.push(thread);
   }
 
   private @Nullable SegmentExporter startExporter(

@@ -42,6 +42,9 @@ public final class LogNodeService {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogNodeService.class);
   private static final long COMMAND_TIMEOUT_SECONDS = 5;
 
+  /** Longer than an election, so that a failover does not change readiness. */
+  private static final long LEADER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
   private LogNodeService() {}
 
   /** Starts the log; {@code wakeup} wakes the thread that polls it when events are ready. */
@@ -75,6 +78,8 @@ public final class LogNodeService {
             log.getUnreachableNames().stream()
                 .collect(Collectors.toMap(name -> name, _ -> "no connection to its log port")));
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
+    context.addReadinessCheck(
+        "a leader is reachable", () -> log.getConsensus().getLeaderlessNs() < LEADER_TIMEOUT_NS);
     addMetrics(context, log);
     context
         .getMetrics()
