@@ -15,8 +15,14 @@ record RestorePoint(long epoch, long keptSequence) {
     if (!loggedPoint.equals(NONE) && loggedPoint.epoch == log.getEpoch()) {
       return loggedPoint;
     }
-    return state.getTradingDecision().findHaltCause(log) == HaltCause.RESTORE
-        ? new RestorePoint(log.getEpoch(), state.getNextSequence() - 1)
-        : null;
+    TradingDecision decision = state.getTradingDecision();
+    if (decision.findHaltCause(log) != HaltCause.RESTORE) {
+      return null;
+    }
+    // The feed of an epoch without a trading decision never opened, so the firms still associate
+    // the sequence numbers above its point with lost orders.
+    boolean isUnconfirmed = !loggedPoint.equals(NONE) && loggedPoint.epoch != decision.epoch();
+    return new RestorePoint(
+        log.getEpoch(), isUnconfirmed ? loggedPoint.keptSequence : state.getNextSequence() - 1);
   }
 }

@@ -28,6 +28,10 @@ class RestorePointTest {
     assertEquals(1, fixture.sequencer.getCounters().getKeptSequence());
 
     restoreLog();
+    assertEquals(1, fixture.sequencer.getCounters().getKeptSequence());
+
+    fixture.haltTrading();
+    restoreLog();
     assertEquals(2, fixture.sequencer.getCounters().getKeptSequence());
   }
 

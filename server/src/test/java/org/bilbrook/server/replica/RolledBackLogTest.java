@@ -81,10 +81,23 @@ class RolledBackLogTest {
     commitOrdersAfterRollback();
     reportCommit(lostCommit, false);
     fixture.forceRecovery();
+    fixture.haltTrading();
 
     fixture.forceRecovery();
 
     assertEquals(6, getKeptSequence());
+  }
+
+  @Test
+  void secondRecoveryBeforeHaltExcludesOrdersAfterRollback() {
+    commitOrdersAfterRollback();
+    reportCommit(lostCommit, false);
+    fixture.forceRecovery();
+    restartReplica(true);
+
+    fixture.forceRecovery();
+
+    assertEquals(2, getKeptSequence());
   }
 
   /** Without a rollback, the lost commit's horizon can precede the last entry's proposal time. */

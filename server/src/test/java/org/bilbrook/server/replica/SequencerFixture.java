@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -86,6 +87,13 @@ final class SequencerFixture implements BatchDistributor {
     log.restoreEntries(log.committed.size());
     log.startTerm(log.getDeliveredCount());
     runMilliseconds(10);
+  }
+
+  /** Commits an operator's halt, which opens the feed of a new epoch. */
+  void haltTrading() {
+    var result = sequencer.setHalted(true);
+    runMilliseconds(10);
+    assertTrue(result.getNow(false));
   }
 
   void awaitResumption() {
