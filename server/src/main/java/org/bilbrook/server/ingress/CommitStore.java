@@ -37,10 +37,13 @@ public final class CommitStore {
     return findCommit(earlierCommits, epoch);
   }
 
-  /** Returns whether a commit of a later epoch than {@code epoch} is stored. Thread-safe. */
-  boolean hasEpochEnded(long epoch) {
+  /** Returns the stored commit of the epoch that followed {@code epoch}, if any. Thread-safe. */
+  CommitCheckpoint findCommitOfNextEpoch(long epoch) {
     List<CommitCheckpoint> commits = stored;
-    return findCommit(commits, epoch).index() > 0 && commits.getLast().epoch() != epoch;
+    int nextIndex = commits.indexOf(findCommit(commits, epoch)) + 1;
+    return nextIndex > 0 && nextIndex < commits.size()
+        ? commits.get(nextIndex)
+        : CommitCheckpoint.NONE;
   }
 
   /** Thread-safe. */

@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +49,11 @@ final class ReportedCommits {
     }
   }
 
-  /** Returns the commits of the epochs before {@code currentEpoch}, by descending horizon. */
+  /** Returns the commits of the epochs before {@code currentEpoch}. */
   private synchronized List<CommitCheckpoint> listEarlierCommits(long currentEpoch) {
     return Stream.concat(commitsByReporter.values().stream(), peerCommits.stream())
         .filter(it -> it.epoch() != currentEpoch)
         .distinct()
-        .sorted(Comparator.comparingLong(CommitCheckpoint::horizonNs).reversed())
         .toList();
   }
 
@@ -86,16 +84,13 @@ final class ReportedCommits {
   /**
    * Returns the last sequence number before the first term that began after a lost commit, or
    * {@link Long#MAX_VALUE} if there is no such term. Only a rollback lets such a term begin.
-   *
-   * @param commits by descending horizon
    */
   private static long findMaxKeptSequence(LogReader reader, List<CommitCheckpoint> commits) {
+    long maxSequence = Long.MAX_VALUE;
     for (CommitCheckpoint commit : commits) {
       try {
-        if (lacksCommit(reader, commit)) {
-          return readFirstEntryOfLaterTerm(reader, commit.horizonNs())
-              ? wrapEntry(reader).getFirstSequence() - 1
-              : Long.MAX_VALUE;
+        if (lacksCommit(reader, commit) && readFirstEntryOfLaterTerm(reader, commit.horizonNs())) {
+          maxSequence = Math.min(maxSequence, wrapEntry(reader).getFirstSequence() - 1);
         }
       } catch (CorruptLogException e) {
         // The segment may be damaged on every replica, which must not prevent the recovery.
@@ -103,7 +98,7 @@ final class ReportedCommits {
             "kept_sequence may cover lost orders: cannot check {}: {}", commit, e.getMessage());
       }
     }
-    return Long.MAX_VALUE;
+    return maxSequence;
   }
 
   private static boolean lacksCommit(LogReader reader, CommitCheckpoint commit) {

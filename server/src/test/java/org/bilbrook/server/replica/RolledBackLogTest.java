@@ -59,6 +59,21 @@ class RolledBackLogTest {
   }
 
   @Test
+  void keptSequenceExcludesOrdersAfterFirstOfTwoRollbacks() {
+    commitOrdersAfterRollback();
+    int copiedCount = fixture.log.committed.size();
+    commitOrders(1, 3);
+    CommitCheckpoint secondLostCommit = fixture.log.getLastCommit();
+    fixture.log.committed.subList(copiedCount, fixture.log.committed.size()).clear();
+    restartReplica(false);
+    fixture.sequencer.getReportedCommits().setPeerCommits(List.of(lostCommit, secondLostCommit));
+
+    fixture.forceRecovery();
+
+    assertEquals(2, getKeptSequence());
+  }
+
+  @Test
   void restartedLeaderUsesCommitsOfPeersOnceLogIsReadable() {
     commitOrdersAfterRollback();
     restartReplica(true);

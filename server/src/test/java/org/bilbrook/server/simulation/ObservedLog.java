@@ -21,15 +21,22 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   private final ReplicatedLog log;
   private final FeedChecker checker;
   private final PlantedBug bug;
+  private final boolean haltsAfterRestore;
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
   private LogListener sequencer;
   private long leaderTerm = NOT_LEADING;
   private long commitIndex;
 
-  ObservedLog(ReplicatedLog log, FeedChecker checker, PlantedBug bug) {
+  ObservedLog(ReplicatedLog log, FeedChecker checker, PlantedBug bug, boolean haltsAfterRestore) {
     this.log = log;
     this.checker = checker;
     this.bug = bug;
+    this.haltsAfterRestore = haltsAfterRestore;
+  }
+
+  @Override
+  public boolean isFirstEpoch() {
+    return !haltsAfterRestore || log.isFirstEpoch();
   }
 
   @Override

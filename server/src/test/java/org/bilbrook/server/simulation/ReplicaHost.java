@@ -53,7 +53,7 @@ final class ReplicaHost extends ServiceHost {
         ReplicaService.startSequencer(
             getContext(),
             createNetwork(),
-            new ObservedLog(replica, cluster.checker, cluster.bug),
+            new ObservedLog(replica, cluster.checker, cluster.bug, cluster.haltsAfterRestore),
             EarlyDistributor.plantBug(distributor, cluster.bug),
             Runnable::run,
             Runnable::run);

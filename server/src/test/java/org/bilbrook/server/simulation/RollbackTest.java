@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
@@ -113,6 +115,7 @@ class RollbackTest {
     participant.start();
     run.runForMs(3000);
 
+    assertTrue(cluster.registry.hasLostCommit());
     assertEquals(1, participant.getNextSequence());
   }
 
@@ -192,6 +195,31 @@ class RollbackTest {
 
     run.runForMs(1500);
     assertNoLeader();
+  }
+
+  @Test
+  void keptSequenceIncludesTermsThatRevealingIngressMissed() {
+    ServiceHost staleIngress = ingresses.getLast();
+    long staleSequence = cluster.checker.getLastSequence();
+    cluster.hosts.stream().filter(it -> !it.equals(staleIngress)).forEach(SimulatedHost::start);
+    run.runForMs(5000);
+    long acknowledgedSequence = cluster.checker.getLastSequence();
+    assertTrue(acknowledgedSequence > staleSequence);
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    cluster.haltsAfterRestore = true;
+    restoreOldDisk();
+    ingresses.getFirst().crash();
+    run.runForMs(3000);
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+    assertOnlyForcedRecoveryElectsLeader();
+
+    JsonNode status = AdminJson.MAPPER.valueToTree(run.findLeader().getContext().collectStatus());
+    long keptSequence = status.findValue("kept_sequence").asLong();
+    assertTrue(keptSequence >= acknowledgedSequence, keptSequence + " < " + acknowledgedSequence);
   }
 
   @Test

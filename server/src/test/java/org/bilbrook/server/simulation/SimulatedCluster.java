@@ -41,6 +41,10 @@ final class SimulatedCluster {
   final SequencerSettings sequencerSettings;
   final ReleaseSettings releaseSettings;
   FirmRegistry registry;
+
+  /** Off by default, because no simulated operator resumes trading. Applies at a start. */
+  boolean haltsAfterRestore;
+
   final FeedChecker checker;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<ServiceHost> services = new ArrayList<>();
