@@ -1,6 +1,7 @@
 package org.bilbrook.audit;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -78,6 +79,11 @@ public final class HistorySearch implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** See {@link LogDirectory#awaitCatchUp}; {@code source} is as for the constructor. */
+  public static boolean awaitCatchUp(Path source, Duration timeout) {
+    return LogDirectory.awaitCatchUp(BatchCursor.findLogDirectory(source), timeout);
   }
 
   public long getFirstUtcNs() {

@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "log", description = "Create, back up, restore and repair the replicated log.")
 final class LogCommand {
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
 
   @Spec private CommandSpec spec = CommandSpec.create();
 

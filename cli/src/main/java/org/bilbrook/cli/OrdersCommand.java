@@ -48,10 +48,12 @@ final class OrdersCommand implements Callable<Integer> {
   private long rowCount;
   private long inDoubtRowCount;
   private boolean hasPrinted;
+  private boolean isCaughtUp;
 
   @Override
   public Integer call() throws IOException {
     timeRange.checkRange();
+    isCaughtUp = HistorySearch.awaitCatchUp(source, LogCommand.CATCH_UP_TIMEOUT);
     return RetainedHistory.readHistory(this::printOutcomes);
   }
 
@@ -74,6 +76,15 @@ final class OrdersCommand implements Callable<Integer> {
                 + source
                 + " does not show whether they were committed. Start the replicas, and repeat this"
                 + " on one that is ready");
+      }
+      if (!isCaughtUp && timeRange.getToNs() > search.getLastUtcNs()) {
+        throw new IOException(
+            ("the CSV may lack outcomes after %s: the replica of %s did not catch up with a leader"
+                    + " within %d s. If another replica leads, read that one")
+                .formatted(
+                    formatTime(search.getLastUtcNs()),
+                    source,
+                    LogCommand.CATCH_UP_TIMEOUT.toSeconds()));
       }
       if (rowCount == 0) {
         System.err.printf(

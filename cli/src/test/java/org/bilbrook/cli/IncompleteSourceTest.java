@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,6 +86,18 @@ class IncompleteSourceTest {
     assertFails(expected, "explain", "1", "2", "--source", log);
     assertFails(expected, "log", "backup", configOption, "replica-1", directory.resolve("backup"));
     assertFails(expected, "log", "restore", configOption, "replica-2", log);
+  }
+
+  /** Imitates a running replica whose catch-up counter does not advance. */
+  @Test
+  void ordersReportsReplicaThatIsBehindItsLeader() throws IOException {
+    Path lockFile = Files.write(log.resolve("lock"), new byte[Long.BYTES]);
+    runSuccessfully("orders", log);
+
+    try (var channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      assertFails("did not catch up with a leader", "orders", log);
+    }
   }
 
   @Test
